@@ -1,0 +1,173 @@
+"""Chunks: the pieces of an observation that are stored, counted and gridded whole."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from fractions import Fraction
+from itertools import pairwise
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.sky import SPEED_OF_LIGHT
+
+MOST_CHANNELS = 256
+"""Channels in a chunk that we cut ourselves. Longer rows condense no better."""
+
+LARGEST_CHUNK = 2**22
+"""Visibilities in any chunk."""
+
+
+@dataclass(frozen=True)
+class Sampling:
+    """Where a chunk's samples lie, and where in the source they came from."""
+
+    uvw: NDArray[np.float64]  # [row, 3], metres
+    frequencies: NDArray[np.float64]  # [channel], Hz, in any order
+    rows: NDArray[np.int64]  # [row], row numbers in the source
+    first_channel: int = 0  # within the rows' spectral window
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return len(self.uvw), len(self.frequencies)
+
+    def check(self) -> None:
+        if self.uvw.ndim != 2 or self.uvw.shape[1] != 3 or self.frequencies.ndim != 1:
+            raise BadInputError("Give uvw as [row, 3] and frequencies as [channel].")
+        if 0 in self.shape or self.rows.shape != self.shape[:1]:
+            raise BadInputError("Give at least one row and one channel, and a number for each row.")
+        if not np.isfinite(self.uvw).all():
+            raise BadInputError("Some uvw coordinates are not finite: repair or remove those rows.")
+        if not (np.isfinite(self.frequencies).all() and self.frequencies.min() > 0):
+            raise BadInputError("Every frequency must be a finite, positive number of hertz.")
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Stokes I samples of some rows and channels. Flagged samples have weight 0."""
+
+    sampling: Sampling
+    visibilities: NDArray[np.complex64]  # [row, channel], Jy
+    weights: NDArray[np.float32]  # [row, channel], or [row, 1] where a row has one weight
+
+    @property
+    def weight_sum(self) -> float:
+        repeats = self.sampling.shape[1] // self.weights.shape[1]
+        return float(self.weights.sum(dtype=np.float64)) * repeats
+
+    def check(self) -> None:
+        self.sampling.check()
+        shape = self.sampling.shape
+        if self.visibilities.shape != shape or self.weights.shape not in (shape, (shape[0], 1)):
+            raise BadInputError(
+                "Give visibilities as [row, channel] and weights as [row, channel] or [row, 1]."
+            )
+        if not (np.isfinite(self.weights).all() and self.weights.min() >= 0):
+            raise BadInputError("Every weight must be finite and not negative: flag with weight 0.")
+        finite = np.isfinite(self.visibilities)
+        if not finite.all() and not (finite | (self.weights == 0)).all():
+            raise BadInputError("Some visibilities are not finite: give those samples weight 0.")
+
+
+@dataclass(frozen=True)
+class Tally:
+    """What has been counted. Weights are exact, so the order of adding cannot change them."""
+
+    chunks: int = 0
+    visibilities: int = 0  # rows x channels, flagged and off-grid samples included
+    weight_sum: Fraction = Fraction(0)  # the sum of each chunk's `weight_sum`
+    off_grid: int = 0
+    gridded_weight: Fraction = Fraction(0)  # of on-grid samples: what an image is divided by
+
+    def __add__(self, other: Self) -> "Tally":
+        return Tally(
+            self.chunks + other.chunks,
+            self.visibilities + other.visibilities,
+            self.weight_sum + other.weight_sum,
+            self.off_grid + other.off_grid,
+            self.gridded_weight + other.gridded_weight,
+        )
+
+
+FOOTPRINT = np.dtype(
+    [
+        ("low", "<f4", 3),  # a box around the folded (u, v, w), in wavelengths
+        ("high", "<f4", 3),
+        ("track", "<f4"),  # a row's mean |du| + |dv| from first to last channel, in wavelengths
+        ("rows", "<u4"),
+        ("channels", "<u4"),
+    ]
+)
+"""All that the planner knows of a chunk."""
+
+
+def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
+    """+1 or -1 for each row, such that sign * uvw is compact and mostly has v >= 0.
+
+    The sky is real, so (-u, -v, -w, conj V) says the same as (u, v, w, V). Folding about the
+    u axis would tear apart a chunk that straddles it; such a chunk is folded about the v axis.
+    """
+    u, v = uvw[:, 0], uvw[:, 1]
+    by_v, by_u = np.where(v < 0, -1.0, 1.0), np.where(u < 0, -1.0, 1.0)
+    if np.ptp(u * by_v) * np.ptp(v * by_v) <= 2 * np.ptp(u * by_u) * np.ptp(v * by_u):
+        return by_v
+    return by_u if (v * by_u).min() + (v * by_u).max() >= 0 else -by_u
+
+
+def footprints(uvw: NDArray[np.float64], bands: list[NDArray[np.float64]]) -> NDArray[np.void]:
+    """The footprint of these rows in each of several blocks of frequencies."""
+    folded = uvw.T * fold_signs(uvw)
+    box = np.stack([folded.min(axis=1), folded.max(axis=1)])
+    ends = np.array([(band.min(), band.max()) for band in bands]) / SPEED_OF_LIGHT
+    corners = ends[:, :, None, None] * box
+    out = np.empty(len(bands), FOOTPRINT)
+    out["low"] = np.nextafter(corners.min(axis=(1, 2)).astype(np.float32), -np.inf)
+    out["high"] = np.nextafter(corners.max(axis=(1, 2)).astype(np.float32), np.inf)
+    out["track"] = np.abs(folded[:2]).sum(axis=0).mean() * (ends[:, 1] - ends[:, 0])
+    out["rows"] = len(uvw)
+    out["channels"] = [len(band) for band in bands]
+    return out
+
+
+def channel_blocks(frequencies: NDArray[np.float64]) -> list[slice]:
+    """Cut a spectral window into near-equal blocks, narrow enough to keep a row's track short."""
+    count = len(frequencies)
+    for_short_tracks = math.ceil(math.log(frequencies.max() / frequencies.min()) / 0.08)
+    blocks = max(math.ceil(count / MOST_CHANNELS), min(for_short_tracks, count // 32))
+    edges = np.linspace(0, count, blocks + 1).round().astype(int)
+    return [slice(int(start), int(stop)) for start, stop in pairwise(edges)]
+
+
+def rows_per_chunk(channels: int, total_visibilities: int) -> int:
+    """Chunks of 8 MB, smaller to share out a small observation and larger in a vast one."""
+    size = np.clip(total_visibilities // 256, 2**17, 2**20)
+    return max(1, int(LARGEST_CHUNK if total_visibilities > 1e11 else size) // channels)
+
+
+def partition_rows(uvw: NDArray[np.float64], most_rows: int) -> Iterator[NDArray[np.int64]]:
+    """Group row indices, at most `most_rows` to a group, so that each is compact in folded uvw.
+
+    A k-d tree: groups are halved across their longest side. Sparse groups are halved further,
+    because the area that a chunk covers sets the memory that gridding it needs.
+    """
+    points = (uvw.T * np.where(uvw[:, 1] < 0, -1.0, 1.0)).astype(np.float32)
+    points[2] *= 0.5  # depth in w costs less than breadth in u and v
+    widest = np.abs(points[:2]).max() / 4
+    stack = [(np.arange(len(uvw)), points)]
+    while stack:
+        rows, points = stack.pop()
+        sides = np.ptp(points, axis=1)
+        along = points[np.argmax(sides)]
+        if len(rows) > most_rows:
+            groups = math.ceil(len(rows) / most_rows)
+            cut = len(rows) * (groups // 2) // groups
+            halves = np.split(np.argpartition(along, cut), [cut])
+        elif sides.max() > widest > 0 and len(rows) > max(1, most_rows // 16):
+            lower = along < (float(along.min()) + float(along.max())) / np.float64(2)
+            halves = [np.flatnonzero(lower), np.flatnonzero(~lower)]
+        else:
+            yield np.sort(rows)
+            continue
+        stack += [(rows[half], points.take(half, axis=1)) for half in reversed(halves)]

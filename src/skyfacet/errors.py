@@ -1,0 +1,36 @@
+"""Errors named for the user's problem. Each message is one sentence that says what to do."""
+
+
+class SkyfacetError(Exception):
+    """Base of every error that is shown to a user without a traceback."""
+
+
+class BadInputError(SkyfacetError, ValueError):
+    """The request cannot be carried out as it stands, and nothing was changed."""
+
+
+class NotFoundError(SkyfacetError):
+    """No such observation, run, model or object."""
+
+
+class ConflictError(SkyfacetError):
+    """The name is taken, or the thing is not in a state that allows the request."""
+
+
+class UnauthorisedError(SkyfacetError):
+    """The token is missing or wrong."""
+
+
+class DamagedError(SkyfacetError):
+    """A stored object does not match its checksum. The message names the object."""
+
+
+class UnavailableError(SkyfacetError):
+    """The store, the catalog or the service is full or out of reach; trying again is safe.
+
+    A write that ends in this error may or may not have happened.
+    """
+
+    def __init__(self, message: str, retry_after: float = 1.0) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after

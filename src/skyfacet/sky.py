@@ -1,0 +1,55 @@
+"""The image's pixels and where they lie on the sky."""
+
+import math
+from dataclasses import dataclass
+
+from skyfacet.errors import BadInputError
+
+SPEED_OF_LIGHT = 299_792_458.0
+SMALLEST_IMAGE = 32
+
+
+@dataclass(frozen=True)
+class ImageGeometry:
+    """A square image of `size` pixels, each `pixel` radians wide.
+
+    Arrays are indexed [y, x], as FITS stores them, with
+    l = (size/2 - x) pixel and m = (y - size/2) pixel.
+    """
+
+    size: int
+    pixel: float
+
+    def __post_init__(self) -> None:
+        if self.size < SMALLEST_IMAGE or self.size % 2:
+            nearest = max(SMALLEST_IMAGE, self.size + self.size % 2)
+            raise BadInputError(
+                f"The image size must be even and at least {SMALLEST_IMAGE}: "
+                f"use {nearest} instead of {self.size}."
+            )
+        if not (math.isfinite(self.pixel) and self.pixel > 0):
+            raise BadInputError("The pixel scale must be a positive angle, such as 2.5asec.")
+        if self.size * self.pixel >= math.sqrt(2):
+            limit = math.degrees(math.sqrt(2) / self.size) * 3600
+            raise BadInputError(
+                f"The corners of this field lie beyond the horizon: with {self.size} pixels, "
+                f"use a scale well below {limit:.4g}asec."
+            )
+
+    @property
+    def depth(self) -> float:
+        """max |n - 1|, reached at a corner."""
+        radius_squared = (self.size * self.pixel) ** 2 / 2
+        return radius_squared / (1 + math.sqrt(1 - radius_squared))
+
+
+@dataclass(frozen=True)
+class Pointing:
+    """What an image's header needs to know of its observation."""
+
+    right_ascension: float  # radians, J2000
+    declination: float
+    frequency: float  # the middle of the band, Hz
+    bandwidth: float
+    start: float = 0.0  # seconds since MJD 0, as in a Measurement Set
+    telescope: str = ""

@@ -1,0 +1,1 @@
+"""Everything durable: immutable objects in the store, and their names in the catalog."""

@@ -1,0 +1,157 @@
+"""What the catalog holds, and under which keys.
+
+    leader                  Leader       its version fences every commit of the coordinator
+    lease                   (empty)      rewritten by the leader's supervisor to show that it lives
+    nodes/NAME              Node
+    observations/NAME       Observation
+    chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
+    models/ID               StoredImage
+    runs/ID                 Run
+    queue/ID                (empty)      exists exactly while the run is queued or running
+    live/ID                 Live         how a pass is going; not durable work, and no promise
+    predicted/ID/UNIT       Receipt
+"""
+
+from dataclasses import dataclass, field
+from fractions import Fraction
+from typing import Any, Literal, TypeVar
+
+import msgspec
+
+from skyfacet.chunks import Tally
+from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.storage.store import Bytes, Ref
+
+T = TypeVar("T")
+RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
+
+
+@dataclass(frozen=True)
+class Leader:
+    epoch: int
+    node: str
+    engine: str  # host:port of this epoch's Ray head
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    host: str
+    pid: int  # of the supervisor
+    cores: int  # one gridder for each
+    gridder_memory: int  # the cap on each gridder, bytes
+    facet_memory: int  # the cap on the node's facet worker, bytes
+    url: str | None  # of its HTTP API
+    seen: float  # Unix time of its last report; for display and planning, never for safety
+    epoch: int = 0  # of the engine that it has joined
+
+
+@dataclass(frozen=True)
+class Recipe:
+    """All that is needed to generate a simulated observation again."""
+
+    preset: str
+    seed: int
+    options: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Observation:
+    name: str
+    id: str
+    owner: str
+    pointing: Pointing
+    fingerprint: str  # of the source: an ingest may be resumed only from the same one
+    state: Literal["open", "sealed"] = "open"
+    table: Ref | None = None  # each chunk's footprint and checksums; set by sealing
+    accepted: Tally = field(default_factory=Tally)  # set by sealing
+    recipe: Recipe | None = None
+    streamed: bool = False  # chunks are generated from the recipe when wanted, and not stored
+
+
+@dataclass(frozen=True)
+class StoredImage:
+    """An image as square tiles, row by row. A tile is a bare little-endian [y, x] array, padded
+    with zeros to the full tile size, so it is also a Zarr chunk. None is a tile of zeros."""
+
+    geometry: ImageGeometry
+    pointing: Pointing
+    tile: int
+    dtype: Literal["float32", "float64"]
+    tiles: tuple[Ref | None, ...]
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """A folded facet with its ledger, as one object."""
+
+    ref: Ref
+    units: int  # in its ledger
+    done: float  # their share of the pass's cost
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The predicted chunks of one unit, in the unit's order. Only these may be read."""
+
+    chunks: tuple[int, ...]
+    refs: tuple[Ref, ...]  # each a bare little-endian complex64 [row, channel] array
+    tally: Tally
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """Proof of what a complete run counted, and the names of its results."""
+
+    accepted: Tally  # by ingest
+    counted: tuple[Tally, ...]  # invert: by each facet; predict: one, over all receipts
+    image: StoredImage | None = None
+
+
+@dataclass(frozen=True)
+class Run:
+    id: str
+    owner: str
+    kind: Literal["invert", "predict"]
+    observation: Observation  # as sealed
+    plan: Ref
+    checkpoint_seconds: float
+    submitted: float  # Unix times, for display
+    model: Ref | None = None  # predict: the encoded StoredImage
+    state: RunState = "queued"
+    progress: float = 0.0  # committed work only; 1 only when complete
+    checkpoints: dict[int, Checkpoint] = field(default_factory=dict)  # by facet
+    manifest: Ref | None = None  # set in the commit that makes the run complete
+    started: float | None = None
+    finished: float | None = None
+    error: str | None = None
+    warnings: tuple[str, ...] = ()
+    statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory
+
+
+@dataclass(frozen=True)
+class Live:
+    streamed: float  # share of the pass that is in workers' memory; a fault may lower it
+    rate: float  # visibilities/s over the last few seconds
+    gridded: int  # visibilities so far in this epoch, replays included
+    waiting_for: str  # what holds the pass back, in a few words
+    updated: float
+    placement: dict[str, list[int]] = field(default_factory=dict)  # node name -> its facets
+
+
+def encode(record: object) -> bytes:
+    return msgspec.json.encode(record, enc_hook=_fraction_to_text)
+
+
+def decode(kind: type[T], data: Bytes) -> T:
+    return msgspec.json.decode(data, type=kind, dec_hook=_fraction_from_text)
+
+
+def _fraction_to_text(value: object) -> str:
+    if not isinstance(value, Fraction):
+        raise NotImplementedError(type(value))
+    return str(value)
+
+
+def _fraction_from_text(kind: type, text: Any) -> Fraction:
+    return Fraction(text)

@@ -1,0 +1,63 @@
+"""The store's contract: durable, immutable objects.
+
+No two writers ever put different bytes under one key, so a backend needs no conditional write.
+An object counts for nothing until the catalog names it.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Protocol
+
+import xxhash
+
+from skyfacet.errors import DamagedError, NotFoundError
+
+Bytes = bytes | bytearray | memoryview
+
+
+class Store(Protocol):
+    """Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever."""
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        """Write the parts as one object, which appears whole, and is durable on return."""
+
+    def get(self, key: str, length: int | None = None) -> memoryview:
+        """The object, or its first `length` bytes. Raises `NotFoundError`."""
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        """The keys below the folder `prefix`, which ends in a slash."""
+
+    def delete(self, key: str) -> None:
+        """Remove the object, if it is there."""
+
+
+@dataclass(frozen=True)
+class Ref:
+    """How the catalog names an object."""
+
+    key: str
+    size: int
+    checksum: str
+
+
+def checksum(*parts: Bytes) -> str:
+    digest = xxhash.xxh3_128()
+    for part in parts:
+        digest.update(part)
+    return digest.hexdigest()
+
+
+def write(store: Store, key: str, *parts: Bytes) -> Ref:
+    store.put(key, *parts)
+    return Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+
+
+def read(store: Store, ref: Ref) -> memoryview:
+    """The first `ref.size` bytes of the object, which must match the checksum."""
+    try:
+        data = store.get(ref.key, ref.size)
+    except NotFoundError:
+        raise DamagedError(f"The store has lost {ref.key}: restore it or make it again.") from None
+    if checksum(data) != ref.checksum:
+        raise DamagedError(f"The store has damaged {ref.key}: restore it or make it again.")
+    return data
