@@ -10,6 +10,7 @@
     queue/ID                (empty)      exists exactly while the run is queued or running
     live/ID                 Live         how a pass is going; not durable work, and no promise
     predicted/ID/UNIT       Receipt
+    sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
 """
 
 from dataclasses import dataclass, field

@@ -1,0 +1,73 @@
+"""Ledgers, which say what is inside a facet, and checkpoints, which keep the two together."""
+
+import secrets
+import struct
+from dataclasses import dataclass, field
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Tally
+from skyfacet.storage.records import decode, encode
+from skyfacet.storage.runs import folder
+from skyfacet.storage.store import Ref, Store, read, write
+
+_LENGTH = struct.Struct("<Q")
+_ALIGNMENT = 64
+
+
+@dataclass(eq=False)
+class Ledger:
+    """The units that a facet holds, and what they add up to."""
+
+    units: NDArray[np.bool_]  # [unit]
+    tally: Tally = field(default_factory=Tally)
+
+    @classmethod
+    def empty(cls, unit_count: int) -> Self:
+        return cls(np.zeros(unit_count, bool))
+
+    def __contains__(self, unit: int) -> bool:
+        return bool(self.units[unit])
+
+    def add(self, unit: int, tally: Tally) -> None:
+        self.units[unit] = True
+        self.tally += tally
+
+    def copy(self) -> "Ledger":
+        return Ledger(self.units.copy(), self.tally)
+
+
+@dataclass(frozen=True)
+class _Header:
+    shape: tuple[int, int]
+    unit_count: int
+    bitmap: bytes
+    tally: Tally
+
+
+def write_checkpoint(
+    store: Store, run_id: str, facet: int, ledger: Ledger, pixels: NDArray[np.float64]
+) -> Ref:
+    """One object, so that no crash can part a facet from its ledger.
+
+    It holds the length of a JSON header, the header, and little-endian float64 [y, x].
+    """
+    bitmap = np.packbits(ledger.units).tobytes()
+    rows, columns = pixels.shape
+    header = encode(_Header((rows, columns), len(ledger.units), bitmap, ledger.tally))
+    header += b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
+    key = f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}"
+    body = np.ascontiguousarray(pixels, "<f8").data.cast("B")
+    return write(store, key, _LENGTH.pack(len(header)), header, body)
+
+
+def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:
+    """The ledger and a view of the pixels, which may be read-only. Raises `DamagedError`."""
+    data = read(store, ref)
+    start = _LENGTH.size + _LENGTH.unpack_from(data)[0]
+    header = decode(_Header, data[_LENGTH.size : start])
+    units = np.unpackbits(np.frombuffer(header.bitmap, np.uint8), count=header.unit_count)
+    pixels = np.frombuffer(data, "<f8", offset=start).reshape(header.shape)
+    return Ledger(units.astype(bool), header.tally), pixels

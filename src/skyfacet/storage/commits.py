@@ -1,0 +1,144 @@
+"""The commit protocol: every change that a coordinator makes to a run.
+
+1. A worker writes an object under a key that no one else uses. It counts for nothing yet.
+2. The coordinator names it in the catalog, in one compare-and-swap that expects both the
+   version of `leader` that it was started with and the version of the run that it just read.
+   So a deposed coordinator commits nothing, and nothing follows a cancellation.
+3. Only when that commit is certain may the object that it replaced be deleted.
+
+A commit that raises `UnavailableError` may have happened, or may yet. The caller repeats the
+same call until it returns. Each call is idempotent, and returns only after moving the run's
+version on, which no earlier attempt can then match.
+"""
+
+import time
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import replace
+
+from skyfacet.errors import ConflictError
+from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
+from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, encode
+from skyfacet.storage.runs import ACTIVE, Runs, changes, ended, miscounts, receipt_key
+from skyfacet.storage.store import Ref, read
+
+MOST_RECEIPTS = MOST_KEYS - 2
+"""In one commit, which also expects `leader` and the run."""
+
+NEARLY_COMPLETE = 0.999
+MOST_WARNINGS = 100
+
+
+class DeposedError(Exception):
+    """Another coordinator leads now."""
+
+
+class RunEndedError(Exception):
+    """The run is complete, failed or cancelled, and takes no more commits."""
+
+
+def check_fence(catalog: Catalog, fence: int) -> None:
+    leader = catalog.get("leader")
+    if leader is None or leader.version != fence:
+        raise DeposedError
+
+
+class FencedRun:
+    """One coordinator's right to change one run. Make one commit at a time."""
+
+    def __init__(self, runs: Runs, run: Run, fence: int) -> None:
+        self.run = run
+        """The record as of the last commit that is certain."""
+        self._runs = runs
+        self._fence = fence
+
+    def start(self) -> None:
+        """Take the run over. From here on, `run` holds all that earlier epochs committed."""
+        self._commit(lambda run: replace(run, state="running", started=run.started or time.time()))
+
+    def name_checkpoint(self, facet: int, checkpoint: Checkpoint, facet_count: int) -> list[Ref]:
+        """Make this the facet's checkpoint, if it is worth more than the one that it has.
+
+        Returns the objects that are not named now and never will be, for `delete`.
+        """
+
+        def change(run: Run) -> Run:
+            named = run.checkpoints.get(facet)
+            if named and (checkpoint.done, checkpoint.units) <= (named.done, named.units):
+                return run
+            checkpoints = run.checkpoints | {facet: checkpoint}
+            share = sum(each.done for each in checkpoints.values()) / facet_count
+            return _advanced(replace(run, checkpoints=checkpoints), share)
+
+        rivals = {checkpoint, self.run.checkpoints.get(facet, checkpoint)}
+        self._commit(change)
+        return [each.ref for each in rivals - {self.run.checkpoints[facet]}]
+
+    def delete(self, superseded: Iterable[Ref]) -> None:
+        for ref in superseded:
+            self._runs.store.delete(ref.key)
+
+    def discard_checkpoint(self, damaged: Ref) -> None:
+        """Stop naming a checkpoint that cannot be read, and tell the user."""
+        warning = f"The store has damaged the checkpoint {damaged.key}, so its work is redone."
+
+        def change(run: Run) -> Run:
+            sound = {facet: each for facet, each in run.checkpoints.items() if each.ref != damaged}
+            if sound == run.checkpoints:
+                return run
+            warnings = (*run.warnings, warning)[-MOST_WARNINGS:]
+            return replace(run, checkpoints=sound, warnings=warnings)
+
+        self._commit(change)
+
+    def name_receipts(self, receipts: Mapping[int, Receipt], share: float) -> None:
+        """Make these units' chunks readable. `share` of the pass then has receipts.
+
+        A unit keeps its first receipt, so a chunk never changes once it could be read.
+        """
+        new = {receipt_key(self.run.id, unit): encode(each) for unit, each in receipts.items()}
+        self._commit(lambda run: _advanced(run, share), new)
+
+    def write_manifest(self, manifest: Manifest) -> Ref:
+        """Store the proof that a run is complete, if it is proof, and read it back."""
+        if problems := miscounts(self.run.kind, manifest):
+            raise ConflictError(problems[0])
+        ref = self._runs.write_document(self.run.id, "manifest", encode(manifest))
+        read(self._runs.store, ref)
+        return ref
+
+    def complete(self, manifest: Ref, statistics: dict[str, float]) -> None:
+        self._commit(
+            lambda run: replace(
+                ended(run, "complete"), progress=1.0, manifest=manifest, statistics=statistics
+            )
+        )
+
+    def fail(self, reason: str) -> None:
+        self._commit(lambda run: replace(ended(run, "failed"), error=reason))
+
+    def publish(self, live: Live) -> None:
+        """Say how the pass is going, unless it has ended. May overlap the other commits."""
+        catalog, queued = self._runs.catalog, f"queue/{self.run.id}"
+        if entry := catalog.get(queued):
+            expect = {"leader": self._fence, queued: entry.version}
+            catalog.commit(expect, {f"live/{self.run.id}": encode(live)})
+
+    def _commit(self, change: Callable[[Run], Run], new: Mapping[str, bytes] | None = None) -> None:
+        """Apply `change` to the record, and create those keys of `new` that do not exist."""
+        catalog, new = self._runs.catalog, dict(new or {})
+        while True:
+            run, version = self._runs.versioned(self.run.id)
+            if run.state not in ACTIVE:
+                raise RunEndedError
+            run = change(run)
+            put, delete = changes(run)
+            expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
+            if catalog.commit(expect, put | new, delete) is not None:
+                self.run = run
+                return
+            check_fence(catalog, self._fence)
+            new = {key: value for key, value in new.items() if catalog.get(key) is None}
+
+
+def _advanced(run: Run, share: float) -> Run:
+    return replace(run, progress=max(run.progress, min(share, NEARLY_COMPLETE)))

@@ -1,0 +1,227 @@
+"""Runs as their users see them: submit, cancel, read the results.
+
+What the coordinator writes while a run goes on is in `commits`.
+"""
+
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import lru_cache
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Tally
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
+from skyfacet.planning import Plan
+from skyfacet.storage.catalog import ABSENT, Catalog
+from skyfacet.storage.records import (
+    Live,
+    Manifest,
+    Observation,
+    Receipt,
+    Run,
+    RunState,
+    StoredImage,
+    decode,
+    encode,
+)
+from skyfacet.storage.store import Ref, Store, checksum, read, write
+
+ACTIVE: tuple[RunState, ...] = ("queued", "running")
+"""Every other state is final: the run's record and receipts never change again."""
+
+
+def folder(run_id: str) -> str:
+    """Where the store keeps everything that a run writes."""
+    return f"runs/{run_id}/"
+
+
+def receipt_key(run_id: str, unit: int) -> str:
+    return f"predicted/{run_id}/{unit:09d}"
+
+
+def ended(run: Run, state: RunState) -> Run:
+    """The record in a final state, which has no more use for checkpoints."""
+    return replace(run, state=state, finished=time.time(), checkpoints={})
+
+
+def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
+    """The keys to put and to delete, in one commit, to make `run` the record."""
+    put = {f"runs/{run.id}": encode(run)}
+    if run.state in ACTIVE:
+        return put, []
+    return put | {f"sweep/{run.id}": b""}, [f"queue/{run.id}", f"live/{run.id}"]
+
+
+def miscounts(kind: str, manifest: Manifest) -> list[str]:
+    """How a manifest fails to show that every accepted chunk was counted exactly once."""
+
+    def counts(tally: Tally) -> str:
+        weights = f" of weight {tally.weight_sum}" if kind == "invert" else ""
+        return f"{tally.chunks} chunks with {tally.visibilities} visibilities{weights}"
+
+    return [
+        f"{f'Facet {index}' if kind == 'invert' else 'The pass'} counted {counts(tally)}, "
+        f"but ingest accepted {counts(manifest.accepted)}."
+        for index, tally in enumerate(manifest.counted)
+        if counts(tally) != counts(manifest.accepted)
+    ]
+
+
+class Runs:
+    def __init__(self, catalog: Catalog, store: Store) -> None:
+        self.catalog = catalog
+        self.store = store
+        self._units_of_chunks = lru_cache(maxsize=8)(self._read_units_of_chunks)
+
+    def submit(
+        self,
+        id: str,
+        owner: str,
+        kind: Literal["invert", "predict"],
+        observation: Observation,
+        plan: Plan,
+        checkpoint_seconds: float,
+        model: StoredImage | None = None,
+    ) -> Run:
+        """Queue a run, durably. Submitting the same id again returns the run as it now stands."""
+        if observation.state != "sealed":
+            raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
+        if (kind == "predict") != (model is not None):
+            raise BadInputError("Give a model to predict from, and none to invert.")
+        if self.catalog.get(f"runs/{id}") is None:
+            plan_ref = self.write_document(id, "plan", plan.encode())
+            model_ref = self.write_document(id, "model", encode(model)) if model else None
+            run = Run(
+                id, owner, kind, observation, plan_ref, checkpoint_seconds, time.time(), model_ref
+            )
+            put = {f"runs/{id}": encode(run), f"queue/{id}": b""}
+            if self.catalog.commit({f"runs/{id}": ABSENT}, put) is not None:
+                return run
+        run = self.get(id)
+        if (run.owner, run.kind, run.observation.id) != (owner, kind, observation.id):
+            raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")
+        return run
+
+    def cancel(self, id: str) -> Run:
+        """End a run. This changes the record's version, so no commit under way can follow it."""
+        while True:
+            run, version = self.versioned(id)
+            if run.state == "cancelled":
+                return run
+            if run.state not in ACTIVE:
+                raise ConflictError(f"Run {id} cannot be cancelled: its state is {run.state}.")
+            run = ended(run, "cancelled")
+            if self.catalog.commit({f"runs/{id}": version}, *changes(run)) is not None:
+                return run
+
+    def get(self, id: str) -> Run:
+        return self.versioned(id)[0]
+
+    def versioned(self, id: str) -> tuple[Run, int]:
+        entry = self.catalog.get(f"runs/{id}")
+        if entry is None:
+            raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
+        return decode(Run, entry.value), entry.version
+
+    def all(self) -> list[Run]:
+        """Oldest first."""
+        runs = [decode(Run, entry.value) for entry in self.catalog.scan("runs/").values()]
+        return sorted(runs, key=lambda run: run.submitted)
+
+    def waiting(self) -> list[str]:
+        """The ids of queued and running runs, in the order that they were accepted."""
+        queue = self.catalog.scan("queue/")
+        return [key.removeprefix("queue/") for key in sorted(queue, key=lambda k: queue[k].version)]
+
+    def live(self, id: str) -> Live | None:
+        entry = self.catalog.get(f"live/{id}")
+        return decode(Live, entry.value) if entry else None
+
+    def plan(self, run: Run) -> Plan:
+        return Plan.decode(bytes(read(self.store, run.plan)))
+
+    def model(self, run: Run) -> StoredImage | None:
+        return decode(StoredImage, read(self.store, run.model)) if run.model else None
+
+    def manifest(self, run: Run) -> Manifest:
+        if run.manifest is None:
+            raise ConflictError(f"Run {run.id} has no result: its state is {run.state}.")
+        return decode(Manifest, read(self.store, run.manifest))
+
+    def receipts(self, run: Run) -> Iterator[tuple[int, Receipt]]:
+        """Each unit that has been predicted for good, with its receipt."""
+        for key, entry in self.catalog.scan(f"predicted/{run.id}/").items():
+            yield int(key.rpartition("/")[2]), decode(Receipt, entry.value)
+
+    def predicted(self, run: Run) -> list[int]:
+        """The chunks that can be read."""
+        return sorted(chunk for _, receipt in self.receipts(run) for chunk in receipt.chunks)
+
+    def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
+        """A whole, checksummed chunk as complex64 [row, channel], or None while it is absent."""
+        units = self._units_of_chunks(run.plan)
+        if not 0 <= index < len(units):
+            raise NotFoundError(f"Run {run.id} has chunks 0 to {len(units) - 1}, not {index}.")
+        entry = self.catalog.get(receipt_key(run.id, int(units[index])))
+        if entry is None:
+            return None
+        receipt = decode(Receipt, entry.value)
+        return read(self.store, receipt.refs[receipt.chunks.index(index)])
+
+    def verify(self, run: Run) -> list[str]:
+        """Read every result back, and check the counts. Returns a sentence for each problem."""
+        try:
+            manifest = self.manifest(run)
+        except (ConflictError, DamagedError) as error:
+            return [str(error)]
+        if run.kind == "predict":
+            tally = sum((receipt.tally for _, receipt in self.receipts(run)), Tally())
+            manifest = replace(manifest, counted=(tally,))
+        problems = miscounts(run.kind, replace(manifest, accepted=run.observation.accepted))
+        for ref in self._results(run):
+            try:
+                read(self.store, ref)
+            except DamagedError as error:
+                problems.append(str(error))
+        return problems
+
+    def write_document(self, id: str, name: str, data: bytes) -> Ref:
+        """Store a plan, model or manifest, under a key that depends on its content."""
+        return write(self.store, f"{folder(id)}{name}-{checksum(data)}", data)
+
+    def unswept(self) -> list[str]:
+        """The runs that have ended and may have left objects that nothing names."""
+        return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]
+
+    def sweep(self, id: str) -> None:
+        """Delete what an ended run does not name. That can no longer change, so anyone may."""
+        run = self.get(id)
+        if run.state in ACTIVE:
+            raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
+        try:
+            named = {ref.key for ref in self._results(run)}
+        except DamagedError:
+            pass  # Without its manifest we cannot tell results from orphans, so we keep both.
+        else:
+            named |= {ref.key for ref in (run.plan, run.model, run.manifest) if ref}
+            for key in [key for key in self.store.keys(folder(id)) if key not in named]:
+                self.store.delete(key)
+        self.catalog.commit({}, {}, [f"sweep/{id}"])
+
+    def _results(self, run: Run) -> Iterator[Ref]:
+        if run.kind == "predict":
+            for _, receipt in self.receipts(run):
+                yield from receipt.refs
+        elif run.manifest and (image := self.manifest(run).image):
+            yield from filter(None, image.tiles)
+
+    def _read_units_of_chunks(self, ref: Ref) -> NDArray[np.int32]:
+        plan = Plan.decode(bytes(read(self.store, ref)))
+        chunks = [plan.unit(unit) for unit in range(plan.unit_count)]
+        units = np.empty(sum(map(len, chunks)), np.int32)
+        for unit, indices in enumerate(chunks):
+            units[indices] = unit
+        return units
