@@ -1,14 +1,19 @@
 """The catalog's contract: a small, linearisable key-value map with compare-and-swap."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
+
+from skyfacet.errors import BadInputError
 
 ABSENT = 0
 """The version of a key that does not exist."""
 
 MOST_KEYS = 100
 """Keys that one commit may expect, and keys that it may change."""
+
+LARGEST_COMMIT = 8 * 2**20
+"""Bytes in all the values of one commit."""
 
 
 @dataclass(frozen=True)
@@ -36,3 +41,20 @@ class Catalog(Protocol):
         Returns the new version of the keys put, or None if an expectation failed. After an
         `UnavailableError` the commit may have happened, or may yet happen.
         """
+
+
+def check_commit(
+    expect: Mapping[str, int], put: Mapping[str, bytes], delete: Collection[str]
+) -> None:
+    """Hold every backend to etcd's limits, so that what works on a laptop works on a cluster."""
+    if max(len(expect), len(put) + len(delete)) > MOST_KEYS:
+        raise ValueError(f"A commit may expect {MOST_KEYS} keys, and change as many.")
+    if not put.keys().isdisjoint(delete):
+        raise ValueError("A commit may not both put and delete a key.")
+    if sum(map(len, put.values())) > LARGEST_COMMIT:
+        raise BadInputError("This is too large for the catalog: use fewer tiles or facets.")
+
+
+def key_range(prefix: str) -> tuple[bytes, bytes]:
+    """Bounds on the encoded keys that start with `prefix`. UTF-8 never has the byte 0xff."""
+    return prefix.encode(), prefix.encode() + b"\xff"

@@ -5,6 +5,7 @@
     nodes/NAME              Node
     observations/NAME       Observation
     chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
+    chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
     models/ID               StoredImage
     runs/ID                 Run
     queue/ID                (empty)      exists exactly while the run is queued or running

@@ -4,15 +4,18 @@ No two writers ever put different bytes under one key, so a backend needs no con
 An object counts for nothing until the catalog names it.
 """
 
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
 import xxhash
 
-from skyfacet.errors import DamagedError, NotFoundError
+from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 
 Bytes = bytes | bytearray | memoryview
+
+_KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 
 class Store(Protocol):
@@ -38,6 +41,13 @@ class Ref:
     key: str
     size: int
     checksum: str
+
+
+def check_key(key: str) -> str:
+    """Allow only keys that mean the same to every backend, and cannot lead out of a folder."""
+    if len(key) > 800 or not all(_KEY_PART.fullmatch(part) for part in key.split("/")):
+        raise BadInputError(f"{key!r} cannot name an object: use letters, digits, - and _.")
+    return key
 
 
 def checksum(*parts: Bytes) -> str:

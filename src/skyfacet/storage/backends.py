@@ -1,0 +1,55 @@
+"""Stores and catalogs by URL. Every worker imports this, so a backend is loaded only if used."""
+
+import os
+from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
+
+from skyfacet.errors import BadInputError
+from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.store import Store
+
+
+def open_store(url: str | os.PathLike[str]) -> Store:
+    """A path, file:///path, or s3://bucket[/prefix][?endpoint=http://host:port[,more]]."""
+    url = os.fspath(url)
+    scheme, separator, rest = url.partition("://")
+    if url and (not separator or (scheme == "file" and rest.startswith("/"))):
+        from skyfacet.storage.directory_store import DirectoryStore
+
+        return DirectoryStore(Path(rest or url))
+    if scheme == "s3":
+        from skyfacet.storage.s3_store import S3Store
+
+        parts = urlsplit(url)
+        options = dict(parse_qsl(parts.query))
+        endpoints = options.pop("endpoint").split(",") if "endpoint" in options else []
+        usable = all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints)
+        if parts.netloc and usable and not options:
+            return S3Store(parts.netloc, parts.path.strip("/"), endpoints)
+    raise BadInputError(
+        f"Give the store as a folder or as s3://bucket/prefix?endpoint=http://host:port, "
+        f"not {url!r}."
+    )
+
+
+def open_catalog(url: str) -> Catalog:
+    """sqlite:///path, etcd://host:port[,host:port...][/namespace], or unix:///path of a socket."""
+    scheme, _, rest = url.partition("://")
+    if scheme == "sqlite" and rest.startswith("/"):
+        from skyfacet.storage.sqlite_catalog import SqliteCatalog
+
+        return SqliteCatalog(Path(rest))
+    if scheme == "unix" and rest.startswith("/"):
+        from skyfacet.storage.catalog_socket import SocketCatalog
+
+        return SocketCatalog(Path(rest))
+    if scheme == "etcd":
+        from skyfacet.storage.etcd_catalog import EtcdCatalog
+
+        addresses, _, namespace = rest.partition("/")
+        members = addresses.split(",")
+        if all(member.rpartition(":")[2].isdigit() for member in members):
+            return EtcdCatalog(members, namespace.strip("/") or "skyfacet")
+    raise BadInputError(
+        f"Give the catalog as sqlite:///absolute/path or etcd://host:port,host:port, not {url!r}."
+    )

@@ -1,0 +1,102 @@
+"""The chunk table: what a sealed observation holds, in 80 bytes a chunk.
+
+The table is cut into pages, so that a gridder need not hold a vast observation's whole table.
+The catalog names the list of pages, which names each page, which names each chunk, all by checksum.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import FOOTPRINT, footprints
+from skyfacet.errors import BadInputError
+from skyfacet.sky import SPEED_OF_LIGHT
+from skyfacet.storage import records
+from skyfacet.storage.chunk_format import decode_chunk, head_size
+from skyfacet.storage.store import Bytes, Ref, Store, checksum, read, write
+
+ROW = np.dtype(
+    [
+        ("footprint", FOOTPRINT),
+        ("size", "<u4"),
+        ("weight_sum", "<f8"),
+        ("checksum", "V16"),
+        ("head_checksum", "V16"),
+    ]
+)
+
+PAGE_ROWS = 4096
+CACHED_PAGES = 32
+
+LONGEST_BASELINE = 1e12
+"""In metres and in wavelengths: beyond any telescope, and far from overflowing a footprint."""
+
+
+def describe(data: Bytes) -> np.void:
+    """The row for an encoded chunk. Raises `BadInputError` unless the chunk is fit to keep."""
+    chunk = decode_chunk(data)
+    chunk.check()
+    sampling = chunk.sampling
+    wavelengths_per_metre = float(sampling.frequencies.max()) / SPEED_OF_LIGHT
+    metres = float(np.abs(sampling.uvw).max())
+    if max(1, metres) * max(1, wavelengths_per_metre) > LONGEST_BASELINE:
+        raise BadInputError("Some baselines are absurdly long: give metres and hertz.")
+    if sampling.rows.min() < 0:
+        raise BadInputError("Give row numbers of 0 or more.")
+    fields = (
+        footprints(sampling.uvw, [sampling.frequencies])[0],
+        len(data),
+        chunk.weight_sum,
+        bytes.fromhex(checksum(data)),
+        bytes.fromhex(checksum(memoryview(data)[: head_size(*sampling.shape)])),
+    )
+    return np.array([fields], ROW)[0]
+
+
+def folder(observation_id: str) -> str:
+    """Where all of an observation's objects are."""
+    return f"observations/{observation_id}/"
+
+
+def chunk_ref(observation_id: str, index: int, row: np.void) -> Ref:
+    """The key holds the checksum, so two senders that disagree cannot overwrite each other."""
+    digest = row["checksum"].tobytes().hex()
+    key = f"{folder(observation_id)}chunks/{index // PAGE_ROWS}/{index}-{digest}"
+    return Ref(key, int(row["size"]), digest)
+
+
+def head_ref(observation_id: str, index: int, row: np.void) -> Ref:
+    """The start of the chunk, as far as the end of its sampling."""
+    size = head_size(int(row["footprint"]["rows"]), int(row["footprint"]["channels"]))
+    key = chunk_ref(observation_id, index, row).key
+    return Ref(key, size, row["head_checksum"].tobytes().hex())
+
+
+def write_table(store: Store, observation_id: str, rows: NDArray[np.void]) -> Ref:
+    def save(data: bytes) -> Ref:
+        return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
+
+    pages = [save(rows[i : i + PAGE_ROWS].tobytes()) for i in range(0, len(rows), PAGE_ROWS)]
+    return save(records.encode(pages))
+
+
+class ChunkTable:
+    """A stored table. Safe to share between threads."""
+
+    def __init__(self, store: Store, ref: Ref) -> None:
+        self._pages = records.decode(list[Ref], read(store, ref))
+        self._load = lru_cache(CACHED_PAGES)(lambda page: np.frombuffer(read(store, page), ROW))
+        self._length = sum(page.size for page in self._pages) // ROW.itemsize
+
+    def __getitem__(self, index: int) -> np.void:
+        if not 0 <= index < self._length:
+            raise IndexError(f"There is no chunk {index} among {self._length}.")
+        page, offset = divmod(index, PAGE_ROWS)
+        return self._load(self._pages[page])[offset]
+
+    def footprints(self) -> NDArray[np.void]:
+        out = np.empty(self._length, FOOTPRINT)
+        for number, page in enumerate(self._pages):
+            out[number * PAGE_ROWS : (number + 1) * PAGE_ROWS] = self._load(page)["footprint"]
+        return out

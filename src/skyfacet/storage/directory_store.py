@@ -1,0 +1,126 @@
+"""A store in a folder, on a local disk or a shared file system."""
+
+import os
+import shutil
+import time
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+
+from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.storage.store import Bytes, check_key
+
+SLACK_BYTES = 2 * 2**30
+"""Left free, or a tenth of a smaller disk, for the catalog and logs that may share it."""
+
+ABANDONED_SECONDS = 3600
+"""A temporary file this old has lost its writer. If not, that writer's put fails cleanly."""
+
+_MOST_KNOWN_FOLDERS = 4096
+
+
+class DirectoryStore:
+    def __init__(self, root: Path) -> None:
+        self._root = root.absolute()
+        self._incoming = self._root / ".incoming"  # no key starts with a dot
+        self._durable_folders: set[Path] = set()
+        self._next_sweep = 0.0
+        with self._unavailable_on_failure():
+            missing = [path for path in self._incoming.parents if not path.exists()]
+            self._incoming.mkdir(parents=True, exist_ok=True)
+            for folder in missing:
+                _sync_folder(folder.parent)
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        path = self._root / check_key(key)
+        temporary = self._incoming / uuid.uuid4().hex
+        with self._unavailable_on_failure():
+            self._sweep()
+            self._require_room(sum(memoryview(part).nbytes for part in parts))
+            try:
+                with temporary.open("xb") as file:
+                    file.writelines(parts)
+                    file.flush()
+                    os.fsync(file.fileno())
+                self._make_folder(path.parent)
+                temporary.replace(path)
+            except BaseException:
+                temporary.unlink(missing_ok=True)
+                raise
+            _sync_folder(path.parent)
+
+    def get(self, key: str, length: int | None = None) -> memoryview:
+        with self._unavailable_on_failure():
+            try:
+                file = (self._root / check_key(key)).open("rb")
+            except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
+                self._require_mounted()
+                raise NotFoundError(f"The store has no object {key}.") from None
+            with file:
+                size = os.fstat(file.fileno()).st_size
+                # NumPy neither clears the memory nor faults it in 4 KB at a time. A mapping
+                # would save the copy, but would turn a disk error into SIGBUS.
+                data = np.empty(size if length is None else min(size, length), np.uint8).data
+                return data[: file.readinto(data)]
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        top = self._root / check_key(prefix.removesuffix("/")) if prefix else self._root
+        with self._unavailable_on_failure():
+            self._require_mounted()
+            for path in top.rglob("*"):
+                if path.parent != self._incoming and path.is_file():
+                    yield path.relative_to(self._root).as_posix()
+
+    def delete(self, key: str) -> None:
+        with self._unavailable_on_failure():
+            self._require_mounted()
+            (self._root / check_key(key)).unlink(missing_ok=True)
+
+    def _make_folder(self, folder: Path) -> None:
+        """Sync the whole chain even if it exists: its maker may not have synced it yet."""
+        if folder == self._root or (folder in self._durable_folders and folder.is_dir()):
+            return
+        self._make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        _sync_folder(folder.parent)
+        if len(self._durable_folders) >= _MOST_KNOWN_FOLDERS:
+            self._durable_folders.clear()
+        self._durable_folders.add(folder)
+
+    def _require_room(self, size: int) -> None:
+        disk = shutil.disk_usage(self._root)
+        if disk.free - size < min(SLACK_BYTES, disk.total // 10):
+            raise UnavailableError("The store is full: free some space on its disk.", 5.0)
+
+    def _require_mounted(self) -> None:
+        """An empty mount point means that the store is away, not that its objects are lost."""
+        self._incoming.stat()
+
+    def _sweep(self) -> None:
+        if time.monotonic() < self._next_sweep:
+            return
+        self._next_sweep = time.monotonic() + ABANDONED_SECONDS / 10
+        for path in self._incoming.iterdir():
+            with suppress(FileNotFoundError):
+                if path.stat().st_mtime < time.time() - ABANDONED_SECONDS:
+                    path.unlink()
+
+    @contextmanager
+    def _unavailable_on_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise UnavailableError(
+                f"The store at {self._root} failed ({error.strerror}): check its disk.", 5.0
+            ) from error
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

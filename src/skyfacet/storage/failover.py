@@ -1,0 +1,46 @@
+"""Equivalent servers, of which one is used for as long as it works."""
+
+import random
+from collections.abc import Callable, Sequence
+from typing import Generic, TypeVar
+
+from tenacity import (
+    Retrying,
+    retry_if_exception_type,
+    stop_after_attempt,
+    stop_after_delay,
+    wait_random_exponential,
+)
+
+from skyfacet.errors import UnavailableError
+
+Server = TypeVar("Server")
+T = TypeVar("T")
+
+
+class Failover(Generic[Server]):
+    """A request fails by raising `UnavailableError`. Safe to share between threads."""
+
+    def __init__(self, servers: Sequence[Server], patience: float) -> None:
+        self._servers = servers
+        self._patience = patience
+        self._current = random.randrange(len(servers))  # spreads the processes over the servers
+
+    def once(self, request: Callable[[Server], T]) -> T:
+        """Ask the current server. If it fails, the next request goes to another."""
+        index = self._current
+        try:
+            return request(self._servers[index])
+        except UnavailableError:
+            if self._current == index:
+                self._current = (index + 1) % len(self._servers)
+            raise
+
+    def repeat(self, request: Callable[[Server], T]) -> T:
+        """Ask until one answers, or all have been tried and patience has run out."""
+        return Retrying(
+            retry=retry_if_exception_type(UnavailableError),
+            stop=stop_after_attempt(len(self._servers)) & stop_after_delay(self._patience),
+            wait=wait_random_exponential(multiplier=0.02, max=0.5),
+            reraise=True,
+        )(self.once, request)

@@ -1,0 +1,61 @@
+"""Images as checksummed square tiles, so that nobody need hold a whole one."""
+
+import uuid
+from collections.abc import Iterator
+from itertools import product
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.storage.records import StoredImage
+from skyfacet.storage.store import Ref, Store, read, write
+
+
+def write_tile(
+    store: Store,
+    prefix: str,
+    pixels: NDArray[np.floating[Any]],
+    tile: int,
+    dtype: Literal["float32", "float64"],
+) -> Ref:
+    """Store [y, x] pixels, padded with zeros to `tile` squared, under a new key in `prefix`."""
+    if pixels.ndim != 2 or max(pixels.shape) > tile:
+        raise BadInputError(f"Give a tile as [y, x], of at most {tile} pixels a side.")
+    if pixels.shape != (tile, tile):
+        pixels = np.pad(pixels, [(0, tile - side) for side in pixels.shape])
+    data = np.ascontiguousarray(pixels, _little_endian(dtype)).data.cast("B")
+    return write(store, f"{prefix.rstrip('/')}/{uuid.uuid4().hex}", data)
+
+
+def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray[np.floating[Any]]:
+    """What `pixels[y, x]` would give, reading one tile at a time."""
+    size, tile = image.geometry.size, image.tile
+    rows, columns = range(size)[y], range(size)[x]
+    if rows.step != 1 or columns.step != 1:
+        raise BadInputError("Ask for a region without a step.")
+    tiles_per_axis = -(-size // tile)
+    region = np.zeros((len(rows), len(columns)), image.dtype)
+    for (row, from_y, to_y), (column, from_x, to_x) in product(
+        _overlaps(rows, tile), _overlaps(columns, tile)
+    ):
+        if ref := image.tiles[row * tiles_per_axis + column]:
+            pixels = np.frombuffer(read(store, ref), _little_endian(image.dtype))
+            region[to_y, to_x] = pixels.reshape(tile, tile)[from_y, from_x]
+    return region
+
+
+def _overlaps(wanted: range, tile: int) -> Iterator[tuple[int, slice, slice]]:
+    """Along one axis: each tile that is wanted, which part of it, and where that part goes."""
+    start = wanted.start
+    while start < wanted.stop:
+        index, offset = divmod(start, tile)
+        length = min(tile - offset, wanted.stop - start)
+        done = start - wanted.start
+        yield index, slice(offset, offset + length), slice(done, done + length)
+        start += length
+
+
+def _little_endian(dtype: str) -> np.dtype[Any]:
+    return np.dtype(dtype).newbyteorder("<")

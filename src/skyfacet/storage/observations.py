@@ -1,0 +1,318 @@
+"""Observations: accepted chunk by chunk while open, then sealed and never changed.
+
+A chunk is accepted by a durable put and then a commit, which expects the observation to be
+unchanged and rewrites `chunks/ID/latest`. The commit that seals expects `latest` to be unchanged.
+So a chunk that races with sealing is either in the table or was never acknowledged.
+"""
+
+import re
+import uuid
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from fractions import Fraction
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Chunk, Sampling, Tally
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnavailableError,
+)
+from skyfacet.simulate import Simulation
+from skyfacet.sky import Pointing
+from skyfacet.storage import chunk_table
+from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
+from skyfacet.storage.chunk_format import decode_chunk, decode_sampling
+from skyfacet.storage.chunk_table import ROW, ChunkTable, chunk_ref, head_ref
+from skyfacet.storage.records import Observation, Recipe, decode, encode
+from skyfacet.storage.store import Bytes, Ref, Store, checksum, read
+
+MOST_CHUNKS = 10**9
+
+_NAME = re.compile(r"\w[\w.+-]{0,99}", re.ASCII)
+
+
+def check_name(name: str) -> None:
+    if not _NAME.fullmatch(name):
+        raise BadInputError(
+            f"{name[:120]!r} cannot name an observation: use up to 100 letters, digits and _ . + -,"
+            " starting with a letter or digit."
+        )
+
+
+@dataclass(frozen=True)
+class _Snapshot:
+    """An observation with the rows accepted so far, which stay true while `expect` holds."""
+
+    observation: Observation
+    rows: dict[int, bytes]  # in order of index; of no use once sealed
+    expect: dict[str, int]
+
+
+class Observations:
+    """Holds no state, so any number of processes may serve one observation at once."""
+
+    def __init__(self, catalog: Catalog, store: Store) -> None:
+        self._catalog = catalog
+        self._store = store
+
+    def get(self, name: str) -> Observation:
+        return self._load(name)[0]
+
+    def all(self) -> list[Observation]:
+        entries = self._catalog.scan("observations/")
+        return [decode(Observation, entry.value) for entry in entries.values()]
+
+    def open(
+        self,
+        name: str,
+        owner: str,
+        pointing: Pointing,
+        fingerprint: str,
+        recipe: Recipe | None = None,
+    ) -> Observation:
+        """Begin an ingest, or find one of the same source, which may already be sealed."""
+        angles = pointing.right_ascension, pointing.declination
+        if not np.isfinite([*angles, pointing.frequency, pointing.bandwidth, pointing.start]).all():
+            raise BadInputError("Give a finite phase centre, frequency, bandwidth and start time.")
+        identity = uuid.uuid4().hex
+        return self._create(
+            Observation(name, identity, owner, pointing, fingerprint, recipe=recipe)
+        )
+
+    def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
+        """A sealed observation whose chunks are generated whenever they are wanted."""
+        recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
+        simulation = _simulation(recipe)
+        return self._create(
+            Observation(
+                name,
+                uuid.uuid4().hex,
+                owner,
+                simulation.pointing,
+                fingerprint=f"streamed-{checksum(encode(recipe))}",
+                state="sealed",
+                accepted=simulation.tally(),
+                recipe=recipe,
+                streamed=True,
+            )
+        )
+
+    def accept(self, name: str, index: int, data: Bytes, observation_id: str | None = None) -> None:
+        """Keep an encoded chunk for good. Sending it again is harmless, and mends a damaged copy.
+
+        A sender that gives the id from `open` cannot stray into a later observation of that name.
+        """
+        if not 0 <= index < MOST_CHUNKS:
+            raise BadInputError(f"Number the chunks from 0 to at most {MOST_CHUNKS - 1}.")
+        observation, version = self._load(name, observation_id)
+        row = chunk_table.describe(data)
+        ref = chunk_ref(observation.id, index, row)
+        key = _row_key(observation.id, index)
+        if observation.state == "open" and self._catalog.get(key) is None:
+            self._store.put(ref.key, data)
+            expect = {_key(name): version, key: ABSENT}
+            put = {key: row.tobytes(), _latest_key(observation.id): b""}
+            if self._catalog.commit(expect, put) is not None:
+                return
+        try:
+            self._require_accepted(observation, index, ref)
+        except (ConflictError, NotFoundError):
+            self._store.delete(ref.key)  # the catalog can never come to name it
+            raise
+        try:
+            read(self._store, ref)
+        except DamagedError:
+            self._store.put(ref.key, data)
+
+    def received(self, name: str) -> list[int]:
+        """The indices of the chunks accepted so far, in order."""
+        snapshot = self._snapshot(name)
+        if snapshot.observation.state == "sealed":
+            return list(range(snapshot.observation.accepted.chunks))
+        return list(snapshot.rows)
+
+    def seal(self, name: str, chunk_count: int, observation_id: str | None = None) -> Observation:
+        """End the ingest, which must have delivered exactly the chunks 0 to `chunk_count` - 1."""
+        snapshot = self._snapshot(name, observation_id)
+        observation = snapshot.observation
+        if observation.state == "open":
+            observation = self._close(snapshot, chunk_count)
+        if observation.accepted.chunks != chunk_count:
+            raise ConflictError(
+                f"{name} was sealed with {observation.accepted.chunks} chunks, not {chunk_count}: "
+                "use another name."
+            )
+        self._clear_rows(observation.id)
+        return observation
+
+    def abandon(self, name: str) -> None:
+        """Discard an unfinished ingest, and free its name."""
+        observation, version = self._load(name)
+        if observation.state == "sealed" or not self._discard(observation, {_key(name): version}):
+            raise ConflictError(f"{name} is no longer being ingested, so it cannot be abandoned.")
+
+    def _create(self, wanted: Observation) -> Observation:
+        key = _key(wanted.name)
+        while (entry := self._catalog.get(key)) is None:
+            if self._catalog.commit({key: ABSENT}, {key: encode(wanted)}) is not None:
+                return wanted
+        found = decode(Observation, entry.value)
+        if (found.fingerprint, found.owner) != (wanted.fingerprint, wanted.owner):
+            raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
+        return found
+
+    def _load(self, name: str, observation_id: str | None = None) -> tuple[Observation, int]:
+        entry = self._catalog.get(_key(name))
+        if entry is None:
+            raise NotFoundError(f"There is no observation named {name}: ingest or simulate it.")
+        observation = decode(Observation, entry.value)
+        if observation_id not in (None, observation.id):
+            raise ConflictError(f"This ingest of {name} was abandoned: begin it again.")
+        return observation, entry.version
+
+    def _snapshot(self, name: str, observation_id: str | None = None) -> _Snapshot:
+        observation_id = observation_id or self.get(name).id
+        entries = self._catalog.scan(_rows_prefix(observation_id))
+        # Read after the scan: if it is open even now, nobody had begun to clear its rows.
+        observation, version = self._load(name, observation_id)
+        latest = entries.pop(_latest_key(observation_id), None)
+        return _Snapshot(
+            observation,
+            {int(key.rpartition("/")[2]): entry.value for key, entry in entries.items()},
+            {
+                _key(name): version,
+                _latest_key(observation_id): latest.version if latest else ABSENT,
+            },
+        )
+
+    def _require_accepted(self, observation: Observation, index: int, ref: Ref) -> None:
+        """Raise, unless the observation holds exactly this chunk at `index`."""
+        entry = self._catalog.get(_row_key(observation.id, index))
+        if entry:
+            row = np.frombuffer(entry.value, ROW)[0]
+        else:  # so it has been sealed or abandoned
+            observation, _ = self._load(observation.name, observation.id)
+            if observation.table is None or index >= observation.accepted.chunks:
+                raise ConflictError(f"{observation.name} is sealed: add data under a new name.")
+            row = ChunkTable(self._store, observation.table)[index]
+        if chunk_ref(observation.id, index, row) != ref:
+            raise ConflictError(
+                f"Chunk {index} of {observation.name} already holds other data: use a new name."
+            )
+
+    def _close(self, snapshot: _Snapshot, chunk_count: int) -> Observation:
+        observation, name = snapshot.observation, snapshot.observation.name
+        _require_exactly(name, list(snapshot.rows), chunk_count)
+        rows = np.frombuffer(b"".join(snapshot.rows.values()), ROW)
+        accepted = _tally(rows)
+        if accepted.weight_sum == 0:
+            if self._discard(observation, snapshot.expect):
+                raise BadInputError(
+                    f"Every visibility of {name} is flagged or has no weight, so nothing was kept: "
+                    "check the flags and weights."
+                )
+        else:
+            table = chunk_table.write_table(self._store, observation.id, rows)
+            sealed = replace(observation, state="sealed", table=table, accepted=accepted)
+            if self._catalog.commit(snapshot.expect, {_key(name): encode(sealed)}) is not None:
+                return sealed
+        # Another sealer, an abandonment or one chunk too many came first. Each ends a new attempt.
+        return self.seal(name, chunk_count, observation.id)
+
+    def _discard(self, observation: Observation, expect: dict[str, int]) -> bool:
+        if self._catalog.commit(expect, {}, [_key(observation.name)]) is None:
+            return False
+        self._clear_rows(observation.id)
+        with suppress(UnavailableError):  # what is left costs only space
+            for key in list(self._store.keys(chunk_table.folder(observation.id))):
+                self._store.delete(key)
+        return True
+
+    def _clear_rows(self, observation_id: str) -> None:
+        with suppress(UnavailableError):  # what is left costs only space
+            keys = list(self._catalog.scan(_rows_prefix(observation_id)))
+            for start in range(0, len(keys), MOST_KEYS):
+                self._catalog.commit({}, {}, keys[start : start + MOST_KEYS])
+
+
+class ChunkSource:
+    """A sealed observation's chunks, checksummed or generated. Safe to share between threads."""
+
+    def __init__(self, store: Store, observation: Observation) -> None:
+        if observation.state != "sealed":
+            raise ConflictError(f"{observation.name} is not all here yet: finish its ingest first.")
+        self._store = store
+        self._observation = observation
+        recipe = observation.recipe
+        self._generator = _simulation(recipe) if recipe and observation.streamed else None
+
+    def footprints(self) -> NDArray[np.void]:
+        return (self._generator or self._table).footprints()
+
+    def chunk(self, index: int) -> Chunk:
+        if self._generator:
+            return self._generator.chunk(index)
+        ref = chunk_ref(self._observation.id, index, self._table[index])
+        return decode_chunk(read(self._store, ref))
+
+    def sampling(self, index: int) -> Sampling:
+        if self._generator:
+            return self._generator.sampling(index)
+        ref = head_ref(self._observation.id, index, self._table[index])
+        return decode_sampling(read(self._store, ref))
+
+    @cached_property
+    def _table(self) -> ChunkTable:
+        assert self._observation.table is not None
+        return ChunkTable(self._store, self._observation.table)
+
+
+def _require_exactly(name: str, indices: list[int], chunk_count: int) -> None:
+    if chunk_count < 1:
+        raise BadInputError("An observation needs at least one chunk.")
+    if indices and indices[-1] >= chunk_count:
+        raise ConflictError(
+            f"{name} has accepted chunk {indices[-1]}: seal it with more than {chunk_count} chunks."
+        )
+    if len(indices) < chunk_count:
+        first = next((i for i, index in enumerate(indices) if i != index), len(indices))
+        raise ConflictError(
+            f"{name} lacks {chunk_count - len(indices)} of its {chunk_count} chunks, "
+            f"starting with chunk {first}: send them first."
+        )
+
+
+def _tally(rows: NDArray[np.void]) -> Tally:
+    shapes = rows["footprint"]
+    return Tally(
+        chunks=len(rows),
+        visibilities=int(shapes["rows"].astype(np.int64) @ shapes["channels"]),
+        weight_sum=sum(map(Fraction, rows["weight_sum"].tolist()), Fraction(0)),
+    )
+
+
+def _simulation(recipe: Recipe) -> Simulation:
+    return Simulation(recipe.preset, recipe.seed, **recipe.options)
+
+
+def _key(name: str) -> str:
+    check_name(name)
+    return f"observations/{name}"
+
+
+def _rows_prefix(observation_id: str) -> str:
+    return f"chunks/{observation_id}/"
+
+
+def _row_key(observation_id: str, index: int) -> str:
+    return f"{_rows_prefix(observation_id)}{index:09d}"
+
+
+def _latest_key(observation_id: str) -> str:
+    return f"{_rows_prefix(observation_id)}latest"
