@@ -8,7 +8,7 @@ from itertools import pairwise
 from typing import Self
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.sky import SPEED_OF_LIGHT
@@ -118,16 +118,32 @@ def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
 
 def footprints(uvw: NDArray[np.float64], bands: list[NDArray[np.float64]]) -> NDArray[np.void]:
     """The footprint of these rows in each of several blocks of frequencies."""
-    folded = uvw.T * fold_signs(uvw)
-    box = np.stack([folded.min(axis=1), folded.max(axis=1)])
-    ends = np.array([(band.min(), band.max()) for band in bands]) / SPEED_OF_LIGHT
-    corners = ends[:, :, None, None] * box
-    out = np.empty(len(bands), FOOTPRINT)
-    out["low"] = np.nextafter(corners.min(axis=(1, 2)).astype(np.float32), -np.inf)
-    out["high"] = np.nextafter(corners.max(axis=(1, 2)).astype(np.float32), np.inf)
-    out["track"] = np.abs(folded[:2]).sum(axis=0).mean() * (ends[:, 1] - ends[:, 0])
-    out["rows"] = len(uvw)
-    out["channels"] = [len(band) for band in bands]
+    return spread_over_bands(*folded_extent(uvw), len(uvw), bands)
+
+
+def folded_extent(uvw: NDArray[np.float64]) -> tuple[NDArray[np.float64], float]:
+    """The folded rows' box as [(low, high), 3], and their mean |u| + |v|, in metres."""
+    folded = np.multiply(uvw.T, fold_signs(uvw), order="C")
+    box = np.array([folded.min(axis=1), folded.max(axis=1)])
+    return box, float(np.abs(folded[:2]).sum()) / len(uvw)
+
+
+def spread_over_bands(
+    boxes: NDArray[np.float64],
+    lengths: ArrayLike,
+    rows: ArrayLike,
+    bands: list[NDArray[np.float64]],
+) -> NDArray[np.void]:
+    """Footprints as [..., band], from the `folded_extent` and row count of any number of groups."""
+    out = np.empty((*boxes.shape[:-2], len(bands)), FOOTPRINT)
+    low, high = boxes[..., 0, :], boxes[..., 1, :]
+    for index, band in enumerate(bands):
+        least, most = float(band.min()) / SPEED_OF_LIGHT, float(band.max()) / SPEED_OF_LIGHT
+        own = out[..., index]
+        own["low"] = np.nextafter(np.minimum(low * least, low * most).astype(np.float32), -np.inf)
+        own["high"] = np.nextafter(np.maximum(high * least, high * most).astype(np.float32), np.inf)
+        own["track"] = np.multiply(lengths, most - least)
+        own["rows"], own["channels"] = rows, len(band)
     return out
 
 
@@ -163,11 +179,14 @@ def partition_rows(uvw: NDArray[np.float64], most_rows: int) -> Iterator[NDArray
         if len(rows) > most_rows:
             groups = math.ceil(len(rows) / most_rows)
             cut = len(rows) * (groups // 2) // groups
-            halves = np.split(np.argpartition(along, cut), [cut])
+            # Ties go by row order. argpartition's would depend on the processor.
+            pivot = np.partition(along, cut)[cut]
+            lower = along < pivot
+            lower[np.flatnonzero(along == pivot)[: cut - np.count_nonzero(lower)]] = True
         elif sides.max() > widest > 0 and len(rows) > max(1, most_rows // 16):
             lower = along < (float(along.min()) + float(along.max())) / np.float64(2)
-            halves = [np.flatnonzero(lower), np.flatnonzero(~lower)]
         else:
-            yield np.sort(rows)
+            yield rows
             continue
+        halves = [np.flatnonzero(lower), np.flatnonzero(~lower)]
         stack += [(rows[half], points.take(half, axis=1)) for half in reversed(halves)]

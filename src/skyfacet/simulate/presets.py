@@ -1,0 +1,119 @@
+"""The named observations, and the options that shrink or grow them."""
+
+import math
+from dataclasses import dataclass, replace
+from typing import Any, Literal
+
+from skyfacet.errors import BadInputError
+
+
+@dataclass(frozen=True)
+class Preset:
+    """The figures that an observation must have. The array and the pixel scale follow from them."""
+
+    antennas: int
+    channels: int
+    dumps: int
+    size: int
+    field: float = 30.0  # degrees across, or less where that already gives `w_depth`
+    w_depth: float = 32.0
+    density_ratio: float = 50.0
+    reach: float = 0.9  # the longest baseline, as a share of the way to the grid's edge
+    core: float = 0.0  # the share of antennas in a tight core
+    elongation: float = 1.0  # of the array, north to south
+    frequency: float = 1.2e9  # the middle of the band, Hz
+    bandwidth: float = 0.32  # as a share of `frequency`
+    hours: float = 4.0
+    declination: float = -50.0  # degrees
+    sky: Literal["test pattern", "showpiece"] = "test pattern"
+    sources: int = 10  # point sources
+    extended: int = 2  # Gaussian sources placed at random
+    noise: float = 1.0  # Jy, in each of the real and imaginary parts of a sample of weight 1
+    flagged: float = 0.0  # the share of samples
+    uneven_weights: bool = False
+    streams: bool = False  # a worker must be able to make one chunk without sorting every row
+
+
+_STANDIN = Preset(antennas=200, channels=1600, dumps=64, size=8192)
+
+PRESETS = {
+    "demo": Preset(
+        antennas=96,
+        channels=64,
+        dumps=12,
+        size=768,
+        field=2.0,
+        density_ratio=25.0,
+        hours=6.0,
+        sky="showpiece",
+        sources=60,
+        extended=0,
+        noise=0.5,
+    ),
+    "standin": _STANDIN,
+    "cored": Preset(
+        antennas=200,
+        channels=800,
+        dumps=32,
+        size=4096,
+        field=2.0,
+        density_ratio=1.5e4,
+        core=0.7,
+        flagged=0.1,
+        uneven_weights=True,
+    ),
+    "wide": Preset(
+        antennas=200,
+        channels=256,
+        dumps=40,
+        size=4096,
+        field=30.5,
+        w_depth=math.inf,
+        elongation=1.2,
+        frequency=150e6,
+        declination=35.0,
+    ),
+    "karoo": replace(
+        _STANDIN,
+        antennas=2000,
+        channels=16000,
+        size=65536,
+        sources=8,
+        extended=0,
+        noise=0.0,
+        streams=True,
+    ),
+}
+
+OPTIONS: dict[str, tuple[type, float, float]] = {
+    "antennas": (int, 3, 4096),
+    "channels": (int, 1, 65536),
+    "dumps": (int, 1, 20000),
+    "size": (int, 32, 2**18),
+    "field": (float, 1e-4, 75),
+    "w_depth": (float, 1e-3, 1e5),
+    "density_ratio": (float, 1, 1e7),
+    "reach": (float, 0.01, 4),
+    "bandwidth": (float, 1e-6, 0.6),
+    "hours": (float, 1e-3, 12),
+    "sources": (int, 0, 1000),
+    "extended": (int, 0, 1000),
+    "noise": (float, 0, 1e6),
+    "flagged": (float, 0, 1),
+}
+"""The fields of a preset that a user may set: each one's type, least and greatest value."""
+
+
+def configure(name: str, options: dict[str, float]) -> Preset:
+    if name not in PRESETS:
+        raise BadInputError(f"There is no preset {name!r}: choose from {', '.join(PRESETS)}.")
+    changes: dict[str, Any] = {"w_depth": math.inf} if "field" in options else {}
+    for option, value in options.items():
+        if option not in OPTIONS:
+            raise BadInputError(f"There is no option {option!r}: choose from {', '.join(OPTIONS)}.")
+        kind, least, most = OPTIONS[option]
+        if not least <= value <= most or kind(value) != value:
+            number = "whole number" if kind is int else "number"
+            raise BadInputError(f"Set {option} to a {number} from {least:g} to {most:g}.")
+        changes[option] = kind(value)
+    return replace(PRESETS[name], **changes)

@@ -1,0 +1,168 @@
+"""A preset and a seed, as an observation that can be read in any order."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from fractions import Fraction
+from functools import cached_property
+from itertools import product
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import (
+    Chunk,
+    Sampling,
+    Tally,
+    channel_blocks,
+    folded_extent,
+    rows_per_chunk,
+    spread_over_bands,
+)
+from skyfacet.errors import BadInputError
+from skyfacet.simulate import arrays, scenes
+from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups
+from skyfacet.simulate.presets import configure
+from skyfacet.simulate.receivers import Receivers
+from skyfacet.simulate.skies import Sky
+from skyfacet.sky import SPEED_OF_LIGHT, Pointing
+
+# The field crosses the meridian at the middle of the observation, 2000-03-21 00:00 UT.
+_TRANSIT = 51624 * 86400.0  # seconds since MJD 0
+_GREENWICH_SIDEREAL_TIME = math.radians(178.82)
+
+_MOST_ROWS_TO_SORT = 2**22
+_DUMP_VISIBILITIES = 2**22
+
+
+@dataclass(frozen=True)
+class Dump:
+    """Consecutive rows of the time-ordered Measurement Set: one dump, or a part of a large one."""
+
+    time: NDArray[np.float64]  # [row], seconds since MJD 0
+    antenna1: NDArray[np.int32]
+    antenna2: NDArray[np.int32]
+    uvw: NDArray[np.float64]  # [row, 3], metres
+    visibilities: NDArray[np.complex64]  # [row, channel]
+    weights: NDArray[np.float32]  # [row, channel], or [row, 1]; 0 where flagged
+
+
+class Simulation:
+    """An observation that exists only as a recipe. Threads may share one."""
+
+    def __init__(self, /, preset: str, seed: int, **options: float) -> None:
+        if seed < 0:
+            raise BadInputError("Give a seed that is a whole number, 0 or more.")
+        self.preset = figures = configure(preset, options)
+        array_rng, sky_rng, receiver_rng = np.random.default_rng(seed).spawn(3)
+
+        duration, bandwidth = figures.hours * 3600, figures.bandwidth * figures.frequency
+        self._seconds = duration * _centres(figures.dumps)
+        self.interval = duration / figures.dumps
+        self.frequencies = figures.frequency + bandwidth * _centres(figures.channels)
+        self.pointing = Pointing(
+            right_ascension=_GREENWICH_SIDEREAL_TIME + arrays.LONGITUDE,
+            declination=math.radians(figures.declination),
+            frequency=figures.frequency,
+            bandwidth=bandwidth,
+            start=_TRANSIT + float(self._seconds[0]),
+            telescope="Karoo Ridge",
+        )
+        self.tracks, self.image = arrays.design(figures, self.frequencies, self._seconds, array_rng)
+        self.antenna_positions = self.tracks.itrf()
+        self.sky = Sky(self.image, scenes.populate(figures, sky_rng))
+        self.visibilities = self.tracks.rows * figures.channels
+        self._receivers = Receivers(figures, self.tracks, receiver_rng)
+        self._bands = channel_blocks(self.frequencies)
+
+    @property
+    def chunk_count(self) -> int:
+        return len(self._groups) * len(self._bands)
+
+    def sampling(self, index: int) -> Sampling:
+        if not 0 <= index < self.chunk_count:
+            raise IndexError(f"There is no chunk {index} among {self.chunk_count}.")
+        group, band = divmod(int(index), len(self._bands))
+        return self._sample(self._groups.rows(group), self._bands[band])
+
+    def chunk(self, index: int) -> Chunk:
+        return self._observe(self.sampling(index))
+
+    def footprints(self) -> NDArray[np.void]:
+        """Every chunk's FOOTPRINT, without generating any."""
+        count = len(self._groups)
+        boxes, lengths, rows = np.empty((count, 2, 3)), np.empty(count), np.empty(count, np.int64)
+        for group, (uvw, rows[group]) in enumerate(self._groups.outlines()):
+            boxes[group], lengths[group] = folded_extent(uvw)
+        bands = [self.frequencies[band] for band in self._bands]
+        return spread_over_bands(boxes, lengths, rows, bands).ravel()
+
+    def tally(self) -> Tally:
+        """What ingest would accept."""
+        weight_sum = Fraction(self.visibilities)
+        if not self._receivers.unit_weights:
+            weight_sum = Fraction(0)
+            for group, band in product(range(len(self._groups)), self._bands):
+                weights = self._receivers.weights(self._groups.rows(group), band)
+                weight_sum += Fraction(float(weights.sum(dtype=np.float64)))
+        return Tally(self.chunk_count, self.visibilities, weight_sum)
+
+    def describe(self) -> dict[str, float]:
+        """The figures that make an observation hard, measured from its tracks."""
+        longest, deepest = np.array(self.tracks.extent) * self.frequencies[-1] / SPEED_OF_LIGHT
+        return {
+            "visibilities": self.visibilities,
+            "size": self.image.size,
+            "field_degrees": math.degrees(self.image.size * self.image.pixel),
+            "pixel_arcseconds": math.degrees(self.image.pixel) * 3600,
+            "longest_baseline_metres": self.tracks.extent[0],
+            "reach": float(2 * longest * self.image.pixel),
+            "density_ratio": self.tracks.density_ratio(self.frequencies),
+            "w_depth": float(deepest * self.image.depth),
+        }
+
+    def model(self, y: slice, x: slice) -> NDArray[np.float32]:
+        """A region of the true sky, in Jy/pixel."""
+        return self.sky.model(y, x)
+
+    def dumps(self) -> Iterator[Dump]:
+        """The same data as the chunks, in time order."""
+        count, step = self.tracks.baselines, _DUMP_VISIBILITIES // len(self.frequencies)
+        for dump, start in product(range(self.tracks.dumps), range(0, count, step)):
+            baselines = np.arange(start, min(start + step, count))
+            rows = dump * count + baselines
+            parts = [self._observe(self._sample(rows, band)) for band in self._bands]
+            weights = [part.weights for part in parts]
+            antenna1, antenna2 = self.tracks.pairs[:, baselines].astype(np.int32)
+            yield Dump(
+                time=np.full(len(rows), _TRANSIT + self._seconds[dump]),
+                antenna1=antenna1,
+                antenna2=antenna2,
+                uvw=parts[0].sampling.uvw,
+                visibilities=np.hstack([part.visibilities for part in parts]),
+                weights=weights[0] if self._receivers.unit_weights else np.hstack(weights),
+            )
+
+    @cached_property
+    def _groups(self) -> Groups:
+        channels = max(band.stop - band.start for band in self._bands)
+        most_rows = rows_per_chunk(channels, self.visibilities)
+        if self.preset.streams or self.tracks.rows > _MOST_ROWS_TO_SORT:
+            cell = SPEED_OF_LIGHT / self.frequencies[-1] / (self.image.size * self.image.pixel)
+            return BaselineGroups(self.tracks, most_rows, cell)
+        return RowGroups(self.tracks, most_rows)
+
+    def _sample(self, rows: NDArray[np.int64], band: slice) -> Sampling:
+        return Sampling(self.tracks.uvw(rows), self.frequencies[band].copy(), rows, band.start)
+
+    def _observe(self, sampling: Sampling) -> Chunk:
+        band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
+        visibilities = self.sky.visibilities(sampling.uvw, sampling.frequencies)
+        weights = self._receivers.weights(sampling.rows, band)
+        self._receivers.corrupt(visibilities, weights, sampling.rows, band)
+        return Chunk(sampling, visibilities, weights)
+
+
+def _centres(count: int) -> NDArray[np.float64]:
+    """The middles of `count` equal parts of -1/2 to 1/2."""
+    return (np.arange(count) + 0.5) / count - 0.5

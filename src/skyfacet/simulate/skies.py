@@ -1,0 +1,122 @@
+"""Skies of points and Gaussians, and their visibilities."""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
+
+SOURCE = np.dtype(
+    [
+        ("y", "f8"),  # in pixels; a point lies on a whole pixel
+        ("x", "f8"),
+        ("flux", "f8"),  # Jy, the same at every frequency
+        ("major", "f8"),  # standard deviations in pixels; both 0 for a point
+        ("minor", "f8"),
+        ("angle", "f8"),  # of the major axis, in radians from +x towards +y
+    ]
+)
+
+_GAUSSIAN_REACH = 6  # standard deviations that the model draws
+_RESOLVED_OUT = 100.0  # an envelope's exponent stops here, short of slow subnormal numbers
+_BATCH = 2048  # rows x sources whose factors stay in the cache together
+
+
+@dataclass(frozen=True)
+class Sky:
+    image: ImageGeometry
+    sources: NDArray[np.void]  # of SOURCE
+
+    @property
+    def points(self) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64]]:
+        """The point sources' (y, x, fluxes), as the reference takes them."""
+        points = self.sources[self.sources["major"] == 0]
+        return points["y"].astype(np.int64), points["x"].astype(np.int64), points["flux"]
+
+    def model(self, y: slice, x: slice) -> NDArray[np.float32]:
+        """A region of the sky in Jy/pixel."""
+        ys, xs = np.arange(self.image.size)[y], np.arange(self.image.size)[x]
+        pixels = np.zeros((len(ys), len(xs)), np.float32)
+        for y0, x0, flux, major, minor, angle in self.sources.tolist():
+            near_y = np.flatnonzero(np.abs(ys - y0) <= _GAUSSIAN_REACH * major)
+            near_x = np.flatnonzero(np.abs(xs - x0) <= _GAUSSIAN_REACH * major)
+            if major:
+                offsets = (xs[near_x] - x0 + 1j * (ys[near_y, None] - y0)) * np.exp(-1j * angle)
+                shape = np.exp(-((offsets.real / major) ** 2 + (offsets.imag / minor) ** 2) / 2)
+                flux = flux * shape / (2 * np.pi * major * minor)
+            pixels[np.ix_(near_y, near_x)] += flux
+        return pixels
+
+    def visibilities(
+        self, uvw: NDArray[np.float64], frequencies: NDArray[np.float64]
+    ) -> NDArray[np.complex64]:
+        """[row, channel] for a narrow block of evenly spaced channels.
+
+        Along a row, a source's term is first x ratio^channel. Writing channel = a B + b, that is
+        (first x ratio^(a B)) x ratio^b, so the sum over sources is a small matrix product,
+        [a, source] @ [source, b]. It is formed in complex128 and rounded once.
+        """
+        count = len(frequencies)
+        fine = 2 ** round(math.log2(count) / 2)
+        coarse = math.ceil(count / fine)
+        first, ratio = self._progressions(uvw, frequencies)
+        out = np.empty((len(uvw), count), np.complex64)
+        batch = 1 + _BATCH // max(len(self.sources), 12)
+        for start in range(0, len(uvw), batch):
+            rows = slice(start, start + batch)
+            by_b, leap = _powers(1, ratio[rows], fine)
+            by_a, _ = _powers(first[rows], leap, coarse)
+            sums = by_a.transpose(1, 0, 2) @ by_b.transpose(1, 2, 0)
+            out[rows] = sums.reshape(len(sums), -1)[:, :count]
+        return out
+
+    def _progressions(
+        self, uvw: NDArray[np.float64], frequencies: NDArray[np.float64]
+    ) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
+        """Each [row, source] term in the first channel, and its ratio from channel to channel."""
+        sources, size, pixel = self.sources, self.image.size, self.image.pixel
+        per_metre = frequencies / SPEED_OF_LIGHT
+        start, middle = per_metre[0], per_metre.mean()
+        step = (per_metre[-1] - start) / max(1, len(per_metre) - 1)
+        l, m = (size / 2 - sources["x"]) * pixel, (sources["y"] - size / 2) * pixel
+        n = np.sqrt(1 - l**2 - m**2)
+        delays = uvw @ np.stack([l, m, -(l**2 + m**2) / (1 + n)])
+        first, ratio = _phasors(delays * start) * sources["flux"], _phasors(delays * step)
+        if not sources["major"].any():
+            return first, ratio
+
+        # A Gaussian is flat on the sphere's tangent plane, and its envelope exp(-q f^2) is
+        # continued along its tangent at the block's middle, which keeps the progression geometric.
+        exponent = np.zeros(delays.shape)
+        for width, turn in (("major", 0), ("minor", np.pi / 2)):
+            dl, dm = -np.cos(sources["angle"] + turn), np.sin(sources["angle"] + turn)
+            axis = np.stack([dl, dm, -(l * dl + m * dm) / n]) * sources[width] * pixel
+            exponent += 2 * (uvw @ (np.pi * middle * axis)) ** 2
+        exponent = np.minimum(exponent, _RESOLVED_OUT)
+        first *= np.exp(exponent * (1 - 2 * start / middle))
+        ratio *= np.exp(exponent * (-2 * step / middle))
+        return first, ratio
+
+
+def _phasors(turns: NDArray[np.float64]) -> NDArray[np.complex128]:
+    """exp(2 pi i turns) by the half-angle tangent, which NumPy vectorises, unlike the sine."""
+    tangent = np.tan(np.pi * (turns - np.rint(turns)))
+    scale = 2 / (1 + tangent**2)
+    out = np.empty(turns.shape, np.complex128)
+    out.real, out.imag = scale - 1, scale * tangent
+    return out
+
+
+def _powers(
+    first: Any, ratio: NDArray[np.complex128], count: int
+) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
+    """first x ratio^k as [k, ...] by doubling, and ratio^count if count is a power of two."""
+    out = np.empty((count, *ratio.shape), np.complex128)
+    out[0], done = first, 1
+    while done < count:
+        np.multiply(out[: min(done, count - done)], ratio, out=out[done : 2 * done])
+        done, ratio = 2 * done, ratio * ratio
+    return out, ratio
