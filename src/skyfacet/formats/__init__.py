@@ -1,0 +1,1 @@
+"""The files that astronomers exchange: Measurement Sets, FITS images and Zarr groups."""

@@ -1,0 +1,183 @@
+"""FITS images with WSClean's header, written and read a piece at a time."""
+
+import math
+import os
+import warnings
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from datetime import datetime, timedelta
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+from astropy.coordinates import angular_separation
+from astropy.io import fits
+from astropy.utils.exceptions import AstropyWarning
+from astropy.wcs import WCS
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.output import Piece, atomic_output, covering
+from skyfacet.sky import ImageGeometry, Pointing
+
+_RECORD_BYTES = 2880
+_MJD_ZERO = datetime(1858, 11, 17)
+_PIXELS_PER_READ = 2**22
+_CENTRE_TOLERANCE = 0.01  # pixels: enough for a header that rounds its degrees
+_SCALE_TOLERANCE = 1e-9
+
+
+def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
+    """The FITS keywords that place a dirty image on the sky, in frequency and in time."""
+    scale, centre = math.degrees(geometry.pixel), geometry.size / 2 + 1
+    axes = [
+        ("RA---SIN", centre, math.degrees(pointing.right_ascension), -scale, "deg"),
+        ("DEC--SIN", centre, math.degrees(pointing.declination), scale, "deg"),
+        ("FREQ", 1.0, pointing.frequency, pointing.bandwidth or 1.0, "Hz"),  # WCS forbids 0
+        ("STOKES", 1.0, 1.0, 1.0, ""),
+    ]
+    start = _MJD_ZERO + timedelta(seconds=pointing.start)
+    keywords: dict[str, str | float] = {
+        "BUNIT": "JY/BEAM",
+        "BTYPE": "Intensity",
+        "ORIGIN": "Skyfacet",
+        "TELESCOP": pointing.telescope.encode("ascii", "replace").decode(),
+        "DATE-OBS": start.isoformat(timespec="milliseconds"),
+        "MJD-OBS": pointing.start / 86400,
+        "RADESYS": "FK5",
+        "EQUINOX": 2000.0,
+        "LONPOLE": 180.0,
+        "SPECSYS": "TOPOCENT",
+    }
+    for number, axis in enumerate(axes, start=1):
+        for name, value in zip(("CTYPE", "CRPIX", "CRVAL", "CDELT", "CUNIT"), axis, strict=True):
+            keywords[f"{name}{number}"] = value  # type: ignore[assignment]
+    return keywords
+
+
+def write_image(
+    path: str | Path,
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    pieces: Iterable[Piece],
+    dtype: str = "float32",
+) -> None:
+    """Write pieces that cover the image once, in any order. The file appears only when whole."""
+    size, stored = geometry.size, np.dtype(dtype).newbyteorder(">")
+    header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
+    header.update(sky_keywords(geometry, pointing), NAXIS1=size, NAXIS2=size)
+    head = header.tostring().encode("ascii")
+    records = math.ceil(size**2 * stored.itemsize / _RECORD_BYTES)
+    with atomic_output(path, replace=True) as draft, draft.open("wb") as file:
+        file.write(head)
+        file.truncate(len(head) + records * _RECORD_BYTES)
+        for y, x, pixels in covering(size, pieces):
+            for row, values in enumerate(pixels, start=y):
+                file.seek(len(head) + (row * size + x) * stored.itemsize)
+                file.write(values.astype(stored).data)
+
+
+class FitsModel:
+    """A model image whose header and pixels have all been checked. Pixels are taken as Jy."""
+
+    def __init__(self, path: str | Path) -> None:
+        self.path = Path(path)
+        with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
+            size, wcs = self._size(hdu.shape), WCS(hdu.header)
+            self.geometry = ImageGeometry(size, self._pixel(wcs, size))
+            self.dtype: Literal["float32", "float64"] = (
+                "float32" if hdu.header["BITPIX"] == -32 else "float64"
+            )
+            self._centre = np.radians(wcs.wcs.crval[:2])
+            self._check_stokes(wcs)
+            self._check_pixels()
+
+    def check_pointing(self, pointing: Pointing) -> None:
+        wanted = pointing.right_ascension, pointing.declination
+        if angular_separation(*self._centre, *wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
+            raise self._refusal(
+                f"is centred on {_degrees(self._centre)}",
+                f"regrid it to the observation's phase centre, {_degrees(wanted)}",
+            )
+
+    def read(self, y: slice, x: slice) -> NDArray[np.floating]:
+        """The pixels [y, x]. Each call opens the file afresh, so threads may share a model."""
+        with self._open() as hdu:
+            plane = (0,) * (len(hdu.shape) - 2)
+            return np.asarray(hdu.section[(*plane, y, x)], self.dtype)
+
+    @contextmanager
+    def _open(self) -> Iterator[fits.PrimaryHDU]:
+        if not (self.path.is_file() and os.access(self.path, os.R_OK)):
+            raise BadInputError(f"There is no readable file {self.path}: check the model's path.")
+        try:
+            with fits.open(self.path, memmap=False) as hdus:
+                yield hdus[0]
+        except BadInputError:
+            raise
+        except (OSError, EOFError, KeyError, TypeError, ValueError) as error:
+            raise self._refusal(
+                "is not a FITS image, or is truncated or damaged", "give a complete FITS file"
+            ) from error
+
+    def _size(self, shape: tuple[int, ...]) -> int:
+        if len(shape) < 2:
+            raise self._refusal("has no image in its first HDU", "give a plain FITS image")
+        *planes, height, width = shape
+        if math.prod(planes) != 1:
+            raise self._refusal(
+                f"has {math.prod(planes)} planes", "give one plane of Stokes I at one frequency"
+            )
+        if height != width:
+            raise self._refusal(f"is {width} by {height} pixels", "pad it to a square")
+        return width
+
+    def _pixel(self, wcs: WCS, size: int) -> float:
+        axes = list(wcs.wcs.ctype)[:2]
+        slanted = any(axis == 2 and value for axis, _, value in wcs.wcs.get_pv())
+        if axes != ["RA---SIN", "DEC--SIN"] or slanted:
+            raise self._refusal(
+                "has a slant projection" if slanted else f"has the axes {axes}",
+                "regrid it to the plain projection RA---SIN, DEC--SIN",
+            )
+        if not np.allclose(wcs.wcs.crpix[:2], size / 2 + 1, rtol=0, atol=1e-6) and size % 2 == 0:
+            raise self._refusal(
+                f"has its reference pixel at {wcs.wcs.crpix[:2].tolist()}",
+                f"regrid it so that CRPIX1 = CRPIX2 = {size // 2 + 1}",
+            )
+        (east, skew_x), (skew_y, north) = wcs.celestial.pixel_scale_matrix
+        turned = wcs.wcs.lonpole % 360 != 180 and abs(wcs.wcs.crval[1]) != 90
+        if turned or max(abs(skew_x), abs(skew_y)) > _SCALE_TOLERANCE * abs(north):
+            raise self._refusal("is rotated", "regrid it with north up")
+        if not (north > 0 and math.isclose(-east, north, rel_tol=_SCALE_TOLERANCE)):
+            raise self._refusal(
+                f"has pixel scales of {east:.10g} and {north:.10g} degrees",
+                "regrid it so that CDELT2 is positive and CDELT1 = -CDELT2",
+            )
+        return math.radians(north)
+
+    def _check_stokes(self, wcs: WCS) -> None:
+        for axis, name in enumerate(wcs.wcs.ctype):
+            steps = 1 - wcs.wcs.crpix[axis]
+            if name == "STOKES" and wcs.wcs.crval[axis] + steps * wcs.wcs.get_cdelt()[axis] != 1:
+                raise self._refusal("is not Stokes I", "give a Stokes I image")
+
+    def _check_pixels(self) -> None:
+        size = self.geometry.size
+        step = max(1, _PIXELS_PER_READ // size)
+        for top in range(0, size, step):
+            finite = np.isfinite(self.read(slice(top, top + step), slice(None)))
+            if not finite.all():
+                y, x = np.unravel_index(finite.argmin(), finite.shape)
+                raise self._refusal(
+                    f"has NaN or infinite pixels, the first at x = {x}, y = {top + y}",
+                    "set them to 0",
+                )
+
+    def _refusal(self, problem: str, remedy: str) -> BadInputError:
+        return BadInputError(f"The model {self.path} {problem}: {remedy}.")
+
+
+def _degrees(direction: Iterable[float]) -> str:
+    right_ascension, declination = map(math.degrees, direction)
+    return f"RA {right_ascension % 360:.7f}, Dec {declination:.7f} degrees"

@@ -1,0 +1,139 @@
+"""A simulated observation as a Measurement Set that other imagers can read."""
+
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+from casacore.tables import default_ms, makearrcoldesc, maketabdesc
+
+from skyfacet.formats.ms.description import XX, XY, YX, YY
+from skyfacet.formats.ms.tables import Table, open_subtable, tiled_manager
+from skyfacet.formats.output import atomic_output
+from skyfacet.simulate import Simulation
+
+_CORRELATIONS = {XX: (0, 0), XY: (0, 1), YX: (1, 0), YY: (1, 1)}
+_CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
+_PIECE_SAMPLES = 2**17
+_TOPOCENTRIC = 5
+_DISH_METRES = 13.5
+
+
+def write_simulation(simulation: Simulation, path: str | Path) -> None:
+    """Write an unpolarised sky in linear correlations. The set appears only when whole."""
+    with (
+        atomic_output(path, replace=False) as draft,
+        closing(_create(draft, len(simulation.frequencies))) as main,
+    ):
+        for dump in simulation.dumps():
+            start = main.nrows()
+            _append(
+                main,
+                TIME=dump.time,
+                TIME_CENTROID=dump.time,
+                ANTENNA1=dump.antenna1,
+                ANTENNA2=dump.antenna2,
+                UVW=dump.uvw,
+                INTERVAL=np.full(len(dump.time), simulation.interval),
+                EXPOSURE=np.full(len(dump.time), simulation.interval),
+                STATE_ID=np.full(len(dump.time), -1, np.int32),
+            )
+            _put_samples(main, start, dump.visibilities, dump.weights)
+        _describe(main, simulation)
+
+
+def _create(path: Path, channels: int) -> Table:
+    shape = channels, len(_CORRELATIONS)
+    columns = [
+        makearrcoldesc(name, 0, shape=shape, valuetype=kind) for name, kind in _CELL_COLUMNS.items()
+    ]
+    columns += [
+        makearrcoldesc(name, 0.0, shape=shape[1:], options=1, valuetype="float")
+        for name in ("WEIGHT", "SIGMA")
+    ]
+    managers = {
+        f"*{number}": tiled_manager(f"Tiled{name}", shape) | {"COLUMNS": [name]}
+        for number, name in enumerate(_CELL_COLUMNS, start=1)
+    }
+    return default_ms(str(path), maketabdesc(columns), managers)
+
+
+def _append(table: Table, **columns: object) -> None:
+    start, count = table.nrows(), len(next(iter(columns.values())))  # type: ignore[arg-type]
+    table.addrows(count)
+    for name, values in columns.items():
+        table.putcol(name, np.asarray(values), start, count)
+
+
+def _put_samples(main: Table, start: int, visibilities: np.ndarray, weights: np.ndarray) -> None:
+    weights = np.broadcast_to(weights, visibilities.shape)
+    step = max(1, _PIECE_SAMPLES // visibilities.shape[1])
+    for first in range(0, len(visibilities), step):
+        rows = slice(first, first + step)
+        spectrum = np.repeat(weights[rows, :, None], len(_CORRELATIONS), axis=2)
+        data = np.zeros(spectrum.shape, np.complex64)
+        data[..., 0] = data[..., -1] = visibilities[rows]
+        weight = np.repeat(weights[rows].max(axis=1)[:, None], len(_CORRELATIONS), axis=1)
+        for name, values in {
+            "DATA": data,
+            "FLAG": spectrum == 0,
+            "WEIGHT_SPECTRUM": spectrum,
+            "WEIGHT": weight,
+            "SIGMA": np.where(weight > 0, weight, 1) ** -0.5,
+        }.items():
+            main.putcol(name, values, start + first, len(values))
+
+
+def _describe(main: Table, simulation: Simulation) -> None:
+    """Fill the subtables."""
+    pointing, frequencies = simulation.pointing, simulation.frequencies
+    antennas = len(simulation.antenna_positions)
+    times = [main.getcell("TIME", row) for row in (0, main.nrows() - 1)]
+    direction = [[[pointing.right_ascension, pointing.declination]]]
+    widths = np.full((1, len(frequencies)), pointing.bandwidth / len(frequencies))
+    subtables: dict[str, dict[str, object]] = {
+        "ANTENNA": {
+            "NAME": [f"A{antenna:04}" for antenna in range(antennas)],
+            "STATION": [f"P{antenna:04}" for antenna in range(antennas)],
+            "TYPE": ["GROUND-BASED"] * antennas,
+            "MOUNT": ["ALT-AZ"] * antennas,
+            "POSITION": simulation.antenna_positions,
+            "DISH_DIAMETER": [_DISH_METRES] * antennas,
+        },
+        "FEED": {
+            "ANTENNA_ID": range(antennas),
+            "SPECTRAL_WINDOW_ID": [-1] * antennas,
+            "BEAM_ID": [-1] * antennas,
+            "NUM_RECEPTORS": [2] * antennas,
+            "POLARIZATION_TYPE": [["X", "Y"]] * antennas,
+            "RECEPTOR_ANGLE": [[0, np.pi / 2]] * antennas,
+            "POL_RESPONSE": [np.eye(2, dtype=np.complex64)] * antennas,
+            "BEAM_OFFSET": np.zeros((antennas, 2, 2)),
+        },
+        "DATA_DESCRIPTION": {"SPECTRAL_WINDOW_ID": [0], "POLARIZATION_ID": [0]},
+        "POLARIZATION": {
+            "NUM_CORR": [len(_CORRELATIONS)],
+            "CORR_TYPE": [list(_CORRELATIONS)],
+            "CORR_PRODUCT": [list(_CORRELATIONS.values())],
+        },
+        "SPECTRAL_WINDOW": {
+            "NUM_CHAN": [len(frequencies)],
+            "CHAN_FREQ": [frequencies],
+            "CHAN_WIDTH": widths,
+            "EFFECTIVE_BW": widths,
+            "RESOLUTION": widths,
+            "REF_FREQUENCY": [pointing.frequency],
+            "TOTAL_BANDWIDTH": [pointing.bandwidth],
+            "MEAS_FREQ_REF": [_TOPOCENTRIC],
+        },
+        "FIELD": {
+            "NAME": ["simulated"],
+            "TIME": times[:1],
+            "PHASE_DIR": direction,
+            "DELAY_DIR": direction,
+            "REFERENCE_DIR": direction,
+        },
+        "OBSERVATION": {"TELESCOPE_NAME": [pointing.telescope], "TIME_RANGE": [times]},
+    }
+    for name, columns in subtables.items():
+        with open_subtable(main, name, write=True) as subtable:
+            _append(subtable, **columns)

@@ -1,0 +1,96 @@
+"""Opening casacore tables without waiting on a lock, and with errors that a user can act on."""
+
+import os
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import numpy as np
+from casacore.tables import table as Table
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+
+Rows = NDArray[np.int64]
+
+_SEGMENT_ROWS = 2**22
+_TILE_CHANNELS, _TILE_SAMPLES = 32, 2**11
+_SUBTABLES = {"DATA_DESCRIPTION", "FIELD", "POLARIZATION", "SPECTRAL_WINDOW"}
+
+
+@contextmanager
+def open_main(path: Path, write: bool = False) -> Iterator[Table]:
+    """The main table, locked against writers. Casacore's errors in the body become ours."""
+    if not path.exists():
+        raise BadInputError(f"There is no Measurement Set at {path}: check the path.")
+    not_one = BadInputError(f"{path} is not a Measurement Set: give the folder that ends in .ms.")
+    if not (path / "table.dat").is_file():
+        raise not_one
+    if write and not (os.access(path, os.W_OK) and os.access(path / "table.dat", os.W_OK)):
+        raise BadInputError(f"{path} is read-only: make it writable, or use a copy.")
+    try:
+        with closing(_open_locked(path, write)) as table:
+            if not _SUBTABLES.issubset(table.keywordnames()):
+                raise not_one
+            if table.nrows() == 0:
+                raise BadInputError(f"{path} has no rows: give a Measurement Set with data in it.")
+            yield table
+    except RuntimeError as error:
+        if type(error) is not RuntimeError:  # casacore raises no subclass
+            raise
+        detail = " ".join(str(error).split()).rstrip(".")
+        raise BadInputError(
+            f"{path} is truncated, damaged or on a full disk ({detail}): "
+            "check the disk, or copy it again from its source."
+        ) from error
+
+
+def _open_locked(path: Path, write: bool) -> Table:
+    """Only a permanent lock is refused rather than waited for, and survives selecting rows."""
+    try:
+        return Table(str(path), readonly=not write, lockoptions="permanent", ack=False)
+    except RuntimeError as error:
+        if "Permanent lock" not in str(error):
+            raise
+        raise BadInputError(
+            f"{path} is locked by another process: close that program and try again."
+        ) from error
+
+
+def open_subtable(main: Table, name: str, write: bool = False) -> closing[Table]:
+    """Reading takes no lock, and so never waits: the main table's lock stands for all."""
+    path = main.getkeyword(name).removeprefix("Table: ")
+    return closing(Table(path, readonly=not write, lockoptions="autonoread", ack=False))
+
+
+def select(table: Table, rows: Rows) -> Table:
+    """A view of some rows, in the order given."""
+    assert len(rows), "casacore takes an empty list to mean all rows"
+    return table.selectrows(rows)
+
+
+def segments(table: Table, most_rows: int = _SEGMENT_ROWS) -> list[range]:
+    """Near-equal runs of rows, by default so few that their scalar columns fit in memory."""
+    total = table.nrows()
+    count = -(-total // most_rows)
+    return [range(total * i // count, total * (i + 1) // count) for i in range(count)]
+
+
+def read_column(table: Table, name: str, rows: range) -> NDArray:
+    return table.getcol(name, rows.start, len(rows))
+
+
+def filled(view: Table, column: str) -> NDArray[np.bool_]:
+    """Which rows have a value in an optional array column; it may exist and yet be empty."""
+    if column not in view.colnames():
+        return np.zeros(view.nrows(), bool)
+    if not view.isvarcol(column):
+        return np.ones(view.nrows(), bool)
+    return np.asarray(view.calc(f"isdefined({column}) && nelements({column}) > 0"), bool)
+
+
+def tiled_manager(name: str, cell_shape: tuple[int, int]) -> dict[str, object]:
+    """Storage for an array column, in tiles narrow enough that a band can be read alone."""
+    channels, correlations = min(cell_shape[0], _TILE_CHANNELS), cell_shape[1]
+    tile = np.array([correlations, channels, _TILE_SAMPLES // channels], np.int32)
+    return {"TYPE": "TiledShapeStMan", "NAME": name, "SPEC": {"DEFAULTTILESHAPE": tile}}

@@ -1,0 +1,63 @@
+"""Results that appear whole or not at all."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+
+Piece = tuple[int, int, NDArray]
+"""(y, x, pixels): part of an image, and where its first pixel lies."""
+
+
+def check_destination(path: str | Path, replace: bool) -> None:
+    """Refuse a path that cannot be written. Only a plain file is ever replaced."""
+    path = Path(path)
+    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+        raise BadInputError(f"Cannot write {path}: choose a folder that exists and is writable.")
+    if path.exists() and not (replace and path.is_file()):
+        raise BadInputError(f"{path} already exists: remove it or choose another name.")
+
+
+@contextmanager
+def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
+    """Yield a place to build a file or folder, which becomes `path` once whole and durable."""
+    path = Path(path)
+    check_destination(path, replace)
+    scratch = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
+    try:
+        draft = scratch / "draft"
+        yield draft
+        make_durable([*draft.rglob("*"), draft])
+        check_destination(path, replace)
+        draft.replace(path)
+        make_durable([path.parent])
+    finally:
+        shutil.rmtree(scratch)
+
+
+def make_durable(paths: Iterable[Path]) -> None:
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def covering(size: int, pieces: Iterable[Piece]) -> Iterator[Piece]:
+    """Drop the padding of pieces, and fail at the end if they did not add up to the image."""
+    count = 0
+    for y, x, padded in pieces:
+        if not (0 <= y < size and 0 <= x < size):
+            raise ValueError(f"A piece at ({y}, {x}) lies outside an image of {size} pixels.")
+        pixels = padded[: size - y, : size - x]
+        count += pixels.size
+        yield y, x, pixels
+    if count != size**2:
+        raise ValueError(f"The pieces hold {count} pixels, but the image has {size**2}.")

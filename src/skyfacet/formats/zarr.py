@@ -1,0 +1,90 @@
+"""Images as Zarr v3 groups that xarray opens.
+
+The image's chunks are uncompressed little-endian tiles, byte for byte those of a stored image,
+so a group can be served from the store by adding only `metadata`.
+"""
+
+import re
+import warnings
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import zarr
+from zarr.codecs import BytesCodec
+from zarr.storage import MemoryStore, StoreLike
+
+from skyfacet.formats.fits import sky_keywords
+from skyfacet.formats.output import Piece, atomic_output, covering
+from skyfacet.sky import ImageGeometry, Pointing
+
+
+def metadata(
+    geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str
+) -> dict[str, bytes]:
+    """Every object of the group but the image's tiles, by key."""
+    objects: dict[str, Any] = {}
+    _create_group(MemoryStore(objects), geometry, pointing, tile, dtype)
+    return {key: buffer.to_bytes() for key, buffer in objects.items()}
+
+
+def tile_key(row: int, column: int) -> str:
+    return f"image/c/{row}/{column}"
+
+
+def tile_position(key: str) -> tuple[int, int] | None:
+    """The (row, column) that a key names, or None if it is not a tile's key."""
+    match = re.fullmatch(r"image/c/([0-9]{1,9})/([0-9]{1,9})", key)
+    return (int(match[1]), int(match[2])) if match else None
+
+
+def write_image(
+    path: str | Path,
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    pieces: Iterable[Piece],
+    dtype: str = "float32",
+    tile: int = 2048,
+) -> None:
+    """Write pieces that cover the image once, fastest if they are its tiles.
+
+    The group appears only when whole, because a missing chunk would read as zeros.
+    """
+    with atomic_output(path, replace=False) as draft:
+        image = _create_group(draft, geometry, pointing, tile, dtype)
+        for y, x, pixels in covering(geometry.size, pieces):
+            image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
+
+
+def _create_group(
+    store: StoreLike, geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str
+) -> zarr.Array:
+    """Write all but the image's pixels, and return the array that takes them."""
+    size = geometry.size
+    group = zarr.create_group(store, zarr_format=3)
+    bare: dict[str, Any] = {"serializer": BytesCodec(endian="little"), "compressors": None}
+    north = (np.arange(size) - size // 2) * geometry.pixel
+    for name, towards, cosines in (("l", "east", 0 - north), ("m", "north", north)):
+        group.create_array(
+            name,
+            data=cosines,
+            chunks=(size,),
+            dimension_names=[name],
+            attributes={"long_name": f"direction cosine towards the {towards}"},
+            **bare,
+        )
+    image = group.create_array(
+        "image",
+        shape=(size, size),
+        chunks=(tile, tile),
+        dtype=dtype,
+        fill_value=0,
+        dimension_names=["m", "l"],
+        attributes={"units": "Jy/beam", "wcs": sky_keywords(geometry, pointing)},
+        **bare,
+    )
+    # xarray looks for consolidated metadata, which zarr warns is an extension to v3.
+    with warnings.catch_warnings(action="ignore", category=UserWarning):
+        zarr.consolidate_metadata(store)
+    return image

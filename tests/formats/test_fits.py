@@ -1,0 +1,126 @@
+import math
+import os
+import tracemalloc
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from astropy.wcs import WCS
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.fits import FitsModel, write_image
+from skyfacet.sky import ImageGeometry, Pointing
+
+GEOMETRY = ImageGeometry(50, 3.1e-3)
+POINTING = Pointing(-0.3, -0.5, 1.4e9, 2e8, 5e9, "Karoo")
+PIXELS = np.random.default_rng(0).normal(size=(50, 50))
+
+
+def tiles(pixels=PIXELS):
+    padded = np.pad(pixels, (0, 14))
+    return [
+        (y, x, padded[y : y + 16, x : x + 16]) for x in (48, 0, 32, 16) for y in range(0, 50, 16)
+    ]
+
+
+@pytest.fixture
+def path(tmp_path):
+    write_image(tmp_path / "image.fits", GEOMETRY, POINTING, tiles())
+    return tmp_path / "image.fits"
+
+
+def rewrite(path, pixels=None, **keywords):
+    data, header = fits.getdata(path, header=True, memmap=False)
+    header.update(keywords)
+    fits.writeto(path, data if pixels is None else pixels, header, overwrite=True)
+    return path
+
+
+def test_astropy_finds_each_pixel_at_its_direction_cosines(path):
+    with fits.open(path) as hdus:
+        hdus.verify("exception")
+        np.testing.assert_array_equal(hdus[0].data, PIXELS.astype(np.float32)[None, None])
+        wcs = WCS(hdus[0].header)
+    y, x = np.indices(PIXELS.shape)
+    ra, dec, frequency, stokes = wcs.wcs_pix2world(x, y, 0, 0, 0)
+    turn, dec, dec0 = np.radians(ra) + 0.3, np.radians(dec), -0.5
+    l = np.cos(dec) * np.sin(turn)
+    m = np.sin(dec) * np.cos(dec0) - np.cos(dec) * np.sin(dec0) * np.cos(turn)
+    np.testing.assert_allclose([l, m], np.array([25 - x, y - 25]) * GEOMETRY.pixel, atol=1e-13)
+    assert (frequency == 1.4e9).all() and (stokes == 1).all()
+
+
+def test_an_unfinished_image_leaves_the_earlier_one(path):
+    before = path.read_bytes()
+    with pytest.raises(ValueError, match="pieces hold"):
+        write_image(path, GEOMETRY, POINTING, tiles(2 * PIXELS)[1:])
+    assert path.read_bytes() == before
+    assert list(path.parent.iterdir()) == [path]
+
+
+def test_a_missing_folder_is_refused(tmp_path):
+    with pytest.raises(BadInputError, match="folder that exists"):
+        write_image(tmp_path / "absent/image.fits", GEOMETRY, POINTING, tiles())
+
+
+def test_neither_direction_holds_the_image(tmp_path):
+    size, tile = 8192, np.ones((1024, 1024), np.float32)
+    pieces = ((y, x, tile * y) for y in range(0, size, 1024) for x in range(0, size, 1024))
+    tracemalloc.start()
+    try:
+        write_image(tmp_path / "large.fits", ImageGeometry(size, 1e-5), POINTING, pieces)
+        corner = FitsModel(tmp_path / "large.fits").read(slice(7000, 9000), slice(8000, 9000))
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    (tmp_path / "large.fits").unlink()
+    assert corner.shape == (1192, 192) and corner[[0, -1], 0].tolist() == [6144, 7168]
+    assert peak < size**2 * 4 / 3
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("planes", [(), (1,), (1, 1)])
+def test_models_are_read_in_their_own_precision(path, dtype, planes):
+    model = FitsModel(rewrite(path, PIXELS.astype(dtype).reshape(*planes, 50, 50)))
+    model.check_pointing(POINTING)
+    assert (model.geometry.size, model.dtype) == (50, dtype)
+    assert model.geometry.pixel == pytest.approx(GEOMETRY.pixel, rel=1e-14)
+    region = model.read(slice(3, 20), slice(40, 64))
+    np.testing.assert_array_equal(region, PIXELS.astype(dtype)[3:20, 40:], strict=True)
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"pixels": np.where(np.eye(50, k=3), np.nan, 0)}, "NaN.*x = 3, y = 0"),
+        ({"pixels": PIXELS[:48]}, "50 by 48"),
+        ({"pixels": PIXELS[:49, :49]}, "even"),
+        ({"pixels": np.zeros((1, 3, 50, 50))}, "3 planes"),
+        ({"pixels": np.zeros(50)}, "no image"),
+        ({"CTYPE1": "RA---TAN", "CTYPE2": "DEC--TAN"}, "RA---TAN"),
+        ({"CTYPE1": "", "CTYPE2": ""}, "has the axes"),
+        ({"PV2_2": 0.3}, "slant"),
+        ({"CRPIX2": 25.5}, "CRPIX2 = 26"),
+        ({"CDELT2": 0.1}, "pixel scales"),
+        ({"CDELT1": math.degrees(GEOMETRY.pixel)}, "pixel scales"),
+        ({"CROTA2": 10.0}, "rotated"),
+        ({"PC1_2": 0.01}, "rotated"),
+        ({"LONPOLE": 170.0}, "rotated"),
+        ({"CRVAL4": 4.0}, "Stokes I"),
+        ({"CRVAL1": -17.0}, "phase centre"),
+    ],
+)
+def test_unusable_models_are_refused(path, change, message):
+    with pytest.raises(BadInputError, match=message):
+        FitsModel(rewrite(path, **change)).check_pointing(POINTING)
+
+
+def test_right_ascension_wraps(path):
+    FitsModel(rewrite(path, CRVAL1=360 + math.degrees(-0.3))).check_pointing(POINTING)
+
+
+@pytest.mark.parametrize("length", [0, 100, 9000])
+def test_a_truncated_file_is_refused(path, length):
+    os.truncate(path, length)
+    with pytest.raises(BadInputError, match="truncated"):
+        FitsModel(path)

@@ -1,0 +1,156 @@
+import dataclasses
+import multiprocessing
+import os
+import signal
+
+import numpy as np
+import pytest
+from casacore.tables import makearrcoldesc, maketabdesc, table
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import MeasurementSet, check_model_target, model, write_model_column
+from tests.support.measurement_sets import PLAIN, Setup, build, edit
+
+MIXED = [Setup(np.geomspace(1.7e9, 0.9e9, 70), "YY XY XX YX"), Setup(np.array([1e9, 2e9]), "LL RR")]
+
+
+def predictions(path, gain=1, field=None):
+    """Each sample is predicted as gain x (row + i channel), with the chunks in reverse."""
+    source, predicted = MeasurementSet(path, field=field), []
+    for block in source.blocks():
+        for _, chunk in source.read(block):
+            sampling = chunk.sampling
+            channels = sampling.first_channel + np.arange(sampling.shape[1])
+            values = gain * (sampling.rows[:, None] + 1j * channels)
+            predicted.insert(0, (sampling, values.astype(np.complex64)))
+    return predicted
+
+
+def assert_model(path, setups, gains):
+    with table(str(path), ack=False) as main:
+        for row in range(main.nrows()):
+            setup = setups[main.getcell("DATA_DESC_ID", row)]
+            expected = np.zeros(main.getcell("DATA", row).shape, complex)
+            expected[:, setup.hands] = row + 1j * np.arange(len(expected))[:, None]
+            gain = gains[main.getcell("FIELD_ID", row)]
+            np.testing.assert_array_equal(main.getcell("MODEL_DATA", row), gain * expected)
+
+
+def contents(path):
+    with table(str(path), ack=False) as main:
+        columns = set(main.colnames())
+    return columns, sum(entry.is_dir() for entry in path.iterdir())
+
+
+@pytest.mark.parametrize("slab", [1000, model.SLAB_SAMPLES])
+@pytest.mark.parametrize("setups", [[PLAIN], MIXED])
+def test_rows_keep_their_order_and_other_fields_their_model(tmp_path, monkeypatch, setups, slab):
+    monkeypatch.setattr(model, "SLAB_SAMPLES", slab)
+    path = build(tmp_path / "a.ms", setups, rows=300, fields=3)
+    columns, folders = contents(path)
+    for field, gain, gains in [(0, 2, [2, 0, 0]), (2, 3, [2, 0, 3]), (0, 5, [5, 0, 3])]:
+        write_model_column(path, predictions(path, gain, field))
+        assert_model(path, setups, gains)
+        assert contents(path) == (columns | {"MODEL_DATA"}, folders)
+
+
+@pytest.mark.parametrize("manager", ["StandardStMan", "TiledColumnStMan"])
+def test_replaces_a_column_that_shares_its_storage(tmp_path, manager):
+    path = build(tmp_path / "a.ms")
+    columns = [makearrcoldesc(name, 0j, shape=[6, 4]) for name in ("MODEL_DATA", "OTHER")]
+    with edit(path) as main:
+        tiles = {"DEFAULTTILESHAPE": np.array([4, 6, 8], np.int32)}
+        main.addcols(maketabdesc(columns), {"TYPE": manager, "NAME": "shared", "SPEC": tiles})
+        main.putcol("OTHER", np.full((120, 6, 4), 7j))
+    for gain in (1, 2):
+        write_model_column(path, predictions(path, gain))
+        assert_model(path, [PLAIN], [gain])
+    with table(str(path), ack=False) as main:
+        assert (main.getcol("OTHER") == 7j).all()
+
+
+def test_a_row_without_coordinates_gets_zero(tmp_path):
+    path = build(tmp_path / "a.ms")
+    with edit(path) as main:
+        main.putcell("UVW", 7, np.full(3, np.nan))
+        main.putcell("FLAG_ROW", 7, True)
+    write_model_column(path, predictions(path))
+    with table(str(path), ack=False) as main:
+        assert main.getcol("MODEL_DATA")[6:9, 0, 0].tolist() == [6, 0, 8]
+
+
+@pytest.mark.parametrize("name", ["rows", "uvw", "frequencies"])
+def test_another_observation_is_refused(tmp_path, name):
+    path = build(tmp_path / "a.ms")
+    before = contents(path)
+    (sampling, values), *rest = predictions(path)
+    check_model_target(path, [sampling])
+    other = dataclasses.replace(sampling, **{name: getattr(sampling, name) + 1000})
+    with pytest.raises(BadInputError, match=name):
+        check_model_target(path, [other])
+    with pytest.raises(BadInputError, match=name):
+        write_model_column(path, [*rest, (other, values)])
+    assert contents(path) == before
+
+
+def test_a_missing_chunk_leaves_the_earlier_model(tmp_path):
+    path = build(tmp_path / "a.ms", MIXED)
+    write_model_column(path, predictions(path))
+    before = contents(path)
+    with pytest.raises(BadInputError, match="more samples"):
+        write_model_column(path, predictions(path, gain=2)[1:])
+    assert_model(path, MIXED, [1])
+    assert contents(path) == before
+
+
+def export_and_die(path, owner, method, calls):
+    """Export with gain 2, and be killed just after so many calls of a method."""
+    owner = {"slabs": model._Slabs, "target": model._Target, "table": table}[owner]
+    original, countdown = getattr(owner, method), iter(range(calls - 1, -1, -1))
+
+    def fatal(*arguments, **options):
+        result = original(*arguments, **options)
+        if next(countdown) == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return result
+
+    model.SLAB_SAMPLES = 1000
+    predicted = predictions(path, gain=2)
+    setattr(owner, method, fatal)
+    write_model_column(path, predicted)
+
+
+@pytest.mark.parametrize("earlier", [False, True])
+@pytest.mark.parametrize(
+    ("moment", "finished"),
+    [
+        (("slabs", "add", 1), False),
+        (("target", "add_column", 1), False),
+        (("target", "fill", 3), False),
+        (("table", "flush", 1), False),
+        (("table", "renamecol", 1), False),
+        (("table", "flush", 2), True),
+    ],
+)
+def test_a_killed_export_is_all_or_nothing(tmp_path, earlier, moment, finished):
+    path = build(tmp_path / "a.ms", MIXED)
+    columns, folders = contents(path)
+    fingerprint = MeasurementSet(path).fingerprint
+    if earlier:
+        write_model_column(path, predictions(path))
+    child = multiprocessing.get_context("spawn").Process(
+        target=export_and_die, args=(path, *moment)
+    )
+    child.start()
+    child.join()
+    assert child.exitcode == -signal.SIGKILL
+
+    if finished or earlier:
+        assert_model(path, MIXED, [2 if finished else 1])
+    else:
+        assert "MODEL_DATA" not in contents(path)[0]
+    assert MeasurementSet(path).fingerprint == fingerprint
+
+    write_model_column(path, predictions(path, gain=3))
+    assert_model(path, MIXED, [3])
+    assert contents(path) == (columns | {"MODEL_DATA"}, folders)

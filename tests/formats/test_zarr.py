@@ -1,0 +1,51 @@
+import numpy as np
+import pytest
+import xarray
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats import zarr
+from skyfacet.sky import ImageGeometry, Pointing
+
+GEOMETRY = ImageGeometry(40, 1e-3)
+POINTING = Pointing(1.0, -0.5, 1.4e9, 2e8)
+PIXELS = np.random.default_rng(0).normal(size=(40, 40))
+
+
+def assert_opens_as(path, pixels):
+    image = xarray.open_zarr(path, consolidated=True, chunks=None)["image"]
+    np.testing.assert_array_equal(image.values, pixels, strict=True)
+    assert image.dims == ("m", "l")
+    np.testing.assert_allclose(image.l, (20 - np.arange(40)) * 1e-3)
+    np.testing.assert_allclose(image.m, (np.arange(40) - 20) * 1e-3)
+    assert (image.attrs["wcs"]["CTYPE1"], image.attrs["wcs"]["CRPIX1"]) == ("RA---SIN", 21)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+def test_bare_tiles_and_metadata_make_a_group(tmp_path, dtype):
+    objects = zarr.metadata(GEOMETRY, POINTING, 32, dtype)
+    padded = np.pad(PIXELS, (0, 24)).astype(dtype)
+    padded[32:, :32] = 0  # that tile is left out
+    for row, column in [(0, 0), (0, 1), (1, 1)]:
+        tile = padded[32 * row : 32 * row + 32, 32 * column : 32 * column + 32]
+        objects[zarr.tile_key(row, column)] = tile.tobytes()
+    for key, data in objects.items():
+        (tmp_path / key).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / key).write_bytes(data)
+    assert_opens_as(tmp_path, padded[:40, :40])
+
+
+def test_tile_keys():
+    assert zarr.tile_position(zarr.tile_key(3, 12)) == (3, 12)
+    for key in ("image/zarr.json", "l/c/0", "image/c/-1/0", "image/c/1/2/3"):
+        assert zarr.tile_position(key) is None
+
+
+def test_a_group_is_written_whole_and_once(tmp_path):
+    path, pieces = tmp_path / "image.zarr", [(0, 0, PIXELS[:25]), (25, 0, PIXELS[25:])]
+    with pytest.raises(ValueError, match="pieces hold"):
+        zarr.write_image(path, GEOMETRY, POINTING, pieces[:1], tile=16)
+    assert not list(tmp_path.iterdir())
+    zarr.write_image(path, GEOMETRY, POINTING, pieces, tile=16)
+    with pytest.raises(BadInputError, match="already exists"):
+        zarr.write_image(path, GEOMETRY, POINTING, pieces, tile=16)
+    assert_opens_as(path, PIXELS.astype(np.float32))

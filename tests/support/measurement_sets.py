@@ -1,0 +1,133 @@
+"""Measurement Sets built by hand, and their Stokes I worked out one sample at a time."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from casacore.tables import default_ms, makearrcoldesc, maketabdesc, table
+
+CODES = {"I": 1, "RR": 5, "RL": 6, "LR": 7, "LL": 8, "XX": 9, "XY": 10, "YX": 11, "YY": 12}
+
+
+@dataclass(frozen=True)
+class Setup:
+    frequencies: np.ndarray
+    correlations: str = "XX XY YX YY"
+    spectrum: float = 0.0  # the share of rows that have a WEIGHT_SPECTRUM
+
+    @property
+    def hands(self):
+        names = self.correlations.split()
+        return [i for i, name in enumerate(names) if name in ("XX", "YY", "RR", "LL", "I")]
+
+
+PLAIN = Setup(np.linspace(1e9, 1.1e9, 6))
+
+
+def edit(path, subtable=""):
+    return table(str(Path(path, subtable)), readonly=False, ack=False)
+
+
+def build(path, setups=(PLAIN,), rows=120, fields=1, manager="StandardStMan", blemished=True):
+    """Random data, with windows and fields interleaved at random."""
+    rng = np.random.default_rng(1)
+    cells = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
+    fixed = [len(setups[0].frequencies), 4] if manager == "TiledColumnStMan" else []
+    columns = [makearrcoldesc(n, 0, ndim=2, shape=fixed, valuetype=t) for n, t in cells.items()]
+    tiles = {"DEFAULTTILESHAPE": np.array([4, 16, 8], np.int32)} if "Tiled" in manager else {}
+    managers = {
+        f"*{i}": {"TYPE": manager, "NAME": name, "SPEC": tiles, "COLUMNS": [name]}
+        for i, name in enumerate(cells, start=1)
+    }
+    with default_ms(str(path), maketabdesc(columns), managers) as main:
+        main.addrows(rows)
+        main.putcol("TIME", 5e9 + np.arange(rows, dtype=float))
+        main.putcol("UVW", rng.normal(size=(rows, 3)) * [300, 300, 30])
+        main.putcol("FIELD_ID", rng.integers(fields, size=rows))
+        main.putcol("DATA_DESC_ID", rng.integers(len(setups), size=rows))
+        main.putcol("ANTENNA2", rng.integers(0 if blemished else 1, 9, size=rows))
+        main.putcol("FLAG_ROW", rng.random(rows) < 0.1 * blemished)
+        for row, description in enumerate(main.getcol("DATA_DESC_ID")):
+            for name, value in _random_cells(rng, setups[description], blemished).items():
+                main.putcell(name, row, value)
+    _describe(path, setups, fields)
+    return path
+
+
+def _random_cells(rng, setup, blemished):
+    shape = len(setup.frequencies), len(setup.correlations.split())
+
+    def spoil(values, bad):
+        return np.where(rng.random(values.shape) < 0.04 * blemished, rng.choice(bad), values)
+
+    data = rng.normal(size=shape) + 1j * rng.normal(size=shape)
+    bad_weights = [np.nan, np.inf, -1, 0]
+    cells = {
+        "DATA": spoil(data, [complex(np.nan, 0), complex(0, np.inf), -np.inf]).astype(np.complex64),
+        "FLAG": rng.random(shape) < 0.1 * blemished,
+        "WEIGHT": spoil(rng.uniform(1, 2, shape[1]), bad_weights).astype(np.float32),
+    }
+    if rng.random() < setup.spectrum:
+        cells["WEIGHT_SPECTRUM"] = spoil(rng.uniform(3, 4, shape), bad_weights).astype(np.float32)
+    return cells
+
+
+def _describe(path, setups, fields):
+    def fill(name, rows):
+        with edit(path, name) as subtable:
+            subtable.addrows(len(rows))
+            for row, cells in enumerate(rows):
+                for column, value in cells.items():
+                    subtable.putcell(column, row, value)
+
+    # Windows are stored in reverse, so that a window's number is not its description's.
+    fill("SPECTRAL_WINDOW", [{"CHAN_FREQ": setup.frequencies} for setup in reversed(setups)])
+    fill(
+        "POLARIZATION",
+        [{"CORR_TYPE": np.array([CODES[c] for c in s.correlations.split()])} for s in setups],
+    )
+    fill(
+        "DATA_DESCRIPTION",
+        [
+            {"SPECTRAL_WINDOW_ID": len(setups) - 1 - i, "POLARIZATION_ID": i}
+            for i in range(len(setups))
+        ],
+    )
+    fill(
+        "FIELD",
+        [{"NAME": f"patch{i}", "PHASE_DIR": np.array([[1.0 + i, -0.5]])} for i in range(fields)],
+    )
+
+
+def plain_stokes_i(path, setups, field=0):
+    """{(row, channel): (uvw, frequency, visibility, weight)}"""
+    samples = {}
+    with table(str(path), ack=False) as main:
+        for row in range(main.nrows()):
+            cells = {name: main.getcell(name, row) for name in _COLUMNS}
+            if cells["FIELD_ID"] != field:
+                continue
+            setup = setups[cells["DATA_DESC_ID"]]
+            dead = cells["FLAG_ROW"] or cells["ANTENNA1"] == cells["ANTENNA2"]
+            spectrum = [cells["WEIGHT"]] * len(setup.frequencies)
+            if main.iscelldefined("WEIGHT_SPECTRUM", row):
+                spectrum = main.getcell("WEIGHT_SPECTRUM", row)
+            for channel, frequency in enumerate(setup.frequencies):
+                data = [complex(cells["DATA"][channel, hand]) for hand in setup.hands]
+                weights = [float(spectrum[channel][hand]) for hand in setup.hands]
+                usable = (
+                    not dead
+                    and not any(cells["FLAG"][channel, hand] for hand in setup.hands)
+                    and all(math.isfinite(abs(value)) for value in data + weights)
+                    and min(weights) > 0
+                )
+                value, weight = (sum(data) / len(data), min(weights)) if usable else (0, 0)
+                samples[row, channel] = tuple(cells["UVW"]), frequency, np.complex64(value), weight
+    return samples
+
+
+_COLUMNS = [
+    *("ANTENNA1", "ANTENNA2", "DATA", "DATA_DESC_ID", "FIELD_ID"),
+    *("FLAG", "FLAG_ROW", "UVW", "WEIGHT"),
+]
