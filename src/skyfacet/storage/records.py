@@ -1,7 +1,7 @@
 """What the catalog holds, and under which keys.
 
     leader                  Leader       its version fences every commit of the coordinator
-    lease                   (empty)      rewritten by the leader's supervisor to show that it lives
+    lease                   Lease        rewritten by the leader's supervisor to show that it lives
     nodes/NAME              Node
     observations/NAME       Observation
     chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
@@ -36,6 +36,12 @@ class Leader:
 
 
 @dataclass(frozen=True)
+class Lease:
+    beat: int = 0  # goes up by one about every second, whoever leads: the cluster's own clock
+    released: bool = False  # the leader has stood down, so nobody need wait for it
+
+
+@dataclass(frozen=True)
 class Node:
     name: str
     host: str
@@ -44,8 +50,13 @@ class Node:
     gridder_memory: int  # the cap on each gridder, bytes
     facet_memory: int  # the cap on the node's facet worker, bytes
     url: str | None  # of its HTTP API
-    seen: float  # Unix time of its last report; for display and planning, never for safety
+    seen: float  # Unix time of its last report; for display only
     epoch: int = 0  # of the engine that it has joined
+    beat: int = 0  # of the lease, when it last reported
+    workers: int = 0  # gridder and facet worker processes now running
+    memory_kills: int = 0  # workers that this supervisor has killed for passing their cap
+    may_lead: bool = True
+    reaches_store: bool = True
 
 
 @dataclass(frozen=True)

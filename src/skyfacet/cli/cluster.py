@@ -1,0 +1,129 @@
+"""Starting nodes: `up` for a whole cluster on this machine, `node` for one of a real cluster."""
+
+import os
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyfacet.errors import BadInputError
+
+_SMALLEST_CAP = 256 * 2**20
+
+GridderMemory = Annotated[
+    str | None,
+    typer.Option(metavar="SIZE", help="Cap on each gridder, such as 900MB. Default: derived."),
+]
+FacetMemory = Annotated[
+    str | None,
+    typer.Option(metavar="SIZE", help="Cap on a node's facet worker. Default: derived."),
+]
+_STORE_HELP = "A folder that every node sees, or s3://BUCKET[/PREFIX][?endpoint=URL]."
+_CATALOG_HELP = "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE], or sqlite:///PATH on one machine."
+
+
+def up(
+    nodes: Annotated[int, typer.Option(min=1, help="How many nodes to start.")] = 4,
+    cores_per_node: Annotated[
+        int | None, typer.Option(min=1, help="Default: this machine's, shared out.")
+    ] = None,
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65535, help="Of the first node's API.")
+    ] = None,
+    gridder_memory: GridderMemory = None,
+    facet_memory: FacetMemory = None,
+    store: Annotated[str | None, typer.Option(help=_STORE_HELP)] = None,
+    catalog: Annotated[str | None, typer.Option(help=_CATALOG_HELP)] = None,
+) -> None:
+    """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
+    _start_no_blas_threads()
+    from skyfacet.client.address import default_home
+    from skyfacet.cluster.local import LocalSettings, run_local
+    from skyfacet.cluster.logs import log_to_stderr
+
+    log_to_stderr("WARNING")
+    settings = LocalSettings(
+        nodes, cores_per_node, port, _bytes(gridder_memory), _bytes(facet_memory), store, catalog
+    )
+    run_local(default_home(), settings, lambda urls: print(f"ready {urls[0]}", flush=True))
+
+
+def node(
+    catalog: Annotated[str, typer.Option(help=_CATALOG_HELP)],
+    store: Annotated[str, typer.Option(help=_STORE_HELP)],
+    name: Annotated[str | None, typer.Option(help="Unique. Default: the host's name.")] = None,
+    host: Annotated[
+        str | None,
+        typer.Option(help="The address that others use. Default: the one towards the catalog."),
+    ] = None,
+    port_base: Annotated[
+        int, typer.Option(help="The node listens on ports from here to here + cores + 19.")
+    ] = 7400,
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65535, help="Of the API. Default: the port base.")
+    ] = None,
+    scratch: Annotated[
+        Path | None, typer.Option(help="For logs and sockets. Default: SKYFACET_HOME/nodes/NAME.")
+    ] = None,
+    cores: Annotated[
+        int | None, typer.Option(min=0, help="For workers; 0 for none. Default: all.")
+    ] = None,
+    gridder_memory: GridderMemory = None,
+    facet_memory: FacetMemory = None,
+    api: Annotated[bool, typer.Option(help="Serve the HTTP API.")] = True,
+    lead: Annotated[bool, typer.Option(help="Stand for election as leader.")] = True,
+) -> None:
+    """Run one node of a real cluster, until Ctrl-C.
+
+    Give every node the same SKYFACET_TOKEN and SKYFACET_ENGINE_SECRET.
+    """
+    _start_no_blas_threads()
+    from skyfacet.client.address import default_home
+    from skyfacet.cluster import machine
+    from skyfacet.cluster.logs import log_to_stderr
+    from skyfacet.cluster.settings import NodeSettings, Ports
+    from skyfacet.cluster.supervisor import run_node
+
+    log_to_stderr("INFO")
+    name = name or socket.gethostname().split(".")[0]
+    cores = machine.usable_cores() if cores is None else cores
+    gridder_cap, facet_cap = machine.memory_caps(
+        machine.usable_memory(), cores, _bytes(gridder_memory), _bytes(facet_memory)
+    )
+    run_node(
+        NodeSettings(
+            name=name,
+            catalog=catalog,
+            store=store,
+            scratch=str(scratch or default_home() / "nodes" / name),
+            host=machine.own_address(host, catalog),
+            api_port=(port or port_base) if api else None,
+            ports=Ports.above(port_base, cores),
+            cores=cores,
+            gridder_memory=gridder_cap,
+            facet_memory=facet_cap,
+            may_lead=lead,
+        )
+    )
+
+
+def _start_no_blas_threads() -> None:
+    """Importing NumPy would start a spinning thread for each core, and nothing here computes."""
+    from skyfacet.cluster.processes import ONE_BLAS_THREAD
+
+    os.environ.update(ONE_BLAS_THREAD)
+
+
+def _bytes(size: str | None) -> int | None:
+    if size is None:
+        return None
+    from pydantic import ByteSize, TypeAdapter, ValidationError
+
+    try:
+        count = int(TypeAdapter(ByteSize).validate_python(size))
+    except ValidationError:
+        count = 0
+    if count < _SMALLEST_CAP:
+        raise BadInputError(f"Give a memory cap of 256MiB or more, such as 900MB, not {size!r}.")
+    return count

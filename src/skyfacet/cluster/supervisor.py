@@ -1,0 +1,161 @@
+"""One node: a light process from which all the node's other processes descend.
+
+supervisor -+- API
+            +- raylet - gridders and the facet worker
+            +- Ray head        (on the leader; a new one for each epoch)
+            +- coordinator     (on the leader; a new one for each version of `leader`)
+"""
+
+import logging
+import os
+import shutil
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+from skyfacet.cluster import engine
+from skyfacet.cluster.logs import log_to_stderr, trim_logs
+from skyfacet.cluster.membership import Condition, Membership, Term
+from skyfacet.cluster.memory_caps import MemoryCaps
+from skyfacet.cluster.processes import (
+    ONE_BLAS_THREAD,
+    Keeper,
+    Launch,
+    guardianship,
+    kill_strays,
+    python_module,
+    sole_use,
+)
+from skyfacet.cluster.pulses import GRPC_GREETING, HTTP_GREETING, Reply, Touched
+from skyfacet.cluster.settings import ENGINE_SECRET, NodeSettings, engine_token, reserve_port
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.records import decode
+
+log = logging.getLogger(__name__)
+
+_TICK_SECONDS = 0.25
+_STARTING_TICK_SECONDS = 0.05
+_TRIM_SECONDS = 30.0
+_FAILING = 3  # coordinators lost in quick succession
+
+
+class Supervisor:
+    """Makes the node's processes match the present term."""
+
+    def __init__(self, settings: NodeSettings, folders: engine.Folders) -> None:
+        self._settings = settings
+        self._folders = folders
+        self._heartbeat = folders.run / "heartbeat"
+        self._head_command = engine.head_command(settings, folders)
+        self._caps = MemoryCaps(settings.gridder_memory, settings.facet_memory)
+        host, ports, logs = settings.host, settings.ports, folders.logs
+        for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
+        for_ray = engine.environment(host)
+        api_pulse = partial(Reply, host, settings.api_port or 0, HTTP_GREETING)
+        head_pulse = partial(Reply, host, ports.head, GRPC_GREETING)
+        raylet_pulse = partial(Reply, host, ports.raylet, GRPC_GREETING)
+        self._api = Keeper("api", logs, for_api, api_pulse, patience=20.0)
+        self._head = Keeper("head", logs, for_ray, head_pulse, patience=12.0, once_per_term=True)
+        self._raylet = Keeper("raylet", logs, for_ray, raylet_pulse, patience=12.0)
+        self._coordinator = Keeper(
+            "coordinator", logs, for_ray, partial(Touched, self._heartbeat), once_per_term=True
+        )
+        self._keepers = (self._coordinator, self._raylet, self._head, self._api)
+
+    def tend(self, term: Term | None) -> Condition:
+        self._api.keep(self._api_launch())
+        if term is not None:
+            epoch = term.leader.epoch
+            self._head.keep(Launch(self._head_command, epoch) if term.leading else None)
+            self._raylet.keep(self._raylet_launch(term))
+            attachable = term.leading and self._head.serving == self._raylet.serving == epoch
+            self._coordinator.keep(self._coordinator_launch(term) if attachable else None)
+        kill_strays(self._keepers)
+        self._caps.enforce(self._raylet.pid)
+        return Condition(
+            epoch=self._raylet.serving or 0,
+            workers=self._caps.workers,
+            memory_kills=self._caps.kills,
+            spent_epoch=self._head.spent,
+            spent_fence=self._coordinator.spent,
+            failing=self._coordinator.failures >= _FAILING,
+        )
+
+    def stop(self) -> None:
+        for keeper in self._keepers:
+            keeper.stop()
+
+    def _api_launch(self) -> Launch | None:
+        if self._settings.api_port is None:
+            return None
+        return Launch(self._command("skyfacet.service", port=self._settings.api_port))
+
+    def _raylet_launch(self, term: Term) -> Launch:
+        leader = term.leader
+        command = engine.raylet_command(self._settings, self._folders, leader.engine, term.leading)
+        return Launch(command, leader.epoch)
+
+    def _coordinator_launch(self, term: Term) -> Launch:
+        command = self._command(
+            "skyfacet.cluster.coordinator",
+            engine=term.leader.engine,
+            node=self._settings.name,
+            fence=term.fence,
+            heartbeat=self._heartbeat,
+        )
+        return Launch(command, term.fence)
+
+    def _command(self, module: str, **flags: object) -> list[str]:
+        node = self._settings
+        flags = {"catalog": node.catalog, "store": node.store, "host": node.host, **flags}
+        return python_module(module, *(f"--{name}={value}" for name, value in flags.items()))
+
+
+def run_node(settings: NodeSettings) -> None:
+    """Be a node until Ctrl-C or SIGTERM. This takes over the process: its signals and children."""
+    engine_token()
+    for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
+        reserve_port(settings.host, port).close()
+    membership = Membership(settings, open_catalog(settings.catalog), open_store(settings.store))
+    with _scratch(Path(settings.scratch)) as folders, guardianship() as stopping, membership:
+        log.info("node %s is starting; its logs are in %s", settings.name, folders.logs)
+        supervisor = Supervisor(settings, folders)
+        started = trimmed = time.monotonic()
+        while not stopping.is_set():
+            try:
+                membership.condition = supervisor.tend(membership.term)
+            except OSError as error:  # out of memory, processes or disk, perhaps not for long
+                log.error("cannot start a process: %s", error)
+            now = time.monotonic()
+            if now - trimmed > _TRIM_SECONDS:
+                trim_logs(folders.logs)
+                trimmed = now
+            stopping.wait(_STARTING_TICK_SECONDS if now - started < 5 else _TICK_SECONDS)
+        supervisor.stop()  # before the lease is released
+
+
+@contextmanager
+def _scratch(scratch: Path) -> Iterator[engine.Folders]:
+    """Nothing that an earlier node left is ever read. Its logs are kept for people."""
+    scratch = scratch.absolute()
+    with sole_use(scratch, f"Another node is using {scratch}: give this one its own folder."):
+        run = scratch / "run"
+        shutil.rmtree(run, ignore_errors=True)
+        run.mkdir(mode=0o700)
+        handle = os.open(run, os.O_DIRECTORY)
+        try:
+            # A Unix socket's path may have 107 bytes; this one is short wherever the folder is.
+            sockets = Path(f"/proc/{os.getpid()}/fd/{handle}")
+            folders = engine.Folders(run, sockets, scratch / "logs")
+            folders.prepare()
+            yield folders
+        finally:
+            os.close(handle)
+
+
+if __name__ == "__main__":
+    log_to_stderr("INFO")
+    run_node(decode(NodeSettings, sys.argv[1].encode()))
