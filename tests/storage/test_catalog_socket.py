@@ -1,0 +1,43 @@
+import multiprocessing
+import os
+import signal
+import stat
+
+import pytest
+
+from skyfacet.errors import UnavailableError
+from skyfacet.storage.backends import open_catalog
+from skyfacet.storage.catalog_socket import serve_catalog
+from tests.support.counters import increment
+from tests.support.servers import wait_until
+
+
+def test_a_paused_client_blocks_nobody(tmp_path):
+    with serve_catalog(open_catalog(f"sqlite://{tmp_path}/db"), tmp_path / "sock") as url:
+        catalog = open_catalog(url)
+        busy = multiprocessing.get_context("spawn").Process(target=increment, args=(url, 10**5))
+        busy.start()
+        try:
+            for _ in range(20):
+                before = catalog.get("counter")
+                wait_until(lambda before=before: catalog.get("counter") != before)
+                os.kill(busy.pid, signal.SIGSTOP)
+                assert catalog.commit({}, {"other": b""})
+                os.kill(busy.pid, signal.SIGCONT)
+        finally:
+            busy.kill()
+            busy.join()
+
+
+def test_the_socket_is_private_and_a_client_outlives_its_server(tmp_path):
+    folder = tmp_path / ("long" * 40)
+    database, path = f"sqlite://{folder}/db", folder / "sock"
+    with serve_catalog(open_catalog(database), path) as url:
+        assert stat.S_IMODE(path.stat().st_mode) == 0o600
+        catalog = open_catalog(url)
+        version = catalog.commit({}, {"a": b"1"})
+    with pytest.raises(UnavailableError):
+        catalog.get("a")
+    path.touch()  # as a killed server leaves it
+    with serve_catalog(open_catalog(database), path):
+        assert catalog.commit({"a": version}, {"a": b"2"}) > version

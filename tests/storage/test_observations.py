@@ -1,0 +1,232 @@
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import asdict, replace
+from fractions import Fraction
+from itertools import count
+
+import numpy as np
+import pytest
+
+from skyfacet.chunks import Tally, footprints
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnavailableError,
+)
+from skyfacet.simulate import Simulation
+from skyfacet.sky import Pointing
+from skyfacet.storage import chunk_table
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.observations import ChunkSource, Observations
+from skyfacet.storage.records import Observation, Recipe
+from tests.support.encoded_chunks import encoded, noise_chunk
+
+POINTING = Pointing(0.1, -0.5, 1e9, 1e8)
+
+
+class Watched:
+    """A real backend, which calls `hook` just before and just after each call of one method."""
+
+    def __init__(self, backend: object, method: str, hook: Callable[[], object]) -> None:
+        self._backend, self._method, self._hook = backend, method, hook
+
+    def __getattr__(self, name: str):
+        def watched(*arguments):
+            self._hook()
+            result = getattr(self._backend, name)(*arguments)
+            self._hook()
+            return result
+
+        return watched if name == self._method else getattr(self._backend, name)
+
+
+def at_step(step: int, action: Callable[[], object]) -> Callable[[], object]:
+    steps = count()
+    return lambda: next(steps) == step and action()
+
+
+@pytest.fixture
+def store(tmp_path):
+    return open_store(tmp_path / "store")
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    return open_catalog(f"sqlite://{tmp_path}/catalog.sqlite")
+
+
+@pytest.fixture
+def observations(catalog, store) -> Observations:
+    return Observations(catalog, store)
+
+
+def begin(observations: Observations, *indices: int, source: str = "source") -> Observation:
+    observation = observations.open("obs", "ann", POINTING, source)
+    for index in indices:
+        observations.accept("obs", index, encoded(noise_chunk(index)))
+    return observation
+
+
+def test_chunks_sent_twice_and_in_parallel_are_counted_once(catalog_url, store, monkeypatch):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 50)
+    catalog = open_catalog(catalog_url)
+    observations = Observations(catalog, store)
+    chunks = [noise_chunk(i, rows=1 + i % 7, row_weights=i % 2 == 0) for i in range(105)]
+    begin(observations)
+    with ThreadPoolExecutor(4) as pool:
+        indices = sorted([*range(105)] * 2, reverse=True)
+        list(pool.map(lambda i: observations.accept("obs", i, encoded(chunks[i])), indices))
+        assert observations.received("obs") == list(range(105))
+        [sealed] = set(pool.map(lambda _: observations.seal("obs", 105), range(4)))
+
+    tallies = (Tally(1, c.visibilities.size, Fraction(c.weight_sum)) for c in chunks)
+    assert sealed.accepted == sum(tallies, Tally())
+    assert observations.all() == [sealed]
+    assert list(catalog.scan("")) == ["observations/obs"]
+    source = ChunkSource(store, sealed)
+    for index, (chunk, footprint) in enumerate(zip(chunks, source.footprints(), strict=True)):
+        np.testing.assert_equal(asdict(source.chunk(index)), asdict(chunk))
+        np.testing.assert_equal(asdict(source.sampling(index)), asdict(chunk.sampling))
+        assert footprint == footprints(chunk.sampling.uvw, [chunk.sampling.frequencies])[0]
+
+
+def test_a_name_belongs_to_one_source_and_owner(observations):
+    assert begin(observations, 0) == begin(observations)
+    for owner, source in [("ann", "other"), ("bob", "source")]:
+        with pytest.raises(ConflictError):
+            observations.open("obs", owner, POINTING, source)
+    observations.seal("obs", 1)
+    assert begin(observations, 0).state == "sealed"
+    assert observations.received("obs") == [0]
+
+
+@pytest.mark.parametrize("name", ["", "a/b", "..", "a b", "a\n", "x" * 101])
+def test_a_bad_name_is_refused(observations, name):
+    with pytest.raises(BadInputError):
+        observations.open(name, "ann", POINTING, "source")
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda chunk: chunk.visibilities.fill(np.nan),
+        lambda chunk: chunk.weights.fill(-1),
+        lambda chunk: chunk.sampling.uvw.fill(1e300),
+        lambda chunk: chunk.sampling.frequencies.fill(1e300),
+        lambda chunk: chunk.sampling.rows.fill(-1),
+    ],
+)
+def test_a_bad_chunk_is_refused_and_not_kept(observations, store, spoil):
+    begin(observations)
+    spoil(chunk := noise_chunk(0))
+    with pytest.raises(BadInputError):
+        observations.accept("obs", 0, encoded(chunk))
+    assert observations.received("obs") == list(store.keys("")) == []
+
+
+def test_an_accepted_chunk_cannot_be_changed(observations, store):
+    begin(observations, 0)
+    with pytest.raises(ConflictError):
+        observations.accept("obs", 0, encoded(noise_chunk(9)))
+    assert len(list(store.keys(""))) == 1
+    sealed = observations.seal("obs", 1)
+    for index in (0, 1):
+        with pytest.raises(ConflictError):
+            observations.accept("obs", index, encoded(noise_chunk(9)))
+    with pytest.raises(ConflictError):
+        observations.abandon("obs")
+    assert ChunkSource(store, sealed).sampling(0).first_channel == 0
+
+
+def test_sealing_needs_exactly_the_chunks_that_were_accepted(observations, store):
+    unsealed = begin(observations, 0, 2)
+    for wrong in (1, 2, 3):
+        with pytest.raises(ConflictError):
+            observations.seal("obs", wrong)
+    with pytest.raises(ConflictError):
+        ChunkSource(store, unsealed)
+    begin(observations, 1)
+    assert observations.seal("obs", 3) == observations.seal("obs", 3)
+    with pytest.raises(ConflictError):
+        observations.seal("obs", 4)
+
+
+def test_an_observation_with_no_weight_leaves_nothing(observations, catalog, store):
+    begin(observations)
+    observations.accept("obs", 0, encoded(replace(noise_chunk(0), weights=np.zeros((5, 1)))))
+    with pytest.raises(BadInputError, match="flagged"):
+        observations.seal("obs", 1)
+    assert list(catalog.scan("")) == list(store.keys("")) == []
+
+
+def test_a_chunk_acknowledged_during_sealing_is_not_dropped(observations, catalog, store):
+    begin(observations, 0)
+    late = at_step(0, lambda: begin(observations, 1))
+    with pytest.raises(ConflictError):
+        Observations(Watched(catalog, "commit", late), store).seal("obs", 1)
+    assert observations.seal("obs", 2).accepted.chunks == 2
+
+
+def test_a_chunk_overtaken_by_sealing_is_not_acknowledged(observations, catalog, store):
+    begin(observations, 0)
+    seal = at_step(0, lambda: observations.seal("obs", 1))
+    with pytest.raises(ConflictError):
+        begin(Observations(Watched(catalog, "commit", seal), store), 1)
+    assert list(catalog.scan("")) == ["observations/obs"]
+
+
+def test_a_stale_sender_cannot_reach_a_new_observation_of_the_name(observations, store):
+    old = begin(observations, 0)
+    observations.abandon("obs")
+    with pytest.raises(NotFoundError):
+        observations.get("obs")
+    begin(observations, source="other")
+    with pytest.raises(ConflictError):
+        observations.accept("obs", 0, encoded(noise_chunk(0)), old.id)
+    assert observations.received("obs") == list(store.keys("")) == []
+
+
+@pytest.mark.parametrize("step", range(18))
+def test_an_ingest_resumes_after_a_failure_on_either_side_of_any_write(
+    observations, catalog, store, step
+):
+    def fail() -> None:
+        raise UnavailableError("lost")
+
+    hook = at_step(step, fail)
+    failing = Observations(Watched(catalog, "commit", hook), Watched(store, "put", hook))
+    with suppress(UnavailableError):
+        begin(failing, 0, 1)
+        failing.seal("obs", 2)
+    begin(observations)
+    begin(observations, *{0, 1} - set(observations.received("obs")))
+    source = ChunkSource(store, observations.seal("obs", 2))
+    assert [source.chunk(index).sampling.first_channel for index in (0, 1)] == [0, 1]
+    assert list(catalog.scan("")) == ["observations/obs"]
+
+
+def test_damage_is_named_and_sending_again_mends_it(observations, store):
+    begin(observations, 0)
+    [key] = store.keys("")
+    source = ChunkSource(store, observations.seal("obs", 1))
+    store.put(key, encoded(noise_chunk(9)))
+    for read in (source.chunk, source.sampling):
+        with pytest.raises(DamagedError, match=key):
+            read(0)
+    begin(observations, 0)
+    assert source.chunk(0).sampling.first_channel == 0
+
+
+def test_a_streamed_observation_stores_nothing(observations, store):
+    observation = observations.add_streamed("obs", "ann", Recipe("demo", 1, {"dumps": 2}))
+    assert observations.add_streamed("obs", "ann", Recipe("demo", 1, {"dumps": 2.0})) == observation
+    with pytest.raises(ConflictError):
+        observations.add_streamed("obs", "ann", Recipe("demo", 2))
+    simulation, source = Simulation("demo", 1, dumps=2), ChunkSource(store, observations.get("obs"))
+    np.testing.assert_equal(asdict(source.chunk(0)), asdict(simulation.chunk(0)))
+    assert observation.accepted == simulation.tally()
+    assert len(source.footprints()) == simulation.chunk_count
+    assert list(store.keys("")) == []

@@ -1,0 +1,73 @@
+"""SeaweedFS's servers die and lose their disks, and no acknowledged object goes with them."""
+
+import os
+import uuid
+from collections.abc import Iterator
+
+import pytest
+
+from skyfacet.errors import UnavailableError
+from skyfacet.storage.backends import open_store
+from skyfacet.storage.s3_store import S3Store
+from skyfacet.storage.store import Ref, Store, read, write
+from tests.support.servers import EtcdCluster, Seaweed, wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path) -> Iterator[Seaweed]:
+    with EtcdCluster(tmp_path, 1) as etcd, Seaweed(tmp_path, gateways=2, etcd=etcd) as cluster:
+        yield cluster
+
+
+def fill(store: Store) -> list[Ref]:
+    return [write(store, f"objects/{uuid.uuid4()}", os.urandom(100_000)) for _ in range(20)]
+
+
+def check(store: Store, refs: list[Ref]) -> None:
+    for ref in refs:
+        read(store, ref)
+
+
+def test_a_paused_or_dead_gateway_is_left_for_another(cluster):
+    store = S3Store("skyfacet", "", cluster.endpoints, timeout=3)
+    refs = fill(store)
+    first, second = cluster.gateways
+    with first.paused():
+        refs += fill(store)
+    second.kill()
+    check(store, refs + fill(store))
+    first.kill()
+    with pytest.raises(UnavailableError):
+        store.get(refs[0].key)
+
+
+@pytest.mark.parametrize("disk", ["empty", "rolled back"])
+def test_a_volume_server_is_replaced(cluster, disk):
+    store = open_store(cluster.url)
+    replaced, other = cluster.volumes
+    refs = fill(store)
+    with replaced.rolled_back():
+        refs += fill(store)
+    if disk == "empty":
+        replaced.wipe()
+    check(store, refs)
+    wait_until(lambda: cluster.volume_servers_known() == 1)
+    replaced.start()
+    cluster.wait_until_whole()
+    check(store, refs)
+    cluster.administer("repair")
+    refs += fill(store)
+    other.wipe()
+    for gateway in cluster.gateways:  # so that no cache can answer
+        gateway.kill()
+        gateway.start()
+    wait_until(lambda: store.get("ready"))
+    check(store, refs)
+
+
+def test_a_missing_bucket_or_a_wrong_key_is_not_a_lost_object(seaweed, monkeypatch):
+    with pytest.raises(UnavailableError):
+        S3Store("no-such-bucket", "", seaweed.endpoints, timeout=1).get("ready")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(UnavailableError):
+        S3Store("skyfacet", "", seaweed.endpoints, timeout=1).get("ready")

@@ -1,0 +1,23 @@
+"""Chunks of noise, for tests that care about bytes and not about the sky."""
+
+import numpy as np
+
+from skyfacet.chunks import Chunk, Sampling
+from skyfacet.storage.chunk_format import encode_chunk
+
+
+def noise_chunk(seed: int, rows: int = 5, channels: int = 3, row_weights: bool = False) -> Chunk:
+    random = np.random.default_rng(seed)
+    sampling = Sampling(
+        random.normal(0, 1000, (rows, 3)),
+        np.linspace(1.0e9, 1.1e9, channels),
+        random.permutation(rows),
+        first_channel=seed,
+    )
+    visibilities = random.standard_normal((rows, 2 * channels), np.float32).view(np.complex64)
+    weights = random.random((rows, 1 if row_weights else channels), np.float32)
+    return Chunk(sampling, visibilities, weights)
+
+
+def encoded(chunk: Chunk) -> bytes:
+    return b"".join(encode_chunk(chunk))

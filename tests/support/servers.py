@@ -1,0 +1,214 @@
+"""Real etcd and SeaweedFS clusters on loopback, started by the launchers in deploy/."""
+
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+
+from deploy.etcd import Member
+from skyfacet.errors import UnavailableError
+from skyfacet.storage.backends import open_store
+
+REPOSITORY = Path(__file__).parents[2]
+HOST = "127.0.0.1"
+CREDENTIALS = {"AWS_ACCESS_KEY_ID": "skyfacet", "AWS_SECRET_ACCESS_KEY": "only-for-tests"}
+
+_reservations: list[socket.socket] = []
+
+
+def reserve_port() -> int:
+    """A port that is free, as is port + 10000, both below those that the kernel hands out.
+
+    They stay ours while a server restarts: other tests see that the same UDP port is taken.
+    """
+    while True:
+        port = random.SystemRandom().randrange(20000, 22700)
+        claim = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            claim.bind((HOST, port))
+            with socket.create_server((HOST, port)), socket.create_server((HOST, port + 10000)):
+                _reservations.append(claim)
+                return port
+        except OSError:
+            claim.close()
+
+
+def wait_until(condition: Callable[[], object], seconds: float = 120) -> None:
+    deadline = time.monotonic() + seconds
+    while True:
+        with suppress(httpx.HTTPError, UnavailableError):
+            if condition():
+                return
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"Gave up on {condition} after {seconds} s.")
+        time.sleep(0.1)
+
+
+@dataclass
+class Server:
+    """One process with its disk. Its log is beside the disk."""
+
+    directory: Path
+    arguments: Sequence[object]
+    process: subprocess.Popen[bytes] | None = None
+
+    def start(self, *extra: str) -> None:
+        self.directory.parent.mkdir(parents=True, exist_ok=True)
+        with self.directory.with_suffix(".log").open("ab") as log:
+            self.process = subprocess.Popen(
+                _command(*self.arguments, *extra),
+                cwd=REPOSITORY,
+                env=os.environ | CREDENTIALS,
+                stdout=log,
+                stderr=log,
+            )
+
+    def kill(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        assert self.process
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
+
+    def wipe(self) -> None:
+        self.kill()
+        shutil.rmtree(self.directory)
+
+    @contextmanager
+    def rolled_back(self) -> Iterator[None]:
+        """On leaving, the server is dead and its disk is as it was on entering."""
+        with tempfile.TemporaryDirectory(dir=self.directory.parent) as backup:
+            with self.paused():
+                subprocess.run(["cp", "-a", self.directory, backup], check=True)
+            yield
+            self.wipe()
+            Path(backup, self.directory.name).rename(self.directory)
+
+
+class EtcdCluster:
+    """A context manager. `url` opens it as a catalog."""
+
+    def __init__(self, root: Path, size: int = 3) -> None:
+        ports = [reserve_port() for _ in range(size)]
+        specs = [f"{HOST}:{port}:{port + 10000}" for port in ports]
+        self.members = [Member.parse(spec) for spec in specs]
+        self.servers = [
+            Server(root / f"etcd{i}", ["deploy.etcd", root / f"etcd{i}", i, *specs])
+            for i in range(size)
+        ]
+        self.addresses = ",".join(member.client for member in self.members)
+        self.url = f"etcd://{self.addresses}"
+
+    def __enter__(self) -> "EtcdCluster":
+        with _killed_on_failure(self.servers):
+            for server in self.servers:
+                server.start("--bootstrap")
+            self.wait_until_whole()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        _kill_all(self.servers)
+
+    def wait_until_whole(self) -> None:
+        wait_until(lambda: all(member.has_quorum() for member in self.members))
+
+    def leader(self) -> Server:
+        statuses = [member.call("maintenance/status") for member in self.members]
+        return next(
+            server
+            for server, status in zip(self.servers, statuses, strict=True)
+            if status["leader"] == status["header"]["member_id"]
+        )
+
+
+class Seaweed:
+    """A context manager. `url` opens it as a store, with `CREDENTIALS` in the environment."""
+
+    def __init__(
+        self, root: Path, volumes: int = 2, gateways: int = 1, etcd: EtcdCluster | None = None
+    ) -> None:
+        address = f"{HOST}:{reserve_port()}"
+        self._masters = f"--masters={address}"
+
+        def server(role: str, number: int, address: str, *options: str) -> Server:
+            disk = root / f"{role}{number}"
+            return Server(disk, ["deploy.seaweed", role, disk, address, self._masters, *options])
+
+        def fresh() -> str:
+            return f"{HOST}:{reserve_port()}"
+
+        s3_ports = [reserve_port() for _ in range(gateways)]
+        metadata = f"--etcd={etcd.addresses if etcd else ''}"
+        self.master = server("master", 0, address, "--volume-mb=256")
+        self.volumes = [server("volume", i, fresh(), "--most-volumes=64") for i in range(volumes)]
+        self.gateways = [
+            server("gateway", i, fresh(), f"--s3-port={port}", metadata)
+            for i, port in enumerate(s3_ports)
+        ]
+        self.servers = [self.master, *self.volumes, *self.gateways]
+        self.endpoints = [f"http://{HOST}:{port}" for port in s3_ports]
+        self.url = self.url_of("")
+        self._topology = f"http://{address}/dir/status"
+
+    def __enter__(self) -> "Seaweed":
+        os.environ.update(CREDENTIALS)
+        with _killed_on_failure(self.servers):
+            for server in self.servers:
+                server.start()
+            self.wait_until_whole()
+            self.administer("prepare", "skyfacet")
+            wait_until(lambda: open_store(self.url).put("ready", b"yes") is None)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        _kill_all(self.servers)
+
+    def url_of(self, prefix: str) -> str:
+        return f"s3://skyfacet/{prefix}?endpoint={','.join(self.endpoints)}"
+
+    def administer(self, *arguments: str) -> None:
+        command = _command("deploy.seaweed", *arguments, self._masters)
+        subprocess.run(command, cwd=REPOSITORY, check=True, timeout=180)
+
+    def volume_servers_known(self) -> int:
+        return httpx.get(self._topology, trust_env=False).text.count('"PublicUrl"')
+
+    def wait_until_whole(self) -> None:
+        wait_until(lambda: self.volume_servers_known() == len(self.volumes))
+        wait_until(lambda: all(httpx.get(url, trust_env=False) for url in self.endpoints))
+
+
+def _command(*arguments: object) -> list[str]:
+    return [sys.executable, "-m", *map(str, arguments)]
+
+
+def _kill_all(servers: list[Server]) -> None:
+    for server in servers:
+        server.kill()
+
+
+@contextmanager
+def _killed_on_failure(servers: list[Server]) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        _kill_all(servers)
+        raise
