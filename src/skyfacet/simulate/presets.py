@@ -26,8 +26,8 @@ class Preset:
     hours: float = 4.0
     declination: float = -50.0  # degrees
     sky: Literal["test pattern", "showpiece"] = "test pattern"
-    sources: int = 10  # point sources
-    extended: int = 2  # Gaussian sources placed at random
+    sources: int = 7  # point sources
+    extended: int = 1  # Gaussian sources placed at random
     noise: float = 1.0  # Jy, in each of the real and imaginary parts of a sample of weight 1
     flagged: float = 0.0  # the share of samples
     uneven_weights: bool = False
@@ -38,12 +38,12 @@ _STANDIN = Preset(antennas=200, channels=1600, dumps=64, size=8192)
 
 PRESETS = {
     "demo": Preset(
-        antennas=96,
+        antennas=144,
         channels=64,
-        dumps=12,
+        dumps=6,
         size=768,
         field=2.0,
-        density_ratio=25.0,
+        density_ratio=30.0,
         hours=6.0,
         sky="showpiece",
         sources=60,
@@ -56,7 +56,7 @@ PRESETS = {
         channels=800,
         dumps=32,
         size=4096,
-        field=2.0,
+        field=4.0,
         density_ratio=1.5e4,
         core=0.7,
         flagged=0.1,

@@ -22,7 +22,7 @@ def populate(preset: Preset, rng: np.random.Generator) -> Sources:
 
 
 def _test_pattern(size: int, count: int, rng: np.random.Generator) -> Sources:
-    """Bright points where errors are worst: on corners and on the seams of 2 x 2 to 8 x 8 facets."""
+    """Points where errors are worst: on corners, and on the seams of 2 x 2 to 8 x 8 facets."""
     last, eighth, half = size - 1, size // 8, size // 2
     y, x = rng.integers(0, size, (2, count + 8))
     y[:7] = 0, last, 2 * eighth, 0, last, half - 1, 7 * eighth
@@ -57,11 +57,11 @@ def _radio_galaxy(rng: np.random.Generator) -> Shape:
         parts.append(_blobs(jet[-1] + side * 0.04, 0.016j, 0.7, 0.9))
 
         # Plasma flows back from the hot spot in widening, fading wisps.
-        back = rng.uniform(0.02, 0.5, 30)
-        flare = rng.uniform(-1, 1, len(back))
-        wisps = side * (0.92 - back + 0.27j * flare * np.sqrt(back) + 0.3j * back**2)
-        heading = np.exp(-0.12j * flare / np.sqrt(back) + 0.3j * rng.normal(size=len(back)))
-        parts.append(_blobs(wisps, (0.03 + 0.07 * back) * heading, 0.3, 0.15 - 0.22 * back))
+        back = np.linspace(0.03, 0.5, 30)
+        flare = 2 * (np.arange(len(back)) * 0.618 % 1) - 1 + rng.normal(0, 0.1, len(back))
+        wisps = side * (0.92 - back + 0.24j * flare * np.sqrt(back) + 0.1j * back**2)
+        heading = np.exp(-0.12j * flare / np.sqrt(back) + 0.25j * rng.normal(size=len(back)))
+        parts.append(_blobs(wisps, (0.04 + 0.07 * back) * heading, 0.4, 0.17 - 0.24 * back))
     return np.concatenate(parts)
 
 
@@ -70,18 +70,18 @@ def _shell(rng: np.random.Generator) -> Shape:
     rim = np.exp(1j * angles) * (1 + 0.04 * np.sin(3 * angles) + rng.normal(0, 0.012, len(angles)))
     inner = rim[::2] * rng.uniform(0.72, 0.92, len(rim) // 2)
     limbs = 0.2 + 0.13 * np.cos(2 * angles + 1)
-    filaments = _blobs(inner, 0.2j * inner, 0.35, 0.04)
+    filaments = _blobs(inner, 0.2j * inner, 0.35, 0.07)
     return np.concatenate([_blobs(rim, 0.11j * rim, 0.22, limbs), filaments, _blobs(0, 0.01, 1, 1)])
 
 
 def _spiral(rng: np.random.Generator) -> Shape:
-    parts = [_blobs(0, 0.05, 0.7, 0.45)]
+    parts = [_blobs(0, [0.05, 0.3], 0.7, [0.45, 0.04])]
     winding = np.linspace(0, 2.7 * np.pi, 30) ** 0.8 * 1.53
     for side in (1, -1):
         arm = side * 0.13 * np.exp((0.24 + 1j) * winding)
         arm = arm.real + 0.68j * arm.imag  # seen at a tilt
         steps = 0.6 * np.gradient(arm)
-        parts.append(_blobs(arm, steps, 0.018 / np.abs(steps), 0.17 - 0.012 * winding))
+        parts.append(_blobs(arm, steps, 0.028 / np.abs(steps), 0.17 - 0.012 * winding))
         clusters = rng.choice(arm[8:], 8) + rng.normal(0, 0.02, 8)
         parts.append(_blobs(clusters, 0.01, 1, rng.uniform(0.2, 0.6, 8)))
     return np.concatenate(parts)

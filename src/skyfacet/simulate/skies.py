@@ -1,11 +1,11 @@
 """Skies of points and Gaussians, and their visibilities."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
 
@@ -22,7 +22,8 @@ SOURCE = np.dtype(
 
 _GAUSSIAN_REACH = 6  # standard deviations that the model draws
 _RESOLVED_OUT = 100.0  # an envelope's exponent stops here, short of slow subnormal numbers
-_BATCH = 2048  # rows x sources whose factors stay in the cache together
+_BATCH = 1024  # rows x sources whose powers stay in the cache together
+_BATCHES_IN_SLAB = 16  # likewise for their progressions
 
 
 @dataclass(frozen=True)
@@ -62,15 +63,19 @@ class Sky:
         count = len(frequencies)
         fine = 2 ** round(math.log2(count) / 2)
         coarse = math.ceil(count / fine)
-        first, ratio = self._progressions(uvw, frequencies)
+        batch = 1 + _BATCH // max(len(self.sources), 8)
         out = np.empty((len(uvw), count), np.complex64)
-        batch = 1 + _BATCH // max(len(self.sources), 12)
-        for start in range(0, len(uvw), batch):
-            rows = slice(start, start + batch)
-            by_b, leap = _powers(1, ratio[rows], fine)
-            by_a, _ = _powers(first[rows], leap, coarse)
-            sums = by_a.transpose(1, 0, 2) @ by_b.transpose(1, 2, 0)
-            out[rows] = sums.reshape(len(sums), -1)[:, :count]
+        # Reused, because fresh arrays of this size cost more in page faults than in arithmetic.
+        by_a, by_b = (np.empty((n, batch, len(self.sources)), complex) for n in (coarse, fine))
+        sums = np.empty((batch, coarse, fine), complex)
+        for slab in _slices(len(uvw), batch * _BATCHES_IN_SLAB):
+            first, ratio = self._progressions(uvw[slab], frequencies)
+            for rows in _slices(len(first), batch):
+                n = rows.stop - rows.start
+                leap = _fill_powers(by_b[:, :n], 1, ratio[rows])
+                _fill_powers(by_a[:, :n], first[rows], leap)
+                np.matmul(by_a[:, :n].transpose(1, 0, 2), by_b[:, :n].transpose(1, 2, 0), sums[:n])
+                out[slab][rows] = sums[:n].reshape(n, -1)[:, :count]
         return out
 
     def _progressions(
@@ -110,13 +115,16 @@ def _phasors(turns: NDArray[np.float64]) -> NDArray[np.complex128]:
     return out
 
 
-def _powers(
-    first: Any, ratio: NDArray[np.complex128], count: int
-) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
-    """first x ratio^k as [k, ...] by doubling, and ratio^count if count is a power of two."""
-    out = np.empty((count, *ratio.shape), np.complex128)
+def _fill_powers(
+    out: NDArray[np.complex128], first: ArrayLike, ratio: NDArray[np.complex128]
+) -> NDArray[np.complex128]:
+    """Set out[k] = first x ratio^k, by doubling. Returns ratio^len(out) for a power of two."""
     out[0], done = first, 1
-    while done < count:
-        np.multiply(out[: min(done, count - done)], ratio, out=out[done : 2 * done])
+    while done < len(out):
+        np.multiply(out[: min(done, len(out) - done)], ratio, out=out[done : 2 * done])
         done, ratio = 2 * done, ratio * ratio
-    return out, ratio
+    return ratio
+
+
+def _slices(length: int, step: int) -> Iterator[slice]:
+    return (slice(start, min(start + step, length)) for start in range(0, length, step))
