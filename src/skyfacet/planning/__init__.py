@@ -1,0 +1,7 @@
+"""Geometry, units and the memory budget of a pass. Pure and deterministic."""
+
+from skyfacet.planning.plan import Plan
+from skyfacet.planning.planner import make_plan
+from skyfacet.planning.request import Options, Resources
+
+__all__ = ["Options", "Plan", "Resources", "make_plan"]

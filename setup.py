@@ -1,0 +1,19 @@
+"""Builds the native module. Everything else about the package is in pyproject.toml."""
+
+from pybind11.setup_helpers import Pybind11Extension
+from setuptools import setup
+
+NATIVE = "src/skyfacet/transform/native"
+
+setup(
+    ext_modules=[
+        Pybind11Extension(
+            "skyfacet.transform._native",
+            [f"{NATIVE}/module.cpp"],
+            depends=[f"{NATIVE}/loops.hpp"],
+            cxx_std=17,
+            # No -march: the module holds a version of each loop for each instruction set.
+            extra_compile_args=["-O3", "-fno-math-errno", "-fno-trapping-math", "-Wno-psabi"],
+        )
+    ]
+)

@@ -1,0 +1,148 @@
+"""Invert and predict in one process: the cluster's steps, with function calls for its messages."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from skyfacet import chunks
+from skyfacet.chunks import Chunk, Sampling
+from skyfacet.errors import BadInputError
+from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.sky import ImageGeometry
+from skyfacet.transform import (
+    FacetAccumulator,
+    FacetModel,
+    InvertUnit,
+    PredictUnit,
+    cut_contributions,
+    join_contributions,
+)
+
+DEFAULT_MEMORY = 8 * 2**30
+
+_DEFAULTS = Options()
+_SORTED_CHANNELS = 8  # with fewer, sorting the rows takes longer than it saves
+
+
+def invert(
+    uvw: ArrayLike,
+    frequencies: ArrayLike,
+    visibilities: ArrayLike,
+    weights: ArrayLike | None,
+    image: ImageGeometry,
+    options: Options = _DEFAULTS,
+    memory: int = DEFAULT_MEMORY,
+) -> NDArray[np.float32]:
+    """I[y, x] = sum W Re(V exp(-2 pi i (u l + v m + w (n - 1)))) / sum W, in Jy/beam.
+
+    uvw is [row, 3] in metres, frequencies [channel] in Hz, visibilities [row, channel] in Jy, and
+    weights [row, channel], [row, 1] or None. Samples off the grid are left out. `memory` bounds
+    the bytes used, beside the arguments and the result.
+    """
+    whole = _sampling(uvw, frequencies)
+    weights = np.ones((whole.shape[0], 1)) if weights is None else weights
+    data = Chunk(whole, np.asarray(visibilities, np.complex64), np.asarray(weights, np.float32))
+    data.check()
+    pieces, plan = _plan(whole, image, options, memory)
+    layout, everyone = plan.layout, range(plan.layout.facet_count)
+    facets = [FacetAccumulator(layout, facet, plan.slots) for facet in everyone]
+
+    def invert_unit(members: NDArray[np.uint32]) -> float:
+        unit = InvertUnit(layout, (pieces[i].chunk(data) for i in members))
+        for i, subgrid in enumerate(unit.subgrids):
+            contributions = cut_contributions(layout, subgrid, unit.grid(i), everyone)
+            for facet, contribution in zip(facets, contributions, strict=True):
+                facet.add([subgrid], [contribution])
+        return float(unit.tally.gridded_weight)
+
+    weight = sum(invert_unit(plan.unit(index)) for index in range(plan.unit_count))
+    if not weight:
+        raise BadInputError("No sample with weight lies on the grid: use a finer pixel scale.")
+    out = np.empty((image.size, image.size), np.float32)
+    for facet in reversed(everyone):
+        out[layout.facet_region(facet)] = facets.pop().finish(weight)
+    return out
+
+
+def predict(
+    uvw: ArrayLike,
+    frequencies: ArrayLike,
+    model: NDArray[np.floating],
+    pixel: float,
+    options: Options = _DEFAULTS,
+    memory: int = DEFAULT_MEMORY,
+) -> NDArray[np.complex64]:
+    """V[row, channel] = sum I exp(2 pi i (u l + v m + w (n - 1))), for I[y, x] in Jy/pixel.
+
+    The adjoint of `invert`. Samples off the grid are 0.
+    """
+    if model.ndim != 2 or model.shape[0] != model.shape[1] or not np.isfinite(model).all():
+        raise BadInputError("Give the model as a square array of finite pixels.")
+    whole = _sampling(uvw, frequencies)
+    whole.check()
+    pieces, plan = _plan(whole, ImageGeometry(len(model), pixel), options, memory)
+    layout = plan.layout
+    facets = [
+        FacetModel(layout, facet, model[layout.facet_region(facet)], plan.slots)
+        for facet in range(layout.facet_count)
+    ]
+    out = np.empty(whole.shape, np.complex64)
+
+    def predict_unit(members: NDArray[np.uint32]) -> None:
+        unit = PredictUnit(layout, (pieces[i].sampling(whole) for i in members))
+        for i, subgrid in enumerate(unit.subgrids):
+            contributions = [facet.extract([subgrid])[0] for facet in facets]
+            unit.degrid(i, join_contributions(layout, subgrid, contributions))
+        for member, visibilities in zip(members, unit.visibilities(), strict=True):
+            out[pieces[member].rows, pieces[member].channels] = visibilities
+
+    for index in range(plan.unit_count):
+        predict_unit(plan.unit(index))
+    return out
+
+
+@dataclass(frozen=True)
+class _Piece:
+    """Where a chunk is in the caller's arrays."""
+
+    rows: NDArray[np.int64] | slice
+    channels: slice
+
+    def sampling(self, whole: Sampling) -> Sampling:
+        return Sampling(
+            whole.uvw[self.rows], whole.frequencies[self.channels], whole.rows[self.rows]
+        )
+
+    def chunk(self, data: Chunk) -> Chunk:
+        weighted = self.channels if data.weights.shape[1] > 1 else slice(None)
+        return Chunk(
+            self.sampling(data.sampling),
+            data.visibilities[self.rows, self.channels],
+            data.weights[self.rows, weighted],
+        )
+
+
+def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
+    uvw = np.atleast_1d(np.asarray(uvw, np.float64))
+    return Sampling(uvw, np.asarray(frequencies, np.float64), np.arange(len(uvw)))
+
+
+def _plan(
+    whole: Sampling, image: ImageGeometry, options: Options, memory: int
+) -> tuple[list[_Piece], Plan]:
+    blocks = chunks.channel_blocks(whole.frequencies)
+    bands = [whole.frequencies[block] for block in blocks]
+    groups = list(_row_groups(whole, max(len(band) for band in bands)))
+    footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
+    plan = make_plan(image, footprints, Resources(1, 1, memory // 2, memory // 2), options)
+    return [_Piece(rows, block) for rows in groups for block in blocks], plan
+
+
+def _row_groups(whole: Sampling, channels: int) -> Iterator[NDArray[np.int64] | slice]:
+    rows = len(whole.uvw)
+    most = chunks.rows_per_chunk(channels, rows * len(whole.frequencies))
+    if len(whole.frequencies) >= _SORTED_CHANNELS:
+        return chunks.partition_rows(whole.uvw, most)
+    return (slice(first, first + most) for first in range(0, rows, most))

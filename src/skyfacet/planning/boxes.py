@@ -1,0 +1,90 @@
+"""Chunks and units as the planner sees them: boxes on the grid, with counts of what is inside."""
+
+from dataclasses import dataclass, fields
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import MOST_CHANNELS
+from skyfacet.errors import BadInputError
+from skyfacet.transform import condense
+from skyfacet.transform._native import TILE
+from skyfacet.transform.layout import Lattice
+
+MOST_SLABS = 2**16
+
+_BLOCK = 2**18  # footprints converted at a time, so that a vast table needs little scratch
+
+
+@dataclass(frozen=True)
+class Boxes:
+    """Arrays whose last axis is the box. `samples` and `runs` are bounds."""
+
+    low: NDArray[np.int32]  # [(cell of u, cell of v, slab), box], inclusive
+    high: NDArray[np.int32]
+    visibilities: NDArray[np.float32]
+    rows: NDArray[np.float32]
+    samples: NDArray[np.float32]  # after condensing
+    runs: NDArray[np.float32]
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    @property
+    def sides(self) -> NDArray[np.float64]:
+        return self.high - self.low + 1.0
+
+    def take(self, indices: NDArray[np.integer]) -> Self:
+        return type(self)(*(getattr(self, f.name).take(indices, axis=-1) for f in fields(self)))
+
+    def merged(self, order: NDArray[np.integer], starts: NDArray[np.integer]) -> Self:
+        """One box around each group, the groups being those of `order` from each start on."""
+        reducers = [np.minimum, np.maximum] + [np.add] * 4
+        return type(self)(
+            *(
+                reducer.reduceat(getattr(self, f.name).take(order, axis=-1), starts, axis=-1)
+                for reducer, f in zip(reducers, fields(self), strict=True)
+            )
+        )
+
+
+def chunk_boxes(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
+    count = len(footprints)
+    boxes = Boxes(*np.empty((2, 3, count), np.int32), *np.empty((4, count), np.float32))
+    for first in range(0, count, _BLOCK):
+        block = _convert(lattice, footprints[first : first + _BLOCK])
+        for f in fields(boxes):
+            getattr(boxes, f.name)[..., first : first + _BLOCK] = getattr(block, f.name)
+    return boxes
+
+
+def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
+    ends = np.stack([footprints["low"].T, footprints["high"].T]).astype(np.float64)
+    if not np.isfinite(ends).all():
+        raise BadInputError("Some uvw coordinates are not finite: repair or remove those rows.")
+    ends *= lattice.cells_per_wavelength[:, None]
+    ends[:, 2] += 0.5
+    low, high = np.floor(ends.min(axis=0) - 1e-6), np.floor(ends.max(axis=0) + 1e-6)
+    if max(-low[2].min(), high[2].max()) > MOST_SLABS:
+        raise BadInputError(
+            "The baselines reach too far in w for a field this wide: "
+            "image a smaller field, or check the uvw coordinates."
+        )
+    edge = lattice.cells // 2 + 1
+    crosses_edge = ((low[:2] <= 1 - edge) | (high[:2] >= edge - 2)).any(axis=0)
+    low[:2], high[:2] = low[:2].clip(-edge, edge), high[:2].clip(-edge, edge)
+
+    rows, channels = footprints["rows"].astype(float), footprints["channels"].astype(float)
+    blocks = np.ceil(channels / MOST_CHANNELS)
+    across = footprints["track"] * lattice.cells_per_wavelength[0]  # cells, along a mean row
+    up = high[2] - low[2] + 1
+    nodes = channels
+    if lattice.condensing_error:
+        lengths = (across + 2 * up) / lattice.kernel.oversampling / blocks
+        bound = blocks * condense.most_nodes(lengths, lattice.condensing_error)
+        plain = crosses_edge | (rows < condense.FEWEST_ROWS)
+        nodes = np.where(plain, channels, np.minimum(channels, bound / condense.WORTHWHILE))
+    runs = np.minimum(nodes, blocks + 2 + across / TILE + up)
+    counts = (rows * np.array([channels, blocks, nodes, runs])).astype(np.float32)
+    return Boxes(low.astype(np.int32), high.astype(np.int32), *counts)

@@ -1,0 +1,100 @@
+"""Estimated core-seconds and bytes of exchange, for choosing a layout and cutting equal units.
+
+The constants were measured on one AVX-512 core. Only their ratios shape a plan.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.planning.boxes import Boxes
+from skyfacet.transform._native import SUPPORT, TILE
+from skyfacet.transform.layout import PADDED_QUANTA, Layout
+
+VISIBILITY = 6e-9  # read, checksum and condense
+SAMPLE = 55e-9  # for each that the planner's bound allows, which is about 1.3 for each real one
+RUN = 25e-9
+FFT_POINT = 6e-9  # along one axis, with the copies on either side
+LAYER_CELL = 7e-9
+LAYER = 60e-6
+SCREEN_POINT = 20e-9
+EXCHANGED_BIN = 40e-9  # two FFTs, the wire and the sum
+CONTRIBUTION = 80e-6
+
+Floats = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class Towers:
+    """The towers that would fill each box, if none of it were empty."""
+
+    per_plane: Floats
+    planes: Floats
+    layers: Floats  # over all planes
+    cells: Floats  # [(u, v), box]: across one tower
+    orders: Floats  # [(u, v), box], before rounding up to a fast size
+
+    @property
+    def count(self) -> Floats:
+        return self.per_plane * self.planes
+
+
+def plane_range(layout: Layout, boxes: Boxes) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+    """The first and last plane of each box."""
+    first, last = (
+        (end[2] - layout.low[2]) // layout.plane_slabs for end in (boxes.low, boxes.high)
+    )
+    return first, last
+
+
+def towers(layout: Layout, boxes: Boxes) -> Towers:
+    tiles = boxes.high[:2] // TILE - boxes.low[:2] // TILE + 1
+    subgrids = np.ceil(tiles / layout.subgrid_tiles)
+    cells = np.ceil(tiles / subgrids) * TILE
+    first, last = plane_range(layout, boxes)
+    height = layout.plane_height(0) + first * layout.plane_slabs
+    reach = np.maximum(boxes.high[2] - height, height - boxes.low[2]) + 0.5
+    reach = np.minimum(reach, layout.plane_slabs / 2)
+    orders = (cells + 2 * layout.bleed(reach) + 2) / layout.period
+    planes = last - first + 1.0
+    layers = boxes.sides[2] + (SUPPORT - 1) * planes
+    return Towers(subgrids.prod(axis=0), planes, layers, cells + SUPPORT - 1, orders)
+
+
+def sample_seconds(boxes: Boxes) -> Floats:
+    return (boxes.visibilities * VISIBILITY + boxes.samples * SAMPLE + boxes.runs * RUN).astype(
+        float
+    )
+
+
+def tower_seconds(layout: Layout, boxes: Boxes) -> Floats:
+    found = towers(layout, boxes)
+    orders = found.orders + 0.5
+    lengths, points = orders * layout.period, orders * layout.covered_quanta
+    layer = (
+        (found.cells[1] * lengths[0] + points[0] * lengths[1]) * FFT_POINT
+        + found.cells.prod(axis=0) * LAYER_CELL
+        + LAYER
+    )
+    contribution = PADDED_QUANTA**2 * orders.prod(axis=0) * EXCHANGED_BIN + CONTRIBUTION
+    tower = points.prod(axis=0) * SCREEN_POINT + layout.facet_count * contribution
+    filled = np.minimum(1, boxes.runs / found.count)
+    return filled * (found.per_plane * found.layers * layer + found.count * tower)
+
+
+def unit_seconds(layout: Layout, units: Boxes) -> Floats:
+    return sample_seconds(units) + tower_seconds(layout, units)
+
+
+def fold_seconds(layout: Layout) -> float:
+    """Of one plane, on all the facets."""
+    rows, _ = layout.spectrum_shape
+    points = (rows + layout.facet_size) * layout.padded_size
+    return layout.facet_count * (points * 2 * FFT_POINT + layout.facet_size**2 * SCREEN_POINT)
+
+
+def exchange_bytes(layout: Layout, units: Boxes) -> float:
+    found = towers(layout, units)
+    bins = PADDED_QUANTA**2 * (found.orders + 0.5).prod(axis=0)
+    return float(16 * layout.facet_count * (np.minimum(found.count, units.runs) * bins).sum())

@@ -1,0 +1,98 @@
+"""From the accuracy and the image to facets, padding, window and oversampling."""
+
+import math
+from collections.abc import Iterator
+from functools import cache
+from itertools import count
+
+from skyfacet.errors import BadInputError
+from skyfacet.planning.request import Options, Resources
+from skyfacet.sky import ImageGeometry
+from skyfacet.transform.kernel import Kernel
+from skyfacet.transform.layout import FACET_QUANTA, Lattice, fast_size
+
+FINEST_ACCURACY = 3e-7
+COARSEST_ACCURACY = 1e-2
+LARGEST_FACET = 8192
+MOST_FACETS_PER_AXIS = 32
+
+_OUTPUT_ROUNDING = 6e-8  # results are single precision
+_MARGIN = 2
+
+
+def candidate_lattices(
+    image: ImageGeometry, resources: Resources, options: Options
+) -> Iterator[Lattice]:
+    """At least one lattice that meets the accuracy, best first. Later ones have smaller facets."""
+    if not FINEST_ACCURACY <= options.accuracy <= COARSEST_ACCURACY:
+        raise BadInputError(
+            f"An accuracy of {options.accuracy:g} cannot be met, as results are single precision: "
+            f"ask for {FINEST_ACCURACY:g} to {COARSEST_ACCURACY:g}."
+        )
+    if options.facets is not None:
+        yield _as_asked(image, options.facets, options.accuracy)
+        return
+    usable = _usable(image, options.accuracy)
+    preferred = [lattice for lattice in usable if _is_comfortable(lattice, resources)]
+    yield from preferred or [min(usable, key=lambda lattice: lattice.farthest)]
+
+
+def side_of(number: int, what: str) -> int:
+    """Facets or subgrids along one axis, from their number in all."""
+    side = math.isqrt(max(number, 1))
+    if side**2 != number:
+        raise BadInputError(
+            f"The number of {what} must be a square: use {side**2} or {(side + 1) ** 2}."
+        )
+    return side
+
+
+def _as_asked(image: ImageGeometry, facets: int, accuracy: float) -> Lattice:
+    lattice = _lattice(image, side_of(facets, "facets"), accuracy)
+    if lattice is None:
+        counts = ", ".join(str(other.facet_count) for other in _usable(image, accuracy)[:6])
+        raise BadInputError(
+            f"With {facets} facets, some would be empty or their padding would pass the horizon: "
+            f"use one of {counts}."
+        )
+    return lattice
+
+
+def _usable(image: ImageGeometry, accuracy: float) -> list[Lattice]:
+    sides = range(2, MOST_FACETS_PER_AXIS + 1)
+    usable = [found for side in sides if (found := _lattice(image, side, accuracy))]
+    if not usable:
+        raise BadInputError(
+            "The corners of this field are too near the horizon: keep size times scale below "
+            f"{math.degrees(1.2):.0f} degrees."
+        )
+    return usable
+
+
+def _is_comfortable(lattice: Lattice, resources: Resources) -> bool:
+    """Enough facets to share out, but no more, since each one widens every subgrid."""
+    image = lattice.image
+    wanted = min(max(resources.facet_workers, min(resources.gridders, 16)), 64)
+    shared_out = lattice.facet_count >= wanted or lattice.facet_size <= 256
+    edge = image.size * image.pixel / 2
+    steepening = math.sqrt((1 - 2 * edge**2) / (1 - 2 * lattice.farthest**2))
+    return shared_out and lattice.facet_size <= LARGEST_FACET and steepening < 1.3
+
+
+def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None:
+    """None if the image cannot be cut this way. journal/accuracy-budget.md has the shares."""
+    allowed = accuracy / _MARGIN - _OUTPUT_ROUNDING
+    window_bins = math.ceil(1.5 - 0.92 * math.log(allowed))
+    period = int(fast_size(_oversampling(0.55 * allowed / 3) * FACET_QUANTA * side))
+    least = math.ceil(image.size / (FACET_QUANTA * side))
+    for quantum in (int(fast_size(least)), least):
+        lattice = Lattice(image, side, quantum, period, window_bins, allowed / 4)
+        if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:
+            return lattice
+    return None
+
+
+@cache
+def _oversampling(error: float) -> float:
+    """The least for which the kernel errs no more than this along one axis."""
+    return next(value for value in count(1.5, 1 / 8) if Kernel(value).error <= error)

@@ -1,0 +1,75 @@
+"""A plan: everything about a pass that is fixed before it starts."""
+
+import io
+from dataclasses import dataclass, fields
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.transform import Layout
+
+
+@dataclass(frozen=True, eq=False)
+class Plan:
+    layout: Layout
+    slots: int  # spectra that a facet may hold at once
+    visibilities: int
+    fold_seconds: float  # estimated core-seconds on facets, checkpoints aside
+    exchange_bytes: int  # estimated
+
+    # Bounds on memory, in bytes.
+    unit_image_bytes: int  # the subgrid images of any one unit
+    outbox_bytes: int  # the subgrid images that one gridder holds
+    credit_bytes: int  # contributions in flight at one worker
+    facet_bytes: int  # one resident facet
+    overhead_bytes: int  # a facet worker's messages and scratch
+    gridder_bytes: int  # whole processes, on the resources that the plan was made for
+    facet_worker_bytes: int
+
+    chunks: NDArray[np.uint32]  # unit after unit
+    edges: NDArray[np.int64]  # unit i is chunks[edges[i] : edges[i + 1]]
+    costs: NDArray[np.float64]  # estimated core-seconds of each unit
+
+    @property
+    def unit_count(self) -> int:
+        return len(self.costs)
+
+    def unit(self, index: int) -> NDArray[np.uint32]:
+        """Its chunks. Units are numbered in the order that they are best done in."""
+        return self.chunks[self.edges[index] : self.edges[index + 1]]
+
+    def summary(self) -> dict[str, float]:
+        layout = self.layout
+        return {
+            "visibilities": self.visibilities,
+            "chunks": len(self.chunks),
+            "units": self.unit_count,
+            "facets": layout.facet_count,
+            "facet_pixels": layout.facet_size,
+            "padded_facet_pixels": layout.padded_size,
+            "window_bins": layout.window_bins,
+            "oversampling": layout.kernel.oversampling,
+            "subgrid_cells": layout.subgrid_cells,
+            "w_layers": layout.high[2] - layout.low[2] + 1,
+            "w_planes": layout.plane_count,
+            "resident_w_planes": self.slots,
+            "core_seconds": float(self.costs.sum()) + self.fold_seconds,
+            "exchange_bytes": self.exchange_bytes,
+            "gridder_bytes": self.gridder_bytes,
+            "facet_worker_bytes": self.facet_worker_bytes,
+        }
+
+    def encode(self) -> bytes:
+        values = {field.name: getattr(self, field.name) for field in fields(self)}
+        arrays = {name: values.pop(name) for name in ("chunks", "edges", "costs")}
+        out = io.BytesIO()
+        np.savez(out, header=np.frombuffer(msgspec.json.encode(values), np.uint8), **arrays)
+        return out.getvalue()
+
+    @classmethod
+    def decode(cls, data: bytes | memoryview) -> Self:
+        arrays = dict(np.load(io.BytesIO(data), allow_pickle=False))
+        values = msgspec.json.decode(arrays.pop("header").tobytes())
+        return cls(msgspec.convert(values.pop("layout"), Layout), **values, **arrays)

@@ -1,0 +1,198 @@
+"""Choose the cheapest layout that fits in memory, and cut the observation into units for it."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import fields, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.planning import costs, memory
+from skyfacet.planning.boxes import Boxes, chunk_boxes
+from skyfacet.planning.lattice import candidate_lattices, side_of
+from skyfacet.planning.memory import MIB
+from skyfacet.planning.plan import Plan
+from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.units import Cutter, Limits, Units
+from skyfacet.sky import ImageGeometry
+from skyfacet.transform._native import TILE
+from skyfacet.transform.layout import Lattice, Layout
+
+_SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
+_PLANE_SLABS = (4, 8, 16, 32, 48, 64, 96, 128, 192, 256)
+_STOREY_SLABS = (24, 8, 2)
+_TRIAL_UNITS = 4000
+
+# Shares of what a gridder has to work in.
+_TOWER_SHARE = 0.25
+_IMAGE_SHARE = 0.12
+
+
+def make_plan(
+    image: ImageGeometry,
+    footprints: NDArray[np.void],
+    resources: Resources,
+    options: Options = Options(),  # noqa: B008 (frozen)
+) -> Plan:
+    """The plan for a pass, in either direction, over chunks with these footprints."""
+    if not len(footprints):
+        raise BadInputError("There are no visibilities: give at least one chunk.")
+    visibilities = int(np.dot(footprints["rows"].astype(np.int64), footprints["channels"]))
+    refused: list[Plan] = []
+    for lattice in candidate_lattices(image, resources, options):
+        plan = _Search(lattice, footprints, resources, options).plan(visibilities)
+        if _excess(plan, resources) <= 1:
+            return plan
+        if refused and _excess(plan, resources) > 0.98 * _excess(refused[-1], resources):
+            break  # smaller facets have stopped helping
+        refused.append(plan)
+    raise _too_large(refused[-1], resources)
+
+
+class _Search:
+    def __init__(
+        self, lattice: Lattice, footprints: NDArray[np.void], resources: Resources, options: Options
+    ) -> None:
+        self._lattice, self._resources, self._options = lattice, resources, options
+        self._chunks = chunk_boxes(lattice, footprints)
+        self._facets_each = math.ceil(lattice.facet_count / resources.facet_workers)
+        usable = memory.SLACK * resources.gridder_memory
+        self._room = max(usable - memory.PROCESS_BYTES - memory.IO_BYTES, 16 * MIB)
+
+    def plan(self, visibilities: int) -> Plan:
+        """Layout and units depend on each other: start from a layout that suits lone chunks."""
+        layouts = list(self._layouts())
+        layout = self._best(layouts, _spaced(self._chunks))
+        units = self._cut(layout)
+        if (better := self._best(layouts, units.boxes)) != layout:
+            layout, units = better, self._cut(better)
+
+        slots, folds = self._slots_and_folds(layout, units.boxes)
+        images = math.ceil(memory.image_bytes(layout, units.boxes).max())
+        credit = memory.credit_bytes(layout, images)
+        overhead = memory.overhead_bytes(credit)
+        working = memory.tower_bytes(layout) + overhead + memory.track_bytes(units.boxes).max()
+        outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
+        facet = memory.pixel_bytes(layout) + slots * memory.spectrum_bytes(layout)
+        return Plan(
+            layout=layout,
+            slots=slots,
+            visibilities=visibilities,
+            fold_seconds=folds * costs.fold_seconds(layout),
+            exchange_bytes=int(costs.exchange_bytes(layout, units.boxes)),
+            unit_image_bytes=images,
+            outbox_bytes=outbox,
+            credit_bytes=credit,
+            facet_bytes=facet,
+            overhead_bytes=overhead,
+            gridder_bytes=int(memory.PROCESS_BYTES + memory.IO_BYTES + working + outbox),
+            facet_worker_bytes=memory.PROCESS_BYTES + overhead + self._facets_each * facet,
+            chunks=units.order,
+            edges=np.append(units.starts, len(units.order)),
+            costs=costs.unit_seconds(layout, units.boxes),
+        )
+
+    def _layouts(self) -> Iterator[Layout]:
+        """Each width of subgrid with each thickness of plane, with storeys as tall as will fit."""
+        shared = {f.name: getattr(self._lattice, f.name) for f in fields(self._lattice)}
+        u, v, slab = self._chunks.low.min(axis=1).tolist()
+        high = tuple(self._chunks.high.max(axis=1).tolist())
+        slabs = high[2] - slab + 1
+        widths: tuple[int, ...] = _SUBGRID_TILES
+        if self._options.subgrids is not None:
+            side = side_of(self._options.subgrids, "subgrids")
+            widths = (math.ceil(self._lattice.cells / side / TILE),)
+        for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
+            for tiles in widths:
+                layout = Layout(
+                    **shared,
+                    low=(u, v, slab),
+                    high=high,
+                    plane_slabs=math.ceil(slabs / planes),
+                    subgrid_tiles=tiles,
+                    storey_slabs=1,
+                )
+                heights = [
+                    replace(layout, storey_slabs=min(height, layout.plane_slabs))
+                    for height in _STOREY_SLABS
+                ]
+                yield next((o for o in heights if self._tower_excess(o) <= 1), heights[-1])
+
+    def _best(self, layouts: list[Layout], units: Boxes) -> Layout:
+        """The cheapest for these units, among those that fit or come nearest to fitting."""
+        trial = _spaced(units)
+        chunks = _spaced(self._chunks)
+
+        def rank(layout: Layout) -> tuple[float, float]:
+            lone_chunk = memory.image_bytes(layout, chunks).max() / (3 * _IMAGE_SHARE * self._room)
+            seconds = costs.tower_seconds(layout, trial).sum() * len(units) / len(trial)
+            seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
+            return max(1, self._tower_excess(layout), lone_chunk), seconds
+
+        return min(layouts, key=rank)
+
+    def _tower_excess(self, layout: Layout) -> float:
+        return memory.tower_bytes(layout) / (_TOWER_SHARE * self._room)
+
+    def _cut(self, layout: Layout) -> Units:
+        # Units must leave room for the images of the largest chunk, which cannot be divided.
+        lone_chunk = memory.image_bytes(layout, self._chunks.take(_widest(self._chunks))).max()
+        images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
+        overhead = memory.overhead_bytes(memory.credit_bytes(layout, images))
+        tracks = self._room - memory.tower_bytes(layout) - overhead - 2 * images
+        limits = Limits(max(tracks, self._room / 16), images)
+        return Cutter(layout, self._chunks).cut(self._resources.gridders, limits)
+
+    def _slots_and_folds(self, layout: Layout, units: Boxes) -> tuple[int, float]:
+        """How many spectra a facet should hold, and how many folds that comes to."""
+        first, last = costs.plane_range(layout, units)
+        order = np.argsort(first + last, kind="stable")
+        in_flight = min(len(order), 2 * self._resources.gridders - 1)
+        highest = np.maximum.accumulate(last[order])[in_flight - 1 :]
+        lowest = np.minimum.accumulate(first[order][::-1])[::-1][: len(highest)]
+        wanted = int((highest - lowest).max()) + 1 if len(order) > 1 else 1
+
+        # Leave a quarter of the room, for other runs and for the facets of a worker that is lost.
+        spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
+        each = 0.75 * spare / self._facets_each - memory.pixel_bytes(layout)
+        slots = int(np.clip(each // memory.spectrum_bytes(layout), 1, wanted))
+        visits = float((last - first + 1).sum())
+        missed = 1 - slots / wanted
+        return slots, min(visits, layout.plane_count + missed * visits)
+
+
+def _spaced(boxes: Boxes) -> Boxes:
+    """A sample that is quick to try layouts on."""
+    return boxes.take(np.arange(0, len(boxes), math.ceil(len(boxes) / _TRIAL_UNITS)))
+
+
+def _widest(boxes: Boxes) -> NDArray[np.int64]:
+    area = (boxes.high[0] - boxes.low[0] + 1.0) * (boxes.high[1] - boxes.low[1] + 1.0)
+    return np.argsort(area)[-_TRIAL_UNITS:]
+
+
+def _excess(plan: Plan, resources: Resources) -> float:
+    worst = max(
+        plan.gridder_bytes / resources.gridder_memory,
+        plan.facet_worker_bytes / resources.facet_memory,
+    )
+    return worst / memory.SLACK
+
+
+def _too_large(plan: Plan, resources: Resources) -> BadInputError:
+    def needed(figure: int) -> str:
+        return f"{math.ceil(figure / memory.SLACK / MIB):,} MiB"
+
+    size = plan.layout.image.size
+    if plan.facet_worker_bytes > memory.SLACK * resources.facet_memory:
+        return BadInputError(
+            f"An image of {size:,} pixels is too large for {resources.facet_workers} facet "
+            f"worker(s) of {resources.facet_memory // MIB:,} MiB: give each at least "
+            f"{needed(plan.facet_worker_bytes)}, add nodes, or ask for a smaller image."
+        )
+    return BadInputError(
+        f"Gridders of {resources.gridder_memory // MIB:,} MiB are too small for these chunks at "
+        f"{size:,} pixels: give each at least {needed(plan.gridder_bytes)}, "
+        "or ask for a smaller image."
+    )

@@ -1,0 +1,20 @@
+"""What a plan is made for."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Resources:
+    """The workers that will share a pass. Memory is the cap on one process, in bytes."""
+
+    gridders: int
+    facet_workers: int
+    gridder_memory: int
+    facet_memory: int
+
+
+@dataclass(frozen=True)
+class Options:
+    accuracy: float = 1e-6
+    facets: int | None = None  # in all, so a square number; None lets the planner choose
+    subgrids: int | None = None  # likewise, over the whole grid, empty ones included

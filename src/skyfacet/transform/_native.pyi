@@ -1,0 +1,69 @@
+"""The hot loops, in C++ (see native/). Every call releases the GIL."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+SUPPORT: int
+BEFORE: int
+TERMS: int
+TILE: int
+
+def instruction_sets() -> list[str]:
+    """Those that this processor can run. The last is used unless another is chosen."""
+
+def use_instruction_set(name: str) -> None: ...
+def phasors(turns: NDArray[np.floating], scale: float = 1.0) -> NDArray[np.complex128]:
+    """exp(2 pi i scale turns)."""
+
+def widen(
+    visibilities: NDArray[np.complex64],
+    weights: NDArray[np.float32],
+    rows: NDArray[np.int64],
+    out: NDArray[np.float64],
+) -> None:
+    """out[row, (real, imaginary), channel] = (visibilities * weights)[rows]."""
+
+def narrow(
+    values: NDArray[np.float64], rows: NDArray[np.int64], out: NDArray[np.complex64]
+) -> None:
+    """out[rows] = values[row, (real, imaginary), channel]."""
+
+class Tracks:
+    """Rows of samples along straight lines through the origin of (u, v, w)."""
+
+    low: list[int]  # the least and greatest (tile of u, tile of v, slab) of any sample
+    high: list[int]
+    samples: int
+    def __init__(self, terms: NDArray[np.float64], turns: tuple[float, float, float]) -> None:
+        """Take the kernel's polynomials, and the turns of phase per cell along each axis."""
+
+    def add(
+        self,
+        rates: NDArray[np.float64],
+        signs: NDArray[np.float64],
+        counts: NDArray[np.int64],
+        nodes: NDArray[np.float64],
+        values: NDArray[np.float64],
+    ) -> None:
+        """Add rows whose sample k < counts[row] lies at rates[row] * nodes[k].
+
+        values[row, (real, imaginary), node] is kept, not copied: `degrid` writes to it.
+        """
+
+    def cut(
+        self, by_u: NDArray[np.uint64], by_v: NDArray[np.uint64], by_slab: NDArray[np.uint64]
+    ) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
+        """Cut the tracks into runs that stay in one tile and slab. Returns keys and opaque runs.
+
+        A run's key is its own index, plus one entry of each table, indexed from `low`.
+        """
+
+    def grid(
+        self, runs: NDArray[np.uint64], layers: NDArray[np.complex128], tile_u: int, tile_v: int
+    ) -> None:
+        """Add the runs to layers[k modulo depth, v, u], whose corner holds the given tile."""
+
+    def degrid(
+        self, runs: NDArray[np.uint64], layers: NDArray[np.complex128], tile_u: int, tile_v: int
+    ) -> None:
+        """The adjoint of `grid`."""

@@ -1,0 +1,180 @@
+"""Resident facets: contributions are summed in one spectrum for each w-plane, or cut from it.
+
+Folding turns a plane's spectrum into pixels: an inverse FFT, cropped to the facet, divided by the
+window and multiplied by the plane's w-screen. A facet keeps at most `slots` spectra, and makes
+room by giving up the one that it used longest ago.
+"""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.transform import _native
+from skyfacet.transform.fourier import PrunedTransform, blocks
+from skyfacet.transform.layout import MARGIN_QUANTA, Band, Layout, Subgrid
+
+Array = NDArray[np.complex128]
+
+
+class _Axis:
+    """One axis of a facet: its pixels, its bins and the way between them."""
+
+    def __init__(self, layout: Layout, pixels: slice, bins: range) -> None:
+        self.pixels = np.arange(pixels.start, pixels.stop)
+        self.bins = bins
+        self._period = layout.padded_size
+        margin = MARGIN_QUANTA * layout.quantum
+        self._kept = range(margin, margin + len(self.pixels))
+        window = layout.window(self._period)[margin : self._kept.stop]
+        self.unwindow = _native.phasors(self.transform().turns(bins.start)) / window
+        self.correction = layout.kernel.correction((self.pixels - layout.middle) / layout.cells)
+
+    def transform(self) -> PrunedTransform:
+        return PrunedTransform(self._period, self._kept)
+
+    def overlaps(self, band: Band) -> Iterator[tuple[slice, slice]]:
+        """Pairs of (bins of a contribution, bins of the spectrum). Bins wrap around the period.
+
+        A band is rounded up to a fast size, so it can overhang the spectrum by some empty bins.
+        """
+        offset = band.first_bin - self.bins.start
+        for start in range(-(offset % self._period), band.bins, self._period):
+            first, stop = max(start, 0), min(start + len(self.bins), band.bins)
+            if first < stop:
+                yield slice(first, stop), slice(first - start, stop - start)
+
+
+class _Facet:
+    def __init__(self, layout: Layout, facet: int, slots: int) -> None:
+        self._layout, self._slots = layout, slots
+        y, x = layout.facet_region(facet)
+        self._y = _Axis(layout, y, layout.spectrum_bins(1))
+        self._x = _Axis(layout, x, layout.spectrum_bins(0))
+        self.shape = len(self._y.pixels), len(self._x.pixels)
+        self._spectra: dict[int, Array] = {}  # by plane, the most recently used last
+
+    def _overlaps(self, subgrid: Subgrid) -> Iterator[tuple[tuple[slice, slice], ...]]:
+        for from_y, to_y in self._y.overlaps(subgrid.y):
+            for from_x, to_x in self._x.overlaps(subgrid.x):
+                yield (from_y, from_x), (to_y, to_x)
+
+    def _by_plane(self, subgrids: Sequence[Subgrid]) -> list[int]:
+        """An order that visits each plane once, those already here first."""
+        planes = [(subgrid.plane not in self._spectra, subgrid.plane) for subgrid in subgrids]
+        return sorted(range(len(subgrids)), key=planes.__getitem__)
+
+    def _screens(self, plane: int) -> Iterator[tuple[slice, Array]]:
+        """Blocks of columns, with the [x, y] factors that turn a transformed plane into pixels."""
+        height = self._layout.plane_height(plane)
+        for block in blocks(self.shape[1], self._layout.padded_size):
+            factors = np.outer(self._x.unwindow[block], self._y.unwindow)
+            if height:
+                z = self._layout.screen(self._x.pixels[block], self._y.pixels)
+                factors *= _native.phasors(z, height)
+            yield block, factors
+
+    def _corrections(self) -> Iterator[tuple[slice, NDArray[np.float64]]]:
+        """Blocks of rows, with the factors that undo the gridding kernel's taper."""
+        for block in blocks(*self.shape):
+            z = self._layout.screen(self._y.pixels[block], self._x.pixels)
+            factors = self._layout.kernel.correction(z)
+            factors *= np.outer(self._y.correction[block], self._x.correction)
+            yield block, factors
+
+    def _checked(self, pixels: NDArray[np.floating]) -> NDArray[np.floating]:
+        if pixels.shape != self.shape:
+            raise ValueError(f"this facet has {self.shape} pixels, not {pixels.shape}")
+        return pixels
+
+
+class FacetAccumulator(_Facet):
+    """One facet of an image in the making. `pixels` is the result of an earlier `fold`."""
+
+    def __init__(
+        self, layout: Layout, facet: int, slots: int, pixels: NDArray[np.float64] | None = None
+    ) -> None:
+        super().__init__(layout, facet, slots)
+        self._pixels = np.zeros(self.shape)
+        if pixels is not None:
+            self._pixels[:] = self._checked(pixels)
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
+        for index in self._by_plane(subgrids):
+            spectrum = self._spectrum(subgrids[index].plane)
+            for source, target in self._overlaps(subgrids[index]):
+                spectrum[target] += contributions[index][source]
+
+    def fold(self) -> NDArray[np.float64]:
+        """All that was added, as uncorrected [y, x] pixels. Later calls change the same array."""
+        while self._spectra:
+            self._fold_oldest()
+        return self._pixels
+
+    def finish(self, gridded_weight: float) -> NDArray[np.float32]:
+        """The facet in Jy/beam."""
+        pixels = self.fold()
+        out = np.empty(self.shape, np.float32)
+        for block, factors in self._corrections():
+            out[block] = pixels[block] * factors / gridded_weight
+        return out
+
+    def _spectrum(self, plane: int) -> Array:
+        spectrum = self._spectra.pop(plane, None)
+        if spectrum is None:
+            if len(self._spectra) == self._slots:
+                self._fold_oldest()
+            spectrum = np.zeros(self._layout.spectrum_shape, np.complex128)
+        self._spectra[plane] = spectrum
+        return spectrum
+
+    def _fold_oldest(self) -> None:
+        plane = next(iter(self._spectra))
+        spectrum = self._spectra.pop(plane)
+        half = spectrum[:, : self.shape[1]]
+        self._x.transform().to_image(spectrum[:, : len(self._x.bins)], half)
+        along_y = self._y.transform()
+        for block, factors in self._screens(plane):
+            values = np.empty_like(factors)
+            along_y.to_image(half[:, block].T, values)
+            values *= factors
+            self._pixels[:, block] += values.real.T
+
+
+class FacetModel(_Facet):
+    """One facet of a model in Jy/pixel: the adjoint of `FacetAccumulator`."""
+
+    def __init__(
+        self, layout: Layout, facet: int, pixels: NDArray[np.floating], slots: int
+    ) -> None:
+        super().__init__(layout, facet, slots)
+        pixels = self._checked(pixels)
+        self._pixels = np.empty(self.shape)
+        for block, factors in self._corrections():
+            self._pixels[block] = pixels[block] * factors
+
+    def extract(self, subgrids: Sequence[Subgrid]) -> list[Array]:
+        out = [np.zeros((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+        for index in self._by_plane(subgrids):
+            self.prepare(subgrids[index].plane)
+            for target, source in self._overlaps(subgrids[index]):
+                out[index][target] = self._spectra[subgrids[index].plane][source]
+        return out
+
+    def prepare(self, plane: int) -> None:
+        """Have the plane's spectrum ready, so that `extract` need not wait for it."""
+        spectrum = self._spectra.pop(plane, None)
+        if spectrum is None:
+            if len(self._spectra) == self._slots:
+                del self._spectra[next(iter(self._spectra))]
+            spectrum = self._unfold(plane)
+        self._spectra[plane] = spectrum
+
+    def _unfold(self, plane: int) -> Array:
+        spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
+        half = spectrum[:, : self.shape[1]]
+        along_y = self._y.transform()
+        for block, factors in self._screens(plane):
+            along_y.to_grid(self._pixels[:, block].T * factors.conj(), half[:, block].T)
+        self._x.transform().to_grid(half, spectrum[:, : len(self._x.bins)])
+        return spectrum

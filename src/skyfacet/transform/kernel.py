@@ -1,0 +1,56 @@
+"""The gridding kernel: eight taps along each of u, v and w.
+
+A sample at position p, in cells, is spread over the cells j near it with weights K_j(p), so that
+
+    sum_j K_j(p) exp(2 pi i j x) = taper(x) exp(2 pi i p x)      for |x| <= 1 / (2 oversampling).
+
+The taper is that of a Kaiser-Bessel kernel. The weights are not sampled from that kernel, but
+are the ones that meet the equation best, by least squares.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.polynomial import chebyshev, polynomial
+from numpy.typing import NDArray
+
+from skyfacet.transform._native import SUPPORT, TERMS
+
+_TAPS = np.arange(SUPPORT) - (SUPPORT - 1) / 2
+
+
+@dataclass(frozen=True)
+class Kernel:
+    oversampling: float
+
+    def correction(self, x: NDArray[np.floating]) -> NDArray[np.float64]:
+        """1 / taper(x)."""
+        narrowing = min(0.976, 1.018 - 0.02 * self.oversampling)  # fitted to the least error
+        beta = np.pi * SUPPORT * (1 - 0.5 / self.oversampling) * narrowing
+        root = np.sqrt(beta**2 - (np.pi * SUPPORT * x) ** 2)
+        return root / beta * np.exp(beta - root)
+
+    @property
+    def terms(self) -> NDArray[np.float64]:
+        """[power, tap]: the weights as polynomials in the offset -1..1, highest power first."""
+        x = chebyshev.chebpts1(48) / (2 * self.oversampling)
+        offsets = chebyshev.chebpts1(32)
+        taps, wanted = self._responses(x, offsets)
+        weights, *_ = np.linalg.lstsq(
+            np.vstack([taps.real, taps.imag]), np.vstack([wanted.real, wanted.imag])
+        )
+        return np.ascontiguousarray(polynomial.polyfit(offsets, weights.T, TERMS - 1)[::-1])
+
+    @property
+    def error(self) -> float:
+        """The worst relative error along one axis, over all pixels and sample positions."""
+        offsets = np.linspace(-1, 1, 65)
+        taps, wanted = self._responses(np.linspace(0, 0.5 / self.oversampling, 65), offsets)
+        return float(np.abs(taps @ polynomial.polyval(offsets, self.terms[::-1]) - wanted).max())
+
+    def _responses(
+        self, x: NDArray[np.floating], offsets: NDArray[np.floating]
+    ) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
+        """What each tap gives at x after correction, and what a sample at each offset should."""
+        taps = np.exp(2j * np.pi * np.outer(x, _TAPS)) * self.correction(x)[:, None]
+        return taps, np.exp(1j * np.pi * np.outer(x, offsets))

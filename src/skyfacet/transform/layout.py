@@ -1,0 +1,206 @@
+"""The geometry that gridders and facets share. The planner chooses it; see docs/transform.md.
+
+Every length on the image is a whole number of one `quantum` of pixels: a facet is 4 quanta, a
+padded facet 6, and the period of the grid's transform `period` quanta. A subgrid of `order` j
+samples the image j times in each quantum, so its samples fall on the edge of every padded facet
+whatever j is, and each subgrid may have a size of its own.
+
+With X and Y in pixels from the middle of the facets, a sample at (a, b, t), in cells of u and v
+and layers of w, adds to the image in proportion to
+
+    exp(2 pi i ((a X + b Y) / cells + t z(X, Y)))
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from skyfacet.sky import ImageGeometry
+from skyfacet.transform._native import BEFORE, SUPPORT, TILE
+from skyfacet.transform.kernel import Kernel
+
+FACET_QUANTA = 4
+MARGIN_QUANTA = 1
+PADDED_QUANTA = FACET_QUANTA + 2 * MARGIN_QUANTA
+
+_FAST_SIZES = np.unique(
+    [
+        2**two * 3**three * 5**five * 7**seven
+        for two in range(25)
+        for three in range(5)
+        for five in range(4)
+        for seven in range(2)
+    ]
+)
+
+
+def fast_size(least: ArrayLike) -> NDArray[np.int64]:
+    """The smallest length of an efficient FFT that is no less than `least`."""
+    return _FAST_SIZES[np.searchsorted(_FAST_SIZES, least)]
+
+
+@dataclass(frozen=True)
+class Band:
+    """A subgrid along one axis: its contributions are the 6 * order bins from `first_bin` on."""
+
+    first_bin: int
+    order: int
+
+    @property
+    def bins(self) -> int:
+        return PADDED_QUANTA * self.order
+
+
+@dataclass(frozen=True)
+class Subgrid:
+    plane: int
+    y: Band
+    x: Band
+
+
+@dataclass(frozen=True)
+class Lattice:
+    """How the image is cut into facets, and how finely u, v and w are gridded."""
+
+    image: ImageGeometry
+    facets_per_axis: int
+    quantum: int  # pixels
+    period: int  # quanta
+    window_bins: int  # the width of the facet window's main lobe
+    condensing_error: float  # allowed in replacing a row's channels by fewer; 0 forbids it
+
+    @property
+    def facet_count(self) -> int:
+        return self.facets_per_axis**2
+
+    @property
+    def facet_size(self) -> int:
+        return FACET_QUANTA * self.quantum
+
+    @property
+    def padded_size(self) -> int:
+        return PADDED_QUANTA * self.quantum
+
+    @property
+    def covered_quanta(self) -> int:
+        """Across all the facets, with the padding of the outer ones."""
+        return FACET_QUANTA * self.facets_per_axis + 2 * MARGIN_QUANTA
+
+    @property
+    def cells(self) -> int:
+        """Across the whole oversampled grid, which nothing ever holds."""
+        return self.period * self.quantum
+
+    @property
+    def middle(self) -> int:
+        """The pixel where X = 0. The last facet may overhang the image, so it can exceed size/2."""
+        return self.facets_per_axis * self.facet_size // 2
+
+    @property
+    def kernel(self) -> Kernel:
+        return Kernel(self.period / (FACET_QUANTA * self.facets_per_axis))
+
+    @property
+    def cells_per_wavelength(self) -> NDArray[np.float64]:
+        """(a, b, t) = (u, v, w) times this. The signs are those of l and m against x and y."""
+        across = self.cells * self.image.pixel
+        return np.array([across, -across, self.kernel.oversampling * self.image.depth])
+
+    @property
+    def turns_per_cell(self) -> tuple[float, float, float]:
+        """The phase that a sample needs because X, Y and z are not 0 at the phase centre."""
+        shift = (self.middle - self.image.size // 2) / self.cells
+        return shift, shift, 0.5 / self.kernel.oversampling
+
+    @property
+    def farthest(self) -> float:
+        """The greatest |l| or |m| in the padding of any facet."""
+        last = 2 * self.middle + MARGIN_QUANTA * self.quantum
+        return (last - self.image.size // 2) * self.image.pixel
+
+    @property
+    def drift(self) -> float:
+        """Cells by which a w-screen moves power along u or v, for each layer that it spans."""
+        slope = self.farthest / math.sqrt(1 - 2 * self.farthest**2)
+        across, _, up = self.cells_per_wavelength
+        return float(slope * across / up)
+
+    def facet_region(self, facet: int) -> tuple[slice, slice]:
+        """The facet's [y, x] pixels. Facets are numbered row by row."""
+        y, x = (
+            slice(i * self.facet_size, min((i + 1) * self.facet_size, self.image.size))
+            for i in divmod(facet, self.facets_per_axis)
+        )
+        return y, x
+
+    def screen(self, y: NDArray[np.number], x: NDArray[np.number]) -> NDArray[np.float64]:
+        """z[y, x]: turns of phase for each layer of w. It is 1 - n, centred and scaled."""
+        y_squared, x_squared = (
+            ((along - self.image.size / 2) * self.image.pixel) ** 2 for along in (y, x)
+        )
+        z = np.add.outer(y_squared, x_squared)
+        z /= 1 + np.sqrt(1 - z)
+        z *= 1 / (self.image.depth * self.kernel.oversampling)
+        z -= 0.5 / self.kernel.oversampling
+        return z
+
+    def window(self, points: int) -> NDArray[np.float64]:
+        """The Kaiser-Bessel window at evenly spaced points, from a padded facet's first pixel."""
+        beta = np.pi * self.window_bins / 2
+        across = np.arange(points) * (2 / points) - 1
+        return np.i0(beta * np.sqrt(1 - across**2)) / np.i0(beta)
+
+    def bleed(self, slabs: ArrayLike) -> NDArray[np.float64]:
+        """Cells by which a contribution reaches beyond samples so many slabs from their plane."""
+        from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
+        return SUPPORT / 2 + (np.asarray(slabs) + SUPPORT / 2) * self.drift + from_window
+
+    def band(self, low: float, high: float, slabs: float) -> Band:
+        """The band that holds the contributions of samples between two cell positions."""
+        order = int(fast_size((high - low + 2 * self.bleed(slabs) + 2) / self.period))
+        middle = (low + high) / 2 * PADDED_QUANTA / self.period
+        return Band(round(middle - (PADDED_QUANTA * order - 1) / 2), order)
+
+    def contribution_bytes(self, subgrid: Subgrid) -> int:
+        return 16 * subgrid.y.bins * subgrid.x.bins
+
+
+@dataclass(frozen=True)
+class Layout(Lattice):
+    """A lattice, with the part of it that one observation fills, cut into planes and subgrids."""
+
+    low: tuple[int, int, int]  # the least and greatest (cell of u, cell of v, slab) with samples
+    high: tuple[int, int, int]
+    plane_slabs: int  # slabs that share a w-plane
+    subgrid_tiles: int  # the most tiles across a subgrid
+    storey_slabs: int  # slabs of a tower that are gridded at a time
+
+    @property
+    def subgrid_cells(self) -> int:
+        return self.subgrid_tiles * TILE
+
+    @property
+    def plane_count(self) -> int:
+        return (self.high[2] - self.low[2]) // self.plane_slabs + 1
+
+    def plane_height(self, plane: int) -> float:
+        """Where the plane lies along t: in the middle of its slabs."""
+        return self.low[2] + plane * self.plane_slabs + (self.plane_slabs - 1) / 2
+
+    def layer_height(self, layer: int, plane: int) -> float:
+        """How far a layer lies above a plane. Slab s is spread over layers s - 3 to s + 4."""
+        return layer + BEFORE - (SUPPORT - 1) / 2 - self.plane_height(plane)
+
+    def spectrum_bins(self, axis: int) -> range:
+        """The bins of a facet's spectrum, along u (0) or v (1), that the observation can reach."""
+        bleed, scale = self.bleed(self.plane_slabs / 2), PADDED_QUANTA / self.period
+        first = math.floor((self.low[axis] - bleed) * scale)
+        stop = math.ceil((self.high[axis] + 1 + bleed) * scale) + 1
+        return range(first, min(stop, first + self.padded_size))
+
+    @property
+    def spectrum_shape(self) -> tuple[int, int]:
+        """Wide enough for a row of pixels too, so that it can be transformed in place."""
+        return len(self.spectrum_bins(1)), max(len(self.spectrum_bins(0)), self.facet_size)
