@@ -178,7 +178,7 @@ class Membership:
 
 
 def read_view(catalog: Catalog) -> View:
-    entries = catalog.scan(os.path.commonprefix([LEADER, LEASE]))
+    entries = catalog.scan("lea")  # both keys, in one request
     leader, lease = entries.get(LEADER), entries.get(LEASE)
     return View(
         decode(Leader, leader.value) if leader else None,

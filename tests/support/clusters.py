@@ -1,0 +1,152 @@
+"""Real local clusters for tests, and a way to find any of their processes."""
+
+import json
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+
+from skyfacet.cluster.local import temporary_cluster
+from skyfacet.cluster.membership import read_view
+from skyfacet.storage.backends import open_catalog
+from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.nodes import live_nodes
+from skyfacet.storage.records import Leader, Node
+
+T = TypeVar("T")
+
+ROLES = {
+    "api": "-m skyfacet.service",
+    "head": "/gcs_server ",
+    "raylet": "/raylet/raylet ",
+    "coordinator": "-m skyfacet.cluster.coordinator",
+    "gridder": "ray::Gridder",
+    "facet_worker": "ray::FacetWorker",
+}
+"""What each role's command line contains."""
+
+
+class Nodes:
+    """The nodes that report to a catalog, all of which run on this machine."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self.catalog = catalog
+
+    def nodes(self) -> dict[str, Node]:
+        return {node.name: node for node in live_nodes(self.catalog)}
+
+    def leader(self) -> Leader:
+        return wait_for(lambda: read_view(self.catalog).leader, "a leader")
+
+    def fence(self) -> int:
+        return read_view(self.catalog).fence
+
+    def supervisor(self, node: str) -> psutil.Process:
+        return psutil.Process(self.nodes()[node].pid)
+
+    def processes(self, node: str, role: str | None = None) -> list[psutil.Process]:
+        """The node's processes of one of `ROLES`, or all of them with the supervisor first."""
+        try:
+            everything = tree(self.supervisor(node))
+        except (KeyError, psutil.NoSuchProcess):
+            return []
+        return [each for each in everything if role is None or ROLES[role] in _command(each)]
+
+    def process(self, node: str, role: str) -> psutil.Process:
+        return wait_for(lambda: self.processes(node, role), f"the {role} of {node}")[0]
+
+    def await_engine(self, names: Iterable[str], after_epoch: int = 0) -> Leader:
+        """Wait until these nodes have joined a later epoch, and have all their workers."""
+        names = list(names)
+
+        def formed() -> Leader | None:
+            leader, nodes = self.leader(), self.nodes()
+            ready = leader.epoch > after_epoch and all(
+                name in nodes
+                and nodes[name].epoch == leader.epoch
+                and len(self.processes(name, "gridder")) == nodes[name].cores
+                and len(self.processes(name, "facet_worker")) == min(nodes[name].cores, 1)
+                for name in names
+            )
+            return leader if ready else None
+
+        return wait_for(formed, f"{names} to join an epoch after {after_epoch}")
+
+
+class LocalCluster(Nodes):
+    """The cluster that is up in `home`."""
+
+    def __init__(self, home: Path) -> None:
+        super().__init__(open_catalog(f"unix://{home / 'catalog.sock'}"))
+        address = json.loads((home / "cluster.json").read_text())
+        self.home = home
+        self.urls: list[str] = address["urls"]
+        self.up = psutil.Process(address["pid"])
+        self.token = (home / "token").read_text().strip()
+        self.environment = client_environment(home)
+
+
+def client_environment(home: Path) -> dict[str, str]:
+    """For a `skyfacet` command that should use `home`, whatever the caller's settings."""
+    others = {k: v for k, v in os.environ.items() if not k.startswith("SKYFACET_")}
+    return others | {"SKYFACET_HOME": str(home)}
+
+
+@contextmanager
+def local_cluster(
+    home: Path, nodes: int = 2, cores_per_node: int = 1, **settings: Any
+) -> Iterator[LocalCluster]:
+    with temporary_cluster(home, nodes=nodes, cores_per_node=cores_per_node, **settings):
+        yield LocalCluster(home)
+
+
+def wait_for(condition: Callable[[], T | None], what: str, seconds: float = 120.0) -> T:
+    """The first true value of `condition`. The limit is there to end a hang, not to time it."""
+    deadline = time.monotonic() + seconds
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, f"Waited {seconds} s for {what}."
+        time.sleep(0.1)
+    return outcome
+
+
+def tree(process: psutil.Process) -> list[psutil.Process]:
+    return [process, *process.children(recursive=True)]
+
+
+def signal_all(processes: Iterable[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def await_end(processes: Iterable[psutil.Process]) -> None:
+    for process in processes:
+        wait_for(lambda each=process: has_ended(each), f"{_command(process)} to end")
+
+
+def has_ended(process: psutil.Process) -> bool:
+    try:
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def listening(processes: Iterable[psutil.Process]) -> set[tuple[str, int]]:
+    """The (address, port) of every TCP socket on which one of the processes listens."""
+    return {
+        (connection.laddr.ip.removeprefix("::ffff:"), connection.laddr.port)
+        for process in processes
+        for connection in process.net_connections("tcp")
+        if connection.status == psutil.CONN_LISTEN
+    }
+
+
+def _command(process: psutil.Process) -> str:
+    try:
+        return " ".join(process.cmdline())
+    except psutil.Error:
+        return ""
