@@ -1,0 +1,51 @@
+"""The `skyfacet` command. NumPy, astropy and the server load only in commands that use them."""
+
+import signal
+import sys
+
+import typer
+from pydantic import ValidationError
+
+from skyfacet.cli import cluster, jobs, observations, runs
+from skyfacet.errors import SkyfacetError
+from skyfacet.schemas import explain
+
+app = typer.Typer(
+    help="Turn interferometer recordings into wide-field images, and models into visibilities.",
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+for command in (cluster.up, cluster.node, runs.nodes):
+    app.command(rich_help_panel="Cluster")(command)
+for command in (
+    observations.simulate,
+    observations.ingest,
+    observations.observations,
+    observations.abandon,
+):
+    app.command(rich_help_panel="Observations")(command)
+for command in (jobs.plan, jobs.invert, jobs.predict):
+    app.command(rich_help_panel="Jobs")(command)
+for command in (runs.runs, runs.status, runs.wait, runs.cancel, runs.verify, runs.export):
+    app.command(rich_help_panel="Runs")(command)
+
+
+def main() -> None:
+    """Run a command. Whatever a user can put right ends in one sentence, with no traceback."""
+    # Unwind on SIGTERM as on Ctrl-C, so that a cluster started for the command is stopped.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        sys.exit(app(sys.argv[1:] or ["--help"], prog_name="skyfacet", standalone_mode=False))
+    except typer.TyperException as error:
+        _fail(f"{error.format_message().rstrip('.')} (see --help).", 2)
+    except SkyfacetError as error:
+        _fail(str(error), 1)
+    except ValidationError as error:
+        _fail(str(explain(error.errors())), 1)
+    except OSError as error:
+        _fail(f"Could not use {error.filename or 'a file'}: {error.strerror or error}.", 1)
+
+
+def _fail(sentence: str, code: int) -> None:
+    print(sentence, file=sys.stderr)
+    sys.exit(code)

@@ -1,0 +1,94 @@
+"""What commands show. Results go to standard output; progress and asides, to a terminal only."""
+
+import json
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+
+from pydantic import BaseModel
+
+from skyfacet.schemas import RunStatus
+
+_WIDE = 10_000
+
+
+def aside(sentence: str) -> None:
+    if sys.stderr.isatty():
+        print(sentence, file=sys.stderr)
+
+
+@contextmanager
+def progress_bar(title: str) -> Iterator[Callable[..., None]]:
+    """Gives `update(done, total, note="")`."""
+    from rich.console import Console
+    from rich.progress import Progress, TextColumn
+
+    console = Console(stderr=True)
+    columns = (*Progress.get_default_columns(), TextColumn("{task.fields[note]}", markup=False))
+    with Progress(
+        *columns, console=console, transient=True, disable=not console.is_terminal
+    ) as bar:
+        task = bar.add_task(title, total=None, note="")
+
+        def update(done: float | None, total: float, note: str = "") -> None:
+            bar.update(task, completed=done, total=total, note=note)
+
+        yield update
+
+
+def print_json(answer: BaseModel | Sequence[BaseModel]) -> None:
+    if isinstance(answer, Sequence):
+        print(json.dumps([each.model_dump() for each in answer], indent=2))
+    else:
+        print(answer.model_dump_json(indent=2))
+
+
+def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    from rich.console import Console
+    from rich.table import Table
+
+    table = Table(*headings, box=None, pad_edge=False)
+    for row in rows:
+        table.add_row(*map(str, row))
+    Console(markup=False, width=None if sys.stdout.isatty() else _WIDE).print(table)
+
+
+def print_figures(figures: Mapping[str, object]) -> None:
+    """A line for each figure, whose name says how to write it."""
+    names = [name.removesuffix("_bytes").replace("_", " ") for name in figures]
+    width = max(map(len, names))
+    for label, (name, value) in zip(names, figures.items(), strict=True):
+        print(f"{label:<{width}}  {_figure(name, value)}")
+
+
+def _figure(name: str, value: object) -> str:
+    if not isinstance(value, int | float):
+        return str(value)
+    if name.endswith("_bytes"):
+        return size_text(value)
+    return f"{int(value):,}" if float(value).is_integer() else f"{value:.4g}"
+
+
+def size_text(size: float) -> str:
+    from rich.filesize import decimal
+
+    return decimal(int(size))
+
+
+def activity(status: RunStatus) -> str:
+    """What an unfinished run is doing."""
+    live = status.live
+    if live is None:
+        return status.state
+    holding_back = f", waiting for {live.waiting_for}" if live.waiting_for else ""
+    return f"{live.streamed:.0%} streamed, {live.rate:.3g} visibilities/s{holding_back}"
+
+
+def outcome(status: RunStatus) -> str:
+    """What a complete run did."""
+    text = f"Run {status.id} is complete: {status.visibilities:,} visibilities"
+    if status.off_grid is not None:
+        text += f" ({status.off_grid:,} off the grid)"
+    if status.seconds:
+        text += f" in {status.seconds:.1f} s, {status.visibilities_per_second:.3g} visibilities/s"
+    return f"{text}."

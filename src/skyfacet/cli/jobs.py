@@ -1,0 +1,134 @@
+"""Commands that plan and queue runs. Whatever can be checked is checked before a submit."""
+
+import json as jsonlib
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyfacet.cli import display, outputs, parsing
+from skyfacet.cli.runs import Json, follow
+from skyfacet.cli.service import connect_with_workers, service_exists
+from skyfacet.client import RunOptions
+from skyfacet.errors import BadInputError
+from skyfacet.sky import ImageGeometry
+
+Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
+Size = Annotated[int, typer.Option(help="Pixels along each side of the image.")]
+Scale = Annotated[str, typer.Option(metavar="ANGLE", help="A pixel's width, such as 2.5asec.")]
+Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
+Accuracy = Annotated[float | None, typer.Option(help="The relative error. Default: 1e-6.")]
+Facets = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
+Subgrids = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
+CheckpointSeconds = Annotated[
+    float | None, typer.Option(help="How often work is saved. Default: 300.")
+]
+
+
+def plan(
+    name: Name,
+    size: Size,
+    scale: Scale,
+    accuracy: Accuracy = None,
+    facets: Facets = None,
+    subgrids: Subgrids = None,
+    json: Json = False,
+) -> None:
+    """Show how a run would be laid out and what it would need, without running it."""
+    image = ImageGeometry(size, parsing.angle(scale))
+    options = _options(accuracy=accuracy, facets=facets, subgrids=subgrids)
+    with connect_with_workers() as (client, ensure_workers):
+        client.observation(name)
+        ensure_workers()
+        summary = client.plan(name, image, options)
+    if json:
+        print(jsonlib.dumps(summary, indent=2))
+    else:
+        display.print_figures(summary)
+
+
+def invert(
+    name: Name,
+    size: Size,
+    scale: Scale,
+    weight: Annotated[str, typer.Option(help="Only natural, so far.")] = "natural",
+    output: outputs.ImageOutput = None,
+    detach: Detach = False,
+    checkpoint_seconds: CheckpointSeconds = None,
+    accuracy: Accuracy = None,
+    facets: Facets = None,
+    subgrids: Subgrids = None,
+) -> None:
+    """Make the dirty image of an observation."""
+    image = ImageGeometry(size, parsing.angle(scale))
+    parsing.require_natural(weight)
+    options = _options(
+        accuracy=accuracy, facets=facets, subgrids=subgrids, checkpoint_seconds=checkpoint_seconds
+    )
+    if output:
+        _require_waiting(detach, "-o")
+        outputs.check_image_output(output)
+    with connect_with_workers() as (client, ensure_workers):
+        client.observation(name)
+        ensure_workers()
+        run = client.invert(name, image, options).id
+        if detach:
+            _leave(run)
+            return
+        follow(client, run, ensure_workers)
+        if output:
+            outputs.write_image(client, run, output)
+
+
+def predict(
+    name: Name,
+    model: Annotated[
+        str, typer.Option(help="MODEL.fits in Jy/pixel, or the id of a complete invert run.")
+    ],
+    to_ms: outputs.ToMs = None,
+    detach: Detach = False,
+    checkpoint_seconds: CheckpointSeconds = None,
+    accuracy: Accuracy = None,
+    facets: Facets = None,
+    subgrids: Subgrids = None,
+) -> None:
+    """Predict the visibilities that a model image would give in an observation."""
+    from skyfacet.client.models import Model
+
+    options = _options(
+        accuracy=accuracy, facets=facets, subgrids=subgrids, checkpoint_seconds=checkpoint_seconds
+    )
+    if to_ms:
+        _require_waiting(detach, "--to-ms")
+    names_a_file = Path(model).exists() or not model.replace("-", "").isalnum()
+    sky = Model.from_fits(model) if names_a_file else model
+    with connect_with_workers() as (client, ensure_workers):
+        client.observation(name)
+        if to_ms:
+            outputs.check_ms_output(client, name, to_ms)
+        ensure_workers()
+        with display.progress_bar("Sending the model") as update:
+            run = client.predict(name, sky, options, update).id
+        if detach:
+            _leave(run)
+            return
+        follow(client, run, ensure_workers)
+        if to_ms:
+            outputs.write_ms(client, run, to_ms)
+
+
+def _options(**given: float | None) -> RunOptions:
+    return RunOptions.model_validate({k: value for k, value in given.items() if value is not None})
+
+
+def _require_waiting(detach: bool, option: str) -> None:
+    if detach:
+        raise BadInputError(
+            f"A detached run cannot write {option}: leave it out, and give it to `skyfacet export`."
+        )
+
+
+def _leave(run: str) -> None:
+    print(run, flush=True)
+    if not service_exists():
+        display.aside("No cluster is up: the run goes on with `skyfacet wait` or `skyfacet up`.")

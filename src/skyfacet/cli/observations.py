@@ -1,0 +1,148 @@
+"""Commands that bring observations into the service."""
+
+from __future__ import annotations
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from skyfacet.cli import display, parsing
+from skyfacet.cli.runs import Json
+from skyfacet.cli.service import connect
+from skyfacet.errors import BadInputError
+
+if TYPE_CHECKING:
+    from skyfacet.schemas import ObservationInfo
+    from skyfacet.simulate import Simulation
+
+NewName = Annotated[str, typer.Option(help="What to call the observation.")]
+Processes = Annotated[
+    int | None, typer.Option(min=1, help="That read and send. Default: to suit data and machine.")
+]
+
+_MODEL_TILE = 2048
+
+
+def ingest(
+    path: Annotated[Path, typer.Argument(metavar="OBS.ms")],
+    name: NewName,
+    column: Annotated[str, typer.Option(help="That holds the visibilities.")] = "DATA",
+    field: Annotated[str | None, typer.Option(help="Its number or name, if several.")] = None,
+    processes: Processes = None,
+) -> None:
+    """Send a Measurement Set to the service. If this is interrupted, run it again to resume."""
+    from skyfacet.formats.ms import MeasurementSet
+
+    began = time.monotonic()
+    source = MeasurementSet(path, column, int(field) if field and field.isdecimal() else field)
+    with connect() as client, display.progress_bar("Ingesting") as update:
+        observation = client.ingest(source, name, processes=processes, progress=update)
+    _report(observation, time.monotonic() - began)
+
+
+def simulate(
+    preset: Annotated[str, typer.Argument(help="demo, standin, cored, wide or karoo.")],
+    name: NewName,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+    settings: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="NAME=NUMBER", help="Change the preset, as in dumps=8."),
+    ] = None,
+    ms: Annotated[
+        Path | None, typer.Option(help="Write a Measurement Set, and ingest that.")
+    ] = None,
+    model: Annotated[Path | None, typer.Option(help="Write the true sky as FITS.")] = None,
+    streamed: Annotated[
+        bool | None,
+        typer.Option(
+            "--streamed/--stored", help="Generate chunks as runs want them. Default for karoo."
+        ),
+    ] = None,
+    shard: Annotated[
+        str | None, typer.Option(metavar="I/N", help="Send only this share; I counts from 0.")
+    ] = None,
+    processes: Processes = None,
+) -> None:
+    """Simulate an observation, and send it to the service."""
+    from skyfacet.client.ingest import require_unused
+    from skyfacet.formats.output import check_destination
+    from skyfacet.simulate import Simulation
+
+    options = parsing.settings(settings or [])
+    share = parsing.shard(shard or "0/1")
+    if sum(map(bool, (streamed, ms, shard))) > 1:
+        raise BadInputError("Give only one of --streamed, --ms and --shard.")
+    if model:
+        check_destination(model, replace=True)
+    simulation = Simulation(preset, seed, **options)
+    if streamed is None:
+        streamed = simulation.preset.streams and not (ms or shard)
+    began = time.monotonic()
+    with connect() as client, display.progress_bar("Simulating") as update:
+        if ms:
+            from skyfacet.formats.ms import write_simulation
+
+            require_unused(client, name)
+            write_simulation(simulation, ms)
+            observation = client.ingest(ms, name, processes=processes, progress=update)
+        else:
+            observation = client.simulate(
+                preset,
+                name,
+                seed=seed,
+                options=options,
+                streamed=streamed,
+                shard=share,
+                processes=processes,
+                progress=update,
+            )
+    _report(observation, time.monotonic() - began)
+    if model:
+        _write_true_sky(simulation, model)
+    display.print_figures(simulation.describe())
+    scale = parsing.angle_text(simulation.image.pixel)
+    print(f"To image it: skyfacet invert {name} --size {simulation.image.size} --scale {scale}")
+
+
+def observations(json: Json = False) -> None:
+    """List the observations. An open one is an ingest that has not finished."""
+    with connect() as client:
+        found = client.observations()
+    if json:
+        display.print_json(found)
+        return
+    display.print_table(
+        ["name", "owner", "state", "visibilities"],
+        ([each.name, each.owner, each.state, f"{each.accepted.visibilities:,}"] for each in found),
+    )
+
+
+def abandon(name: Annotated[str, typer.Argument(metavar="NAME")]) -> None:
+    """Discard an unfinished ingest, and free its name."""
+    with connect() as client:
+        client.abandon(name)
+    print(f"The ingest of {name} is abandoned.")
+
+
+def _write_true_sky(simulation: Simulation, path: Path) -> None:
+    from skyfacet.formats.fits import write_image
+
+    size = simulation.image.size
+    spans = [slice(start, min(start + _MODEL_TILE, size)) for start in range(0, size, _MODEL_TILE)]
+    pieces = ((y.start, x.start, simulation.model(y, x)) for y in spans for x in spans)
+    write_image(path, simulation.image, simulation.pointing, pieces)
+
+
+def _report(observation: ObservationInfo, seconds: float) -> None:
+    accepted = observation.accepted
+    text = (
+        f"{observation.name}: {accepted.visibilities:,} visibilities in {accepted.chunks:,} chunks"
+    )
+    if observation.state == "open":
+        print(f"This shard of {observation.name} is in; the last one to finish will seal it.")
+    elif observation.streamed:
+        print(f"{text}, to be generated as they stream.")
+    else:
+        print(f"{text}, accepted in {seconds:.1f} s.")

@@ -1,0 +1,40 @@
+"""Where a run's results go. A place is checked before the run, and written after it."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyfacet.cli.display import progress_bar
+from skyfacet.client import Client
+
+ImageOutput = Annotated[
+    Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
+]
+ToMs = Annotated[
+    Path | None, typer.Option(help="Write MODEL_DATA in the Measurement Set that was ingested.")
+]
+
+
+def check_image_output(path: Path) -> None:
+    from skyfacet.formats.output import check_destination
+
+    check_destination(path, replace=path.suffix != ".zarr")
+
+
+def check_ms_output(client: Client, observation: str, path: Path) -> None:
+    from skyfacet.formats.ms import check_model_target
+
+    check_model_target(path, [client.chunk(observation, 0).sampling])
+
+
+def write_image(client: Client, run: str, path: Path) -> None:
+    with progress_bar("Writing the image") as update:
+        client.export_image(run, path, update)
+    print(f"Wrote {path}.")
+
+
+def write_ms(client: Client, run: str, path: Path) -> None:
+    with progress_bar("Writing MODEL_DATA") as update:
+        client.export_to_ms(run, path, update)
+    print(f"Wrote MODEL_DATA in {path}.")

@@ -1,0 +1,149 @@
+"""Commands that look at the cluster and its runs."""
+
+import sys
+from collections.abc import Callable
+from datetime import datetime
+from typing import Annotated
+
+import typer
+
+from skyfacet.cli import display, outputs
+from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
+from skyfacet.client import Client, RunStatus
+from skyfacet.errors import BadInputError, DamagedError, UnavailableError
+
+RunId = Annotated[str, typer.Argument(metavar="RUN", help="The run's id.")]
+Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def nodes(json: Json = False) -> None:
+    """List the cluster's live nodes."""
+    if not cluster_exists():
+        raise UnavailableError("No cluster is running: start one with `skyfacet up`.")
+    with connect() as client:
+        found = client.nodes()
+    if json:
+        display.print_json(found)
+        return
+    display.print_table(
+        ["name", "pid", "cores", "gridder cap", "facet cap", "url", "role"],
+        (
+            [
+                node.name,
+                node.pid,
+                node.cores,
+                display.size_text(node.gridder_memory),
+                display.size_text(node.facet_memory),
+                node.url or "",
+                "leader" if node.leader else "",
+            ]
+            for node in found
+        ),
+    )
+
+
+def runs(json: Json = False) -> None:
+    """List the runs, oldest first."""
+    with connect() as client:
+        found = client.runs()
+    if json:
+        display.print_json(found)
+        return
+    display.print_table(
+        ["run", "owner", "kind", "observation", "state", "saved", "submitted"],
+        (
+            [run.id, run.owner, run.kind, run.observation, run.state, _saved(run), _submitted(run)]
+            for run in found
+        ),
+    )
+
+
+def status(run: RunId, json: Json = False) -> None:
+    """Show a run's state and its durable progress."""
+    with connect() as client:
+        found = client.status(run)
+    if json:
+        display.print_json(found)
+        return
+    figures = {
+        "run": f"{found.id}: {found.kind} of {found.observation}, for {found.owner}",
+        "submitted": _submitted(found),
+        "state": found.state,
+        "saved": _saved(found),
+        "now": display.activity(found) if found.live else None,
+        "chunks": found.chunks,
+        "visibilities": found.visibilities,
+        "off_the_grid": found.off_grid,
+        "seconds": found.seconds,
+        "visibilities/s": found.visibilities_per_second,
+        "error": found.error,
+        "warnings": " ".join(found.warnings) or None,
+    }
+    display.print_figures({name: value for name, value in figures.items() if value is not None})
+
+
+def wait(run: RunId) -> None:
+    """Wait for a run, and exit 0 only if it completes."""
+    with connect_with_workers() as (client, ensure_workers):
+        follow(client, run, ensure_workers)
+
+
+def cancel(run: RunId) -> None:
+    """End a queued or running run."""
+    with connect() as client:
+        client.cancel(run)
+    print(f"Run {run} is cancelled.")
+
+
+def verify(run: RunId) -> None:
+    """Read a complete run's results back, and check their checksums and counts."""
+    with connect() as client:
+        problems = client.verify(run)
+        if problems:
+            raise DamagedError("\n".join(problems))
+        accepted = client.manifest(run).accepted
+    print(
+        f"Run {run} is sound: every checksum matches, and it counted the {accepted.chunks:,} "
+        f"chunks and {accepted.visibilities:,} visibilities that ingest accepted."
+    )
+
+
+def export(run: RunId, output: outputs.ImageOutput = None, to_ms: outputs.ToMs = None) -> None:
+    """Write a complete run's image to a file, or its visibilities to a Measurement Set."""
+    if (output is None) == (to_ms is None):
+        raise BadInputError("Give -o IMAGE.fits for an invert, or --to-ms OBS.ms for a predict.")
+    with connect() as client:
+        client.nodes()
+        if output:
+            outputs.write_image(client, run, output)
+        if to_ms:
+            outputs.write_ms(client, run, to_ms)
+
+
+def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None:
+    """Show a run's progress until it is complete; raise if it ends in another way."""
+    with display.progress_bar(f"Run {run}: saved") as update:
+
+        def watch(seen: RunStatus | None) -> None:
+            if seen is None:
+                update(None, 1, "waiting for the service to come back")
+            elif not seen.ended:
+                update(seen.progress, 1, display.activity(seen))
+                ensure_workers()
+
+        try:
+            ended = client.wait(run, watch=watch)
+        except KeyboardInterrupt:
+            print(f"Run {run} is kept: `skyfacet wait` or `cancel` it.", file=sys.stderr)
+            raise
+    for warning in ended.warnings:
+        print(warning, file=sys.stderr)
+    print(display.outcome(ended))
+
+
+def _saved(run: RunStatus) -> str:
+    return f"{int(run.progress * 100)}%"  # rounded down, so as never to overstate
+
+
+def _submitted(run: RunStatus) -> str:
+    return datetime.fromtimestamp(run.submitted).isoformat(" ", "seconds")

@@ -1,0 +1,103 @@
+"""Finding the service for a command, and standing in for it when there is none.
+
+With no cluster to be found, the command serves the API itself, from the catalog and store in
+SKYFACET_HOME; any number of commands can do that at once. A command that also needs workers
+starts a temporary cluster, unless another command has: then it shares that one, and takes over
+when that one stops. A cluster that `up` started is never replaced, only waited for.
+"""
+
+import os
+import secrets
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from skyfacet.cli.display import aside
+from skyfacet.client import Address, Client
+from skyfacet.client.address import default_home
+from skyfacet.cluster.processes import in_use, sole_use
+from skyfacet.errors import ConflictError
+
+_TEMPORARY = "temporary"
+"""The folder that is locked while the home's cluster is some command's own."""
+
+_CORES_PER_NODE = 8
+_MOST_NODES = 4
+
+
+def cluster_exists() -> bool:
+    return bool(os.environ.get("SKYFACET_URL")) or in_use(default_home())
+
+
+def service_exists() -> bool:
+    """Whether there is a cluster that will outlast this command."""
+    home = default_home()
+    if os.environ.get("SKYFACET_URL"):
+        return True
+    # Asked twice, in case a temporary cluster stops between the questions.
+    return in_use(home) and not in_use(home / _TEMPORARY) and in_use(home)
+
+
+@contextmanager
+def connect() -> Iterator[Client]:
+    """For a command that needs no workers."""
+    with ExitStack() as stack:
+        address = None if service_exists() else stack.enter_context(_own_api(default_home()))
+        yield stack.enter_context(Client(locate=address))
+
+
+@contextmanager
+def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
+    """Also gives a function that makes sure of workers. Call it before a submit, and in a wait."""
+    if service_exists():
+        with Client() as client:
+            yield client, lambda: None
+        return
+    with _own_api(default_home()) as address, _Workers(default_home()) as workers:
+
+        def locate() -> Address:
+            if workers.wanted:  # a request may have failed because a shared cluster stopped
+                workers.ensure()
+            return address
+
+        with Client(locate=locate) as client:
+            yield client, workers.ensure
+
+
+@contextmanager
+def _own_api(home: Path) -> Iterator[Address]:
+    from skyfacet.service.app import create_app
+    from skyfacet.service.server import serving
+    from skyfacet.storage.backends import open_catalog, open_store
+
+    home.mkdir(mode=0o700, parents=True, exist_ok=True)
+    catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
+    token = secrets.token_urlsafe()
+    with serving(create_app(catalog, open_store(str(home / "store")), token)) as url:
+        yield Address((url,), token)
+
+
+class _Workers(ExitStack):
+    """A temporary cluster, started whenever the home has no cluster."""
+
+    def __init__(self, home: Path) -> None:
+        super().__init__()
+        self._home = home
+        self.wanted = False
+
+    def ensure(self) -> None:
+        from skyfacet.cluster.local import temporary_cluster
+        from skyfacet.cluster.machine import usable_cores
+
+        self.wanted = True
+        # The cluster dies with the thread that starts it.
+        if in_use(self._home) or threading.current_thread() is not threading.main_thread():
+            return
+        self.close()
+        nodes = min(max(usable_cores() // _CORES_PER_NODE, 1), _MOST_NODES)
+        with suppress(ConflictError), ExitStack() as starting:
+            starting.enter_context(sole_use(self._home / _TEMPORARY, "Another command came first."))
+            aside("Starting a local cluster for this command; `skyfacet up` keeps one running.")
+            starting.enter_context(temporary_cluster(self._home, nodes=nodes))
+            self.push(starting.pop_all())

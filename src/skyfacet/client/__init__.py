@@ -1,0 +1,9 @@
+"""The Python client. Importing it is cheap: NumPy and the file formats load when first used."""
+
+from skyfacet.client.address import Address
+from skyfacet.client.api import new_id
+from skyfacet.client.client import Client
+from skyfacet.schemas import RunOptions, RunStatus
+from skyfacet.sky import ImageGeometry, Pointing
+
+__all__ = ["Address", "Client", "ImageGeometry", "Pointing", "RunOptions", "RunStatus", "new_id"]

@@ -1,0 +1,68 @@
+"""Where the service is, and the token that it wants."""
+
+import json
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
+
+
+@dataclass(frozen=True)
+class Address:
+    urls: tuple[str, ...]  # of one node or more; the rest are learnt from them
+    token: str = field(repr=False)
+
+    def __call__(self) -> "Address":
+        """An address that never changes is its own locator."""
+        return self
+
+
+Locator = Callable[[], Address]
+"""Asked again after every failure. Raises `UnavailableError` while there is no service."""
+
+
+def parse_urls(text: str) -> tuple[str, ...]:
+    urls = [url.strip().rstrip("/") for url in text.split(",") if url.strip()]
+    if not urls:
+        raise BadInputError("Give the service's URL as http://HOST:PORT.")
+    return tuple(url if "://" in url else f"http://{url}" for url in urls)
+
+
+def default_home() -> Path:
+    return Path(os.environ.get("SKYFACET_HOME") or "~/.skyfacet").expanduser().absolute()
+
+
+def find_token(home: Path) -> str:
+    try:
+        return (os.environ.get("SKYFACET_TOKEN") or (home / "token").read_text()).strip()
+    except FileNotFoundError:
+        raise UnauthorisedError("Set SKYFACET_TOKEN to the cluster's token.") from None
+
+
+@dataclass(frozen=True)
+class LocalCluster:
+    """A locator that reads the cluster's home afresh, because a restart may change the ports."""
+
+    home: Path
+    token: str | None = field(default=None, repr=False)
+
+    def __call__(self) -> Address:
+        try:
+            urls = json.loads((self.home / "cluster.json").read_text())["urls"]
+        except FileNotFoundError:
+            raise UnavailableError(
+                f"No cluster is running in {self.home}: "
+                "start one with `skyfacet up`, or set SKYFACET_URL."
+            ) from None
+        return Address(tuple(urls), self.token or find_token(self.home))
+
+
+def locator(url: str | None, token: str | None, home: Path | None) -> Locator:
+    """What is given comes first, then SKYFACET_URL, then the cluster in SKYFACET_HOME."""
+    url = url or (None if home else os.environ.get("SKYFACET_URL"))
+    home = home or default_home()
+    if url:
+        return Address(parse_urls(url), token or find_token(home))
+    return LocalCluster(home, token)

@@ -1,0 +1,159 @@
+"""The HTTP API with types: one method for each route, and nothing more."""
+
+import secrets
+import time
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING, Any
+from urllib.parse import quote
+
+from skyfacet.client.connection import BULK, LABORIOUS, Connection, Manner
+from skyfacet.errors import BadInputError
+from skyfacet.schemas import (
+    AbsentError,
+    ImageInfo,
+    ManifestInfo,
+    NewInvert,
+    NewModel,
+    NewObservation,
+    NewPredict,
+    NewStreamedObservation,
+    NodeInfo,
+    ObservationInfo,
+    PixelType,
+    PlanRequest,
+    RunStatus,
+    Verdict,
+)
+from skyfacet.storage.store import Bytes
+
+if TYPE_CHECKING:
+    from skyfacet.chunks import Chunk
+
+_SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
+_WHOLE_RESULT = Manner(timeout=60, patience=120)
+
+
+def new_id() -> str:
+    """For a run or a model, such as 0k3f9xq-m2d7a: the time in seconds, then chance."""
+    seconds = int(time.time() - datetime(2020, 1, 1, tzinfo=UTC).timestamp())
+    when = "".join(_SYMBOLS[seconds >> shift & 31] for shift in range(30, -1, -5))
+    return f"{when}-{''.join(secrets.choice(_SYMBOLS) for _ in range(5))}"
+
+
+class Api:
+    def __init__(self, connection: Connection) -> None:
+        self.connection = connection
+        self._request = connection.request
+
+    def nodes(self) -> list[NodeInfo]:
+        """The live nodes. From now on, requests may go to any of them."""
+        nodes = [NodeInfo(**each) for each in self._get("/nodes")]
+        self.connection.learn(node.url for node in nodes if node.url)
+        return nodes
+
+    def observations(self) -> list[ObservationInfo]:
+        return [ObservationInfo(**each) for each in self._get("/observations")]
+
+    def observation(self, name: str) -> ObservationInfo:
+        return ObservationInfo(**self._get(_observation(name)))
+
+    def open(self, name: str, new: NewObservation) -> ObservationInfo:
+        """Begin or resume an ingest. If it has already ended, the answer says "sealed"."""
+        answer = self._request("PUT", _observation(name), json=new.model_dump())
+        return ObservationInfo(**answer.json())
+
+    def add_streamed(self, name: str, new: NewStreamedObservation) -> ObservationInfo:
+        path = f"{_observation(name)}/streamed"
+        return ObservationInfo(
+            **self._request("PUT", path, LABORIOUS, json=new.model_dump()).json()
+        )
+
+    def put_chunk(self, observation: ObservationInfo, index: int, chunk: "Chunk") -> None:
+        """Returns once the chunk is durable."""
+        from skyfacet.storage.chunk_format import encode_chunk
+
+        path = f"{_observation(observation.name)}/chunks/{index}?id={observation.id}"
+        self._request("PUT", path, BULK, body=encode_chunk(chunk))
+
+    def received(self, name: str) -> list[int]:
+        return self._request("GET", f"{_observation(name)}/chunks", LABORIOUS).json()
+
+    def chunk(self, name: str, index: int) -> "Chunk":
+        return self._chunk(f"{_observation(name)}/chunks/{index}")
+
+    def seal(self, observation: ObservationInfo, chunks: int) -> ObservationInfo:
+        path = f"{_observation(observation.name)}/seal?id={observation.id}"
+        return ObservationInfo(**self._request("POST", path, BULK, json={"chunks": chunks}).json())
+
+    def abandon(self, name: str) -> None:
+        self._request("DELETE", _observation(name), LABORIOUS)
+
+    def add_tile(self, model: str, tile: int, dtype: PixelType, parts: Sequence[Bytes]) -> None:
+        path = f"/models/{_escape(model)}/tiles?tile={tile}&dtype={dtype}"
+        self._request("POST", path, BULK, body=parts)
+
+    def commit_model(self, model: str, new: NewModel) -> ImageInfo:
+        answer = self._request("PUT", f"/models/{_escape(model)}", LABORIOUS, json=new.model_dump())
+        return ImageInfo(**answer.json())
+
+    def estimate(self, request: PlanRequest) -> dict[str, float]:
+        return self._request("POST", "/plans", LABORIOUS, json=request.model_dump()).json()
+
+    def submit(self, id: str, new: NewInvert | NewPredict) -> RunStatus:
+        return RunStatus(**self._request("PUT", _run(id), LABORIOUS, json=new.model_dump()).json())
+
+    def runs(self) -> list[RunStatus]:
+        return [RunStatus(**each) for each in self._get("/runs")]
+
+    def status(self, run: str) -> RunStatus:
+        return RunStatus(**self._get(_run(run)))
+
+    def cancel(self, run: str) -> RunStatus:
+        return RunStatus(**self._request("POST", f"{_run(run)}/cancel").json())
+
+    def manifest(self, run: str) -> ManifestInfo:
+        return ManifestInfo(**self._request("GET", f"{_run(run)}/manifest", LABORIOUS).json())
+
+    def verify(self, run: str) -> list[str]:
+        """What is wrong with a run's results: nothing, if every checksum and count is right."""
+        return Verdict(
+            **self._request("POST", f"{_run(run)}/verify", _WHOLE_RESULT).json()
+        ).problems
+
+    def tile(self, run: str, index: int) -> bytes:
+        return self._request("GET", f"{_run(run)}/tiles/{index}", BULK).content
+
+    def predicted(self, run: str) -> list[int]:
+        """The chunks of a predict that can be read, also while it is going."""
+        return self._request("GET", f"{_run(run)}/predicted", LABORIOUS).json()
+
+    def predicted_chunk(self, run: str, index: int) -> "Chunk | None":
+        """The whole chunk with its sampling, or None if it is absent. Its weights are all 1."""
+        try:
+            return self._chunk(f"{_run(run)}/predicted/{index}")
+        except AbsentError:
+            return None
+
+    def _get(self, path: str) -> Any:
+        return self._request("GET", path).json()
+
+    def _chunk(self, path: str) -> "Chunk":
+        from skyfacet.storage.chunk_format import decode_chunk
+
+        return decode_chunk(self._request("GET", path, BULK).content)
+
+
+def _observation(name: str) -> str:
+    return f"/observations/{_escape(name)}"
+
+
+def _run(id: str) -> str:
+    return f"/runs/{_escape(id)}"
+
+
+def _escape(name: str) -> str:
+    """Servers and proxies take slashes and dots for parts of the path, however they are written."""
+    if "/" in name or not name.strip("."):
+        raise BadInputError(f"{name!r} cannot be a name: use letters and digits, and no slash.")
+    return quote(name, errors="replace")

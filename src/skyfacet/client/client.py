@@ -1,0 +1,268 @@
+"""What users do with the service: whole jobs, each made of many requests."""
+
+from __future__ import annotations
+
+import getpass
+import os
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Self
+
+import httpx
+
+from skyfacet.client.address import Locator, locator
+from skyfacet.client.api import Api, new_id
+from skyfacet.client.connection import Connection
+from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
+from skyfacet.schemas import (
+    NewInvert,
+    NewObservation,
+    NewPredict,
+    NewStreamedObservation,
+    ObservationInfo,
+    PlanRequest,
+    RunOptions,
+    RunStatus,
+    SimulationRecipe,
+)
+from skyfacet.sky import ImageGeometry
+from skyfacet.storage.store import checksum
+
+if TYPE_CHECKING:
+    import numpy as np
+    import xarray
+    from numpy.typing import NDArray
+
+    from skyfacet.chunks import Chunk
+    from skyfacet.client.models import Model
+    from skyfacet.client.parallel import Progress
+    from skyfacet.formats.ms import MeasurementSet
+
+
+class RunEndedError(SkyfacetError):
+    """The run failed or was cancelled."""
+
+    def __init__(self, status: RunStatus) -> None:
+        ending = f"failed: {status.error}" if status.state == "failed" else "was cancelled."
+        super().__init__(f"Run {status.id} {ending}")
+        self.status = status
+
+
+class Client(Api):
+    """A connection to a cluster, through any of its nodes. Safe to share between threads.
+
+    With no arguments it finds the service as the `skyfacet` command does, but never starts one.
+    `url` may list several nodes, with commas. An ordinary call gives up after `patience` seconds
+    without an answer; a submit tries for 4 times as long, and a transfer for 120 times.
+    Every try of every request passes through `transport`, except those of an ingest that is
+    spread over several processes.
+    """
+
+    def __init__(
+        self,
+        url: str | None = None,
+        token: str | None = None,
+        *,
+        home: str | Path | None = None,
+        locate: Locator | None = None,
+        owner: str | None = None,
+        patience: float = 30.0,
+        transport: httpx.BaseTransport | None = None,
+    ) -> None:
+        locate = locate or locator(url, token, Path(home) if home else None)
+        super().__init__(Connection(locate, patience, transport))
+        self.owner = owner or _user_name()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.connection.close()
+
+    def ingest(
+        self,
+        source: str | Path | MeasurementSet,
+        name: str,
+        *,
+        processes: int | None = None,
+        progress: Progress | None = None,
+    ) -> ObservationInfo:
+        """Send a Measurement Set, or what is left of it after an interruption."""
+        from skyfacet.client.ingest import Batch, ingest, suitable_processes
+        from skyfacet.formats.ms import MeasurementSet
+
+        ms = source if isinstance(source, MeasurementSet) else MeasurementSet(source)
+        new = NewObservation(owner=self.owner, pointing=ms.pointing, fingerprint=ms.fingerprint)
+        batches = [Batch(block.indices, partial(ms.read, block)) for block in ms.blocks()]
+        processes = processes or suitable_processes(ms.visibilities)
+        return ingest(self, name, new, batches, ms.chunk_count, processes, progress)
+
+    def simulate(
+        self,
+        preset: str,
+        name: str,
+        *,
+        seed: int = 0,
+        options: Mapping[str, float] | None = None,
+        streamed: bool = False,
+        shard: tuple[int, int] = (0, 1),
+        processes: int | None = None,
+        progress: Progress | None = None,
+    ) -> ObservationInfo:
+        """Ingest a simulated observation, or with `streamed` only the recipe for it.
+
+        Shard (i, n) sends every n-th chunk from chunk i on; the last shard to finish seals.
+        """
+        from skyfacet.client import ingest
+
+        recipe = SimulationRecipe(
+            preset=preset, seed=seed, options=dict(sorted((options or {}).items()))
+        )
+        if streamed:
+            ingest.require_unused(self, name)
+            return self.add_streamed(name, NewStreamedObservation(owner=self.owner, recipe=recipe))
+        index, shards = shard
+        if not 0 <= index < shards:
+            raise BadInputError(f"Number {shards} shards from 0/{shards} to {shards - 1}/{shards}.")
+        simulation = ingest.simulation_of(recipe)
+        new = NewObservation(
+            owner=self.owner,
+            pointing=simulation.pointing,
+            fingerprint=f"simulated-{checksum(recipe.model_dump_json().encode())}",
+            recipe=recipe,
+        )
+        batches = ingest.simulated_batches(recipe, range(index, simulation.chunk_count, shards))
+        processes = processes or ingest.suitable_processes(simulation.visibilities // shards)
+        return ingest.ingest(self, name, new, batches, simulation.chunk_count, processes, progress)
+
+    def plan(
+        self, name: str, image: ImageGeometry, options: RunOptions | None = None
+    ) -> dict[str, float]:
+        """What a pass would need, without running it."""
+        request = PlanRequest(observation=name, image=image, options=options or RunOptions())
+        return self.estimate(request)
+
+    def invert(
+        self, name: str, image: ImageGeometry, options: RunOptions | None = None
+    ) -> RunStatus:
+        """Queue a run that makes the dirty image, and return without waiting for it."""
+        options = options or RunOptions()
+        return self._queue(
+            NewInvert(owner=self.owner, observation=name, image=image, options=options)
+        )
+
+    def predict(
+        self,
+        name: str,
+        model: Model | str,
+        options: RunOptions | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that predicts a model, which may be the id of a complete invert run."""
+        options = options or RunOptions()
+        if not isinstance(model, str):
+            from skyfacet.client.models import upload_model
+
+            pointing = self.observation(name).pointing
+            if model.check_pointing:
+                model.check_pointing(pointing)
+            self.plan(name, model.geometry, options)  # to be refused before anything is stored
+            self.nodes()
+            model = upload_model(self, model, pointing, progress)
+        return self._queue(
+            NewPredict(owner=self.owner, observation=name, model=model, options=options)
+        )
+
+    def wait(
+        self,
+        run: str,
+        timeout: float | None = None,
+        watch: Callable[[RunStatus | None], None] | None = None,
+    ) -> RunStatus:
+        """Return once the run is complete, however long the cluster is away meanwhile.
+
+        Raises `RunEndedError` if it ends otherwise. `watch` sees each status, or None in an outage.
+        """
+        began = time.monotonic()
+        with suppress(UnavailableError):
+            self.nodes()
+        while True:
+            status = None
+            with suppress(UnavailableError):
+                status = self.status(run)
+            if watch:
+                watch(status)
+            if status and status.state == "complete":
+                return status
+            if status and status.ended:
+                raise RunEndedError(status)
+            waited = time.monotonic() - began
+            if timeout is not None and waited > timeout:
+                raise TimeoutError(f"Run {run} is not complete after {timeout:g} seconds.")
+            time.sleep(min(max(waited / 100, 0.03), 2.0))  # at most 1% is added to a long run
+
+    def image(self, run: str) -> NDArray[np.floating]:
+        """The whole [y, x] image of a complete invert run, in Jy/beam."""
+        from skyfacet.client.results import RemoteImage
+
+        return RemoteImage(self, run).array()
+
+    def open_image(self, run: str) -> xarray.Dataset:
+        """The image, lazily: only the tiles that are looked at are fetched."""
+        import xarray
+
+        from skyfacet.client.results import RemoteImage
+        from skyfacet.client.zarr_view import ZarrView
+
+        return xarray.open_zarr(ZarrView(RemoteImage(self, run)), chunks=None)
+
+    def visibilities(self, run: str) -> Iterator[Chunk]:
+        """Every chunk of a complete predict run, in order."""
+        from skyfacet.client.results import all_predicted
+
+        return all_predicted(self, run)
+
+    def export_image(self, run: str, path: str | Path, progress: Progress | None = None) -> None:
+        """Write a FITS file, or a Zarr group if the path ends in .zarr. It appears only whole."""
+        from skyfacet.client.parallel import reporting
+        from skyfacet.client.results import RemoteImage
+        from skyfacet.formats import fits
+
+        image = RemoteImage(self, run)
+        info = image.info
+        pieces = reporting(image.pieces(), len(info.tiles), progress)
+        if Path(path).suffix == ".zarr":
+            from skyfacet.formats import zarr
+
+            zarr.write_image(path, info.geometry, info.pointing, pieces, info.dtype, info.tile)
+        else:
+            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype)
+
+    def export_to_ms(self, run: str, path: str | Path, progress: Progress | None = None) -> None:
+        """Write a complete predict run to MODEL_DATA of the Measurement Set that was ingested."""
+        from skyfacet.client.parallel import reporting
+        from skyfacet.formats.ms import write_model_column
+
+        chunks = reporting(self.visibilities(run), self.status(run).chunks, progress)
+        write_model_column(path, ((chunk.sampling, chunk.visibilities) for chunk in chunks))
+
+    def _queue(self, new: NewInvert | NewPredict) -> RunStatus:
+        id = new_id()
+        try:
+            return self.submit(id, new)
+        except UnavailableError as error:
+            sentence = f"{str(error).rstrip('.')} (if the run was queued after all, it is {id})."
+            raise type(error)(sentence, error.retry_after) from error
+
+
+def _user_name() -> str:
+    try:
+        return os.environ.get("SKYFACET_USER") or getpass.getuser()
+    except (KeyError, OSError):  # a container's user may have no name
+        return f"uid{os.getuid()}"

@@ -1,0 +1,164 @@
+"""Requests that outlast faults: any node will do, and every request is safe to repeat."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import httpx
+import tenacity
+from pydantic import ValidationError
+
+from skyfacet.client.address import Address, Locator
+from skyfacet.errors import BadInputError, SkyfacetError, UnauthorisedError, UnavailableError
+from skyfacet.schemas import CHECKSUM_HEADER, ERRORS, GarbledError, Problem
+from skyfacet.storage.store import Bytes, checksum
+
+CONNECT_SECONDS = 2.0
+SHUN_SECONDS = 30.0
+_PIECE = 2**20
+
+
+@dataclass(frozen=True)
+class Manner:
+    """How a kind of request is made."""
+
+    timeout: float  # for an answer to begin; it doubles each time that it runs out
+    patience: float  # seconds of trying, in multiples of the connection's patience
+    spread: bool = False  # take the nodes in turn, instead of staying with one that answers
+
+
+QUICK = Manner(timeout=3, patience=1)
+LABORIOUS = Manner(timeout=10, patience=4)
+BULK = Manner(timeout=10, patience=120, spread=True)
+
+
+class NoAnswerError(UnavailableError):
+    """This node gave no answer; another may."""
+
+
+class Connection:
+    """Safe to share between threads."""
+
+    def __init__(
+        self, locate: Locator, patience: float, transport: httpx.BaseTransport | None = None
+    ) -> None:
+        self.locate = locate
+        self.patience = patience
+        self._http = httpx.Client(transport=transport, trust_env=False)
+        self._lock = threading.Lock()
+        self._address: Address | None = None
+        self._learnt: list[str] = []
+        self._failed: dict[str, float] = {}  # URL -> when it last did
+        self._turns = itertools.count(random.randrange(2**16))
+
+    def close(self) -> None:
+        self._http.close()
+
+    def learn(self, urls: Iterable[str]) -> None:
+        self._learnt = list(urls)
+
+    def request(
+        self,
+        method: str,
+        path: str,
+        manner: Manner = QUICK,
+        *,
+        json: Any = None,
+        body: Sequence[Bytes] | None = None,
+    ) -> httpx.Response:
+        """Try until some node answers, or patience runs out. A refusal is raised as its error."""
+        parts = [memoryview(part).cast("B") for part in body or ()]
+        headers = {}
+        if parts:
+            size = sum(len(part) for part in parts)
+            headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
+        timeout = manner.timeout
+
+        def attempt() -> httpx.Response:
+            nonlocal timeout
+            address, url = self._choose(manner.spread)
+            try:
+                response = self._http.request(
+                    method,
+                    url + path,
+                    headers=headers | {"Authorization": f"Bearer {address.token}"},
+                    json=json,
+                    content=_pieces(parts) if parts else None,
+                    timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
+                )
+                return _checked(response, trusted=url in address.urls)
+            except (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolError):
+                raise BadInputError(f"Check SKYFACET_URL ({url}) and SKYFACET_TOKEN.") from None
+            except httpx.RequestError as error:
+                if isinstance(error, httpx.ReadTimeout | httpx.WriteTimeout):
+                    timeout *= 2
+                self._note_failure(url)
+                raise NoAnswerError(
+                    f"The service at {url} does not answer: check that it is running."
+                ) from error
+            except UnavailableError:
+                self._note_failure(url)
+                raise
+
+        return tenacity.Retrying(
+            retry=tenacity.retry_if_exception_type(UnavailableError),
+            wait=self._pause,
+            stop=tenacity.stop_after_delay(self.patience * manner.patience),
+            reraise=True,
+        )(attempt)
+
+    def _choose(self, spread: bool) -> tuple[Address, str]:
+        with self._lock:
+            if self._address is None:
+                self._address = self.locate()
+            urls = list(dict.fromkeys([*self._address.urls, *self._learnt]))
+            if spread:
+                lately = time.monotonic() - SHUN_SECONDS
+                sound = [url for url in urls if self._failed.get(url, lately) <= lately]
+                if sound:
+                    return self._address, sound[next(self._turns) % len(sound)]
+            return self._address, min(urls, key=lambda url: self._failed.get(url, 0.0))
+
+    def _note_failure(self, url: str) -> None:
+        with self._lock, suppress(UnavailableError):
+            self._failed[url] = time.monotonic()
+            self._address = self.locate()  # the cluster may have moved
+
+    def _pause(self, state: tenacity.RetryCallState) -> float:
+        """As long as the service asked; after silence, little, since the next try is elsewhere."""
+        error = state.outcome.exception() if state.outcome else None
+        if isinstance(error, UnavailableError) and not isinstance(error, NoAnswerError):
+            return error.retry_after + tenacity.wait_random_exponential(0.1, max=2)(state)
+        return tenacity.wait_random_exponential(0.02, max=1)(state)
+
+
+def _pieces(parts: list[memoryview]) -> Iterator[bytes]:
+    """The HTTP library copies what is left of a piece after each partial write."""
+    for part in parts:
+        for start in range(0, len(part), _PIECE):
+            yield bytes(part[start : start + _PIECE])
+
+
+def _checked(response: httpx.Response, trusted: bool) -> httpx.Response:
+    if response.is_success:
+        expected = response.headers.get(CHECKSUM_HEADER)
+        if expected is not None and checksum(response.content) != expected:
+            raise GarbledError("A download was damaged on its way: check the network.")
+        return response
+    url = response.url.netloc.decode()
+    try:
+        problem = Problem.model_validate_json(response.content)
+    except ValidationError:
+        status = response.status_code
+        raise NoAnswerError(f"{url} answered with HTTP {status}: see that node's log.") from None
+    kind = ERRORS[problem.error][0] if problem.error in ERRORS else SkyfacetError
+    if kind is UnauthorisedError and not trusted:
+        raise NoAnswerError(f"{url} belongs to another cluster: check the nodes' addresses.")
+    if issubclass(kind, UnavailableError):
+        raise kind(problem.message, float(response.headers.get("Retry-After", 1)))
+    raise kind(problem.message)

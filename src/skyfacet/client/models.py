@@ -1,0 +1,83 @@
+"""Uploading a model a tile at a time, so that neither end holds it, and empty sky costs nothing."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import product
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.client.api import Api, new_id
+from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.errors import BadInputError
+from skyfacet.schemas import LARGEST_TILE, NewModel, PixelType
+from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.storage.store import checksum
+
+_TILES_AT_ONCE = 4
+
+
+@dataclass(frozen=True)
+class Model:
+    """A sky in Jy/pixel. `read(y, x)` gives the pixels of two slices, or None if all are zero."""
+
+    geometry: ImageGeometry
+    read: Callable[[slice, slice], NDArray[np.floating] | None]
+    dtype: PixelType = "float32"
+    check_pointing: Callable[[Pointing], None] | None = None  # if it knows where it is centred
+
+    @classmethod
+    def from_array(cls, pixels: NDArray[np.floating], pixel: float) -> Self:
+        """From a square [y, x] array, whose pixels are `pixel` radians wide."""
+        if pixels.ndim != 2 or pixels.shape[0] != pixels.shape[1] or np.iscomplexobj(pixels):
+            raise BadInputError("Give the model as a real, square [y, x] array.")
+        _require_finite(pixels)
+        dtype: PixelType = "float32" if np.can_cast(pixels.dtype, np.float32) else "float64"
+        return cls(ImageGeometry(len(pixels), pixel), lambda y, x: pixels[y, x], dtype)
+
+    @classmethod
+    def from_fits(cls, path: str | Path) -> Self:
+        from skyfacet.formats.fits import FitsModel
+
+        fits = FitsModel(path)
+        return cls(fits.geometry, fits.read, fits.dtype, fits.check_pointing)
+
+
+def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:
+    """Returns the id under which the service now keeps the model."""
+    id, size = new_id(), model.geometry.size
+    tile = math.ceil(size / math.ceil(size / LARGEST_TILE))
+    spans = [slice(start, min(start + tile, size)) for start in range(0, size, tile)]
+
+    def send(pixels: NDArray[np.floating] | None) -> str | None:
+        if pixels is None or not pixels.any():
+            return None
+        _require_finite(pixels)
+        padded = np.zeros((tile, tile), np.dtype(model.dtype).newbyteorder("<"))
+        padded[: pixels.shape[0], : pixels.shape[1]] = pixels
+        api.add_tile(id, tile, model.dtype, [padded.data])
+        return checksum(padded.data)
+
+    regions = (_region(model, y, x) for y, x in product(spans, spans))
+    tiles = list(reporting(in_threads(send, regions, _TILES_AT_ONCE), len(spans) ** 2, progress))
+    new = NewModel(
+        geometry=model.geometry, pointing=pointing, tile=tile, dtype=model.dtype, tiles=tiles
+    )
+    api.commit_model(id, new)
+    return id
+
+
+def _region(model: Model, y: slice, x: slice) -> NDArray[np.floating] | None:
+    pixels = model.read(y, x)
+    shape = (y.stop - y.start, x.stop - x.start)
+    if pixels is not None and pixels.shape != shape:
+        raise BadInputError(f"The model gave {pixels.shape} pixels for a region of {shape}.")
+    return pixels
+
+
+def _require_finite(pixels: NDArray[np.floating]) -> None:
+    if not np.isfinite(pixels).all():
+        raise BadInputError("The model has NaN or infinite pixels: set them to 0.")

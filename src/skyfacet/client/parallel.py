@@ -1,0 +1,78 @@
+"""Threads and processes for transfers, which never run far ahead of whoever takes the results."""
+
+import multiprocessing
+import os
+import signal
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor, as_completed
+from concurrent.futures.process import BrokenProcessPool
+from multiprocessing.connection import Connection, wait
+from typing import TypeVar
+
+from skyfacet.errors import SkyfacetError
+
+A = TypeVar("A")
+R = TypeVar("R")
+Progress = Callable[[int, int], None]
+"""Told how many pieces are done, and of how many."""
+
+
+def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
+    """`map`, with at most `width` items under way. The items are drawn in the caller's thread."""
+    under_way: deque[Future[R]] = deque()
+    for item in items:
+        under_way.append(_in_daemon_thread(work, item))
+        if len(under_way) >= width:
+            yield under_way.popleft().result()
+    while under_way:
+        yield under_way.popleft().result()
+
+
+def _in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
+    """A pool's threads would outlive Ctrl-C for as long as they were retrying."""
+    future: Future[R] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(work(item))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+def in_processes(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
+    """`map`, in any order. The processes end with the iterator, or with this process."""
+    context = multiprocessing.get_context("spawn")  # casacore and threads do not survive a fork
+    far_end, lifeline = context.Pipe(duplex=False)
+    with far_end, lifeline, ProcessPoolExecutor(width, context, _hold_on, (far_end,)) as pool:
+        try:
+            for future in as_completed([pool.submit(work, item) for item in items]):
+                yield future.result()
+        except BaseException as error:
+            lifeline.close()
+            if isinstance(error, BrokenProcessPool):
+                raise SkyfacetError(
+                    "A sending process died, perhaps for lack of memory: "
+                    "run the command again, with fewer processes, to resume."
+                ) from error
+            raise
+
+
+def _hold_on(lifeline: Connection) -> None:
+    def exit_when_cut() -> None:
+        wait([lifeline])
+        os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_when_cut, daemon=True).start()
+
+
+def reporting(results: Iterable[R], total: int, progress: Progress | None) -> Iterator[R]:
+    for done, result in enumerate(results, start=1):
+        if progress:
+            progress(done, total)
+        yield result

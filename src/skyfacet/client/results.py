@@ -1,0 +1,74 @@
+"""Reading what runs have made, a piece at a time, each piece checked against its checksum."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Chunk
+from skyfacet.client.api import Api
+from skyfacet.client.parallel import in_threads
+from skyfacet.errors import BadInputError, DamagedError
+from skyfacet.storage.store import checksum
+
+_BYTES_AT_ONCE = 2**28
+_TRANSFERS_AT_ONCE = 4
+
+
+class RemoteImage:
+    """The image of a complete invert run, left where it is."""
+
+    def __init__(self, api: Api, run: str) -> None:
+        info = api.manifest(run).image
+        if info is None:
+            raise BadInputError(f"Run {run} made visibilities, not an image: use --to-ms.")
+        self._api = api
+        self._run = run
+        self.info = info
+        self.tiles_per_side = math.ceil(info.geometry.size / info.tile)
+        self._dtype = np.dtype(info.dtype).newbyteorder("<")
+
+    def tile(self, row: int, column: int) -> NDArray[np.floating]:
+        """Padded with zeros beyond the image's edge."""
+        index, side = row * self.tiles_per_side + column, self.info.tile
+        if self.info.tiles[index] is None:
+            return np.zeros((side, side), self._dtype)
+        data = self._api.tile(self._run, index)
+        if checksum(data) != self.info.tiles[index]:
+            raise DamagedError(f"Tile {index} does not match the manifest: verify run {self._run}.")
+        return np.frombuffer(data, self._dtype).reshape(side, side)
+
+    def pieces(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
+        """Every tile, as (y, x, pixels)."""
+        size, side = self.info.geometry.size, self.info.tile
+
+        def piece(index: int) -> tuple[int, int, NDArray[np.floating]]:
+            row, column = divmod(index, self.tiles_per_side)
+            y, x = row * side, column * side
+            return y, x, self.tile(row, column)[: size - y, : size - x]
+
+        width = min(_TRANSFERS_AT_ONCE, 1 + _BYTES_AT_ONCE // (side**2 * self._dtype.itemsize))
+        return in_threads(piece, range(len(self.info.tiles)), width)
+
+    def array(self) -> NDArray[np.floating]:
+        size = self.info.geometry.size
+        image = np.empty((size, size), self._dtype)
+        for y, x, pixels in self.pieces():
+            image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
+        return image
+
+
+def all_predicted(api: Api, run: str) -> Iterator[Chunk]:
+    """Every chunk of a complete predict run, in order."""
+    manifest = api.manifest(run)
+    if manifest.image:
+        raise BadInputError(f"Run {run} made an image, not visibilities: use -o IMAGE.fits.")
+
+    def fetch(index: int) -> Chunk:
+        chunk = api.predicted_chunk(run, index)
+        if chunk is None:
+            raise DamagedError(f"Run {run} is complete but lacks chunk {index}: predict again.")
+        return chunk
+
+    return in_threads(fetch, range(manifest.accepted.chunks), _TRANSFERS_AT_ONCE)

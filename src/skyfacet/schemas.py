@@ -1,0 +1,224 @@
+"""What the HTTP API says and hears: the one vocabulary that the service and its client share."""
+
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Any, Literal
+
+from pydantic import BaseModel, ConfigDict, Field
+
+from skyfacet import errors
+from skyfacet.sky import ImageGeometry, Pointing
+
+CHECKSUM_HEADER = "Skyfacet-Checksum"
+"""XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
+
+LARGEST_TILE = 2048
+"""Pixels along the side of a model's tile."""
+
+CHECKPOINT_SECONDS = 300.0
+
+Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
+Index = Annotated[int, Field(ge=0, lt=2**31)]
+Checksum = Annotated[str, Field(pattern=r"^[0-9a-f]{32}$")]
+Owner = Annotated[str, Field(min_length=1, max_length=64)]
+TileSide = Annotated[int, Field(ge=1, le=LARGEST_TILE)]
+PixelType = Literal["float32", "float64"]
+
+
+class BusyError(errors.UnavailableError):
+    """The service has all the work of this kind that it can hold."""
+
+
+class GarbledError(errors.UnavailableError):
+    """A body was cut short or changed on its way."""
+
+
+class AbsentError(errors.NotFoundError):
+    """The run exists, and has not written this predicted chunk."""
+
+
+ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {
+    "bad_input": (errors.BadInputError, 400),
+    "garbled": (GarbledError, 400),
+    "unauthorised": (errors.UnauthorisedError, 401),
+    "not_found": (errors.NotFoundError, 404),
+    "absent": (AbsentError, 404),
+    "conflict": (errors.ConflictError, 409),
+    "busy": (BusyError, 429),
+    "damaged": (errors.DamagedError, 500),
+    "unavailable": (errors.UnavailableError, 503),
+}
+"""Each error's name on the wire, its class and its HTTP status."""
+
+
+def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
+    """The first of pydantic's complaints, as one sentence."""
+    fault = faults[0]
+    cause = fault.get("ctx", {}).get("error")
+    if isinstance(cause, errors.BadInputError):
+        return cause
+    field = next((part for part in reversed(fault["loc"]) if isinstance(part, str)), "the request")
+    return errors.BadInputError(f"Correct {field}: {fault['msg'][0].lower()}{fault['msg'][1:]}.")
+
+
+class Question(BaseModel):
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, defer_build=True)
+
+
+class Answer(BaseModel):
+    """Unknown fields are ignored, so that an old client can talk to a newer service."""
+
+    model_config = ConfigDict(from_attributes=True, frozen=True, defer_build=True)
+
+
+class Problem(Answer):
+    error: str = Field(examples=list(ERRORS))
+    message: str = Field(description="One sentence that says what to do.")
+
+
+class NodeInfo(Answer):
+    name: str
+    host: str
+    pid: int = Field(description="The supervisor, from which all the node's processes descend.")
+    cores: int
+    gridder_memory: int
+    facet_memory: int
+    url: str | None
+    leader: bool
+
+
+class SimulationRecipe(Question):
+    model_config = ConfigDict(from_attributes=True)
+
+    preset: str
+    seed: int = Field(ge=0, lt=2**63)
+    options: dict[str, float] = {}
+
+
+class NewObservation(Question):
+    owner: Owner
+    pointing: Pointing
+    fingerprint: str = Field(
+        min_length=1,
+        max_length=256,
+        description="Names the source. An ingest can be resumed only with the same fingerprint.",
+    )
+    recipe: SimulationRecipe | None = None
+
+
+class NewStreamedObservation(Question):
+    owner: Owner
+    recipe: SimulationRecipe
+
+
+class Seal(Question):
+    chunks: int = Field(ge=1, lt=2**31, description="Chunks 0 to chunks - 1 must have arrived.")
+
+
+class Counts(Answer):
+    chunks: int
+    visibilities: int = Field(description="Rows x channels, flagged and off-grid ones included.")
+    weight_sum: float
+    exact_weight_sum: str = Field(description="As a fraction, which no order of adding changes.")
+    off_grid: int
+
+
+class ObservationInfo(Answer):
+    name: str
+    id: str
+    owner: str
+    state: Literal["open", "sealed"]
+    pointing: Pointing
+    fingerprint: str
+    accepted: Counts = Field(description="All zero until the observation is sealed.")
+    recipe: SimulationRecipe | None
+    streamed: bool
+
+
+class NewModel(Question):
+    geometry: ImageGeometry
+    pointing: Pointing
+    tile: TileSide
+    dtype: PixelType
+    tiles: list[Checksum | None] = Field(
+        max_length=4096, description="Row by row, each uploaded tile's checksum; null for zeros."
+    )
+
+
+class ImageInfo(Answer):
+    geometry: ImageGeometry
+    pointing: Pointing
+    tile: int
+    dtype: PixelType
+    tiles: list[str | None] = Field(description="Row by row, each tile's checksum; null for zeros.")
+
+
+class RunOptions(Question):
+    accuracy: float = Field(1e-6, gt=0, lt=1)
+    facets: int | None = Field(None, ge=1, le=2**16, description="In all; a square.")
+    subgrids: int | None = Field(None, ge=1, le=2**24, description="In all; a square.")
+    checkpoint_seconds: float = Field(CHECKPOINT_SECONDS, gt=0)
+
+
+class PlanRequest(Question):
+    observation: str
+    image: ImageGeometry
+    options: RunOptions = Field(default_factory=RunOptions)
+
+
+class NewInvert(PlanRequest):
+    kind: Literal["invert"] = "invert"
+    owner: Owner
+
+
+class NewPredict(Question):
+    kind: Literal["predict"] = "predict"
+    owner: Owner
+    observation: str
+    model: Identifier = Field(description="The id of a model, or of a complete invert run.")
+    options: RunOptions = Field(default_factory=RunOptions)
+
+
+class LiveInfo(Answer):
+    """How a pass is going. None of it is durable, and a fault may set it back."""
+
+    streamed: float
+    rate: float
+    gridded: int
+    waiting_for: str
+    updated: float
+    placement: dict[str, list[int]]
+
+
+class RunStatus(Answer):
+    id: str
+    owner: str
+    kind: Literal["invert", "predict"]
+    observation: str
+    state: Literal["queued", "running", "complete", "failed", "cancelled"]
+    progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
+    chunks: int
+    visibilities: int
+    submitted: float
+    started: float | None
+    finished: float | None
+    error: str | None
+    warnings: list[str]
+    statistics: dict[str, float]
+    live: LiveInfo | None = None
+    off_grid: int | None = Field(None, description="Once complete; not given in a list of runs.")
+    seconds: float | None = Field(None, description="From submit to complete.")
+    visibilities_per_second: float | None = None
+
+    @property
+    def ended(self) -> bool:
+        return self.state not in ("queued", "running")
+
+
+class ManifestInfo(Answer):
+    accepted: Counts = Field(description="By ingest.")
+    counted: list[Counts] = Field(description="Invert: by each facet. Predict: one, over all.")
+    image: ImageInfo | None
+
+
+class Verdict(Answer):
+    problems: list[str] = Field(description="Empty if every count and checksum is right.")

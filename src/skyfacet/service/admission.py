@@ -1,0 +1,100 @@
+"""Whether a run may join the queue, and with what plan."""
+
+import math
+from contextlib import suppress
+
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
+from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.schemas import BusyError, NewInvert, NewPredict, RunOptions
+from skyfacet.service.context import Context
+from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.storage.nodes import all_nodes, live_nodes
+from skyfacet.storage.records import Node, Observation, Run, StoredImage
+
+QUEUE_RETRY_SECONDS = 5.0
+LARGEST_OFFSET = 1e-3
+"""Pixels between a model's centre and an observation's that still count as the same centre."""
+
+
+def submit(context: Context, id: str, new: NewInvert | NewPredict) -> Run:
+    """Queue the run, unless an earlier try of the same request already has."""
+    observation = context.observations.get(new.observation)
+    if isinstance(new, NewPredict):
+        model = _model(context, new.model, observation)
+        image = model.geometry
+    else:
+        model, image = None, new.image
+    with suppress(NotFoundError):
+        return _same_run(context, context.runs.get(id), new, image, model)
+    # Several nodes may pass this check at once, so the queue can overshoot by a few runs.
+    if len(context.runs.waiting()) >= context.limits.queued_runs:
+        raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
+    plan = plan_run(context, observation, image, new.options)
+    return context.runs.submit(
+        id, new.owner, new.kind, observation, plan, new.options.checkpoint_seconds, model
+    )
+
+
+def plan_run(
+    context: Context, observation: Observation, image: ImageGeometry, wishes: RunOptions
+) -> Plan:
+    """Plan for the nodes that are here, or failing that, for those that may come back.
+
+    Who is here changes by the second, which is no ground for a final refusal.
+    """
+    footprints = context.source(observation).footprints()
+    live = [node for node in live_nodes(context.catalog) if node.cores]
+    known = [node for node in all_nodes(context.catalog) if node.cores]
+    if not known:
+        raise UnavailableError("No node with cores has joined the cluster yet: start one.")
+    options = Options(wishes.accuracy, wishes.facets, wishes.subgrids)
+    if 0 < len(live) < len(known):
+        with suppress(BadInputError):
+            return make_plan(image, footprints, _resources(live), options)
+    return make_plan(image, footprints, _resources(known), options)
+
+
+def _resources(nodes: list[Node]) -> Resources:
+    """Any work may go to any node, so the smallest caps hold for all."""
+    return Resources(
+        gridders=sum(node.cores for node in nodes),
+        facet_workers=len(nodes),
+        gridder_memory=min(node.gridder_memory for node in nodes),
+        facet_memory=min(node.facet_memory for node in nodes),
+    )
+
+
+def _model(context: Context, id: str, observation: Observation) -> StoredImage:
+    model = context.models.find(id)
+    if model is None:
+        with suppress(NotFoundError):
+            model = context.runs.manifest(context.runs.get(id)).image
+    if model is None:
+        raise NotFoundError(f"There is no model {id}: name a FITS file or a complete invert run.")
+    if _separation(model.pointing, observation.pointing) > LARGEST_OFFSET * model.geometry.pixel:
+        raise BadInputError(
+            f"The model is not centred on the phase centre of {observation.name}: use one that is."
+        )
+    return model
+
+
+def _separation(one: Pointing, other: Pointing) -> float:
+    """In radians, while it is small."""
+    east = math.remainder(one.right_ascension - other.right_ascension, math.tau)
+    return math.hypot(east * math.cos(one.declination), one.declination - other.declination)
+
+
+def _same_run(
+    context: Context,
+    run: Run,
+    new: NewInvert | NewPredict,
+    image: ImageGeometry,
+    model: StoredImage | None,
+) -> Run:
+    if (
+        (run.owner, run.kind, run.observation.name) != (new.owner, new.kind, new.observation)
+        or context.runs.plan(run).layout.image != image
+        or context.runs.model(run) != model
+    ):
+        raise ConflictError(f"There is already another run {run.id}: choose a new id.")
+    return run

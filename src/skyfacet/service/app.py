@@ -1,0 +1,67 @@
+"""The application: its routes, behind the gatekeeper."""
+
+from fastapi import APIRouter, FastAPI
+
+from skyfacet import __version__
+from skyfacet.schemas import NodeInfo, Problem
+from skyfacet.service import models, observations, results, runs
+from skyfacet.service.context import Context, Shared
+from skyfacet.service.gatekeeper import Gatekeeper
+from skyfacet.service.limits import Limits
+from skyfacet.service.problems import answer_errors_with_problems
+from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.nodes import live_nodes
+from skyfacet.storage.records import Leader, decode
+from skyfacet.storage.store import Store
+
+_PROBLEM = {"model": Problem, "description": "A refusal. Retry if it carries Retry-After."}
+
+cluster = APIRouter(tags=["cluster"])
+
+
+@cluster.get("/health", status_code=204)
+async def check_health() -> None:
+    """Whether this process answers. It asks nothing of the catalog or the store."""
+
+
+@cluster.get("/nodes")
+def list_nodes(context: Shared) -> list[NodeInfo]:
+    """The nodes that have reported lately. Any of their URLs serves this API."""
+    entry = context.catalog.get("leader")
+    leader = decode(Leader, entry.value).node if entry else None
+    return [
+        NodeInfo(**vars(node), leader=node.name == leader) for node in live_nodes(context.catalog)
+    ]
+
+
+def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None = None) -> FastAPI:
+    limits = limits or Limits()
+    app = FastAPI(
+        title="Skyfacet",
+        version=__version__,
+        docs_url=None,  # both pages load scripts from outside
+        redoc_url=None,
+        redirect_slashes=False,
+        responses={"4XX": _PROBLEM, "5XX": _PROBLEM},
+        generate_unique_id_function=lambda route: route.name,
+    )
+    app.state.context = Context(catalog, store, limits)
+    for router in (cluster, observations.router, models.router, runs.router, results.router):
+        app.include_router(router)
+    answer_errors_with_problems(app)
+    app.add_middleware(Gatekeeper, token=token, limits=limits)
+    _document_token(app)
+    return app
+
+
+def _document_token(app: FastAPI) -> None:
+    """The gatekeeper asks for it, where FastAPI cannot see."""
+    generate = app.openapi
+
+    def openapi() -> dict:
+        document = generate()
+        document["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
+        document["security"] = [{"token": []}]
+        return document
+
+    app.openapi = openapi  # type: ignore[method-assign]

@@ -1,0 +1,113 @@
+"""Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
+
+from functools import partial
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Request, Response
+
+from skyfacet.errors import NotFoundError
+from skyfacet.schemas import (
+    Identifier,
+    Index,
+    NewObservation,
+    NewStreamedObservation,
+    ObservationInfo,
+    Seal,
+)
+from skyfacet.service.context import Shared
+from skyfacet.service.transfers import (
+    BINARY_REQUEST,
+    BINARY_RESPONSE,
+    CHUNK_COST,
+    ChecksumHeader,
+    Download,
+    upload,
+)
+from skyfacet.service.views import observation_info
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.records import Recipe
+from skyfacet.storage.store import Bytes
+
+router = APIRouter(prefix="/observations", tags=["observations"])
+ObservationId = Annotated[
+    Identifier | None,
+    Query(description="As given on opening, so as never to stray into a later use of the name."),
+]
+
+
+@router.get("")
+def list_observations(context: Shared) -> list[ObservationInfo]:
+    return [observation_info(each) for each in context.observations.all()]
+
+
+@router.get("/{name}")
+def get_observation(context: Shared, name: str) -> ObservationInfo:
+    return observation_info(context.observations.get(name))
+
+
+@router.put("/{name}")
+def open_observation(context: Shared, name: str, new: NewObservation) -> ObservationInfo:
+    """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
+    recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
+    opened = context.observations.open(name, new.owner, new.pointing, new.fingerprint, recipe)
+    return observation_info(opened)
+
+
+@router.put("/{name}/streamed")
+async def add_streamed_observation(
+    context: Shared, name: str, new: NewStreamedObservation
+) -> ObservationInfo:
+    """Add a simulation that is generated whenever a run wants it, and is never stored."""
+    add = partial(
+        context.observations.add_streamed, name, new.owner, Recipe(**new.recipe.model_dump())
+    )
+    return observation_info(await context.planning.run(add))
+
+
+@router.put("/{name}/chunks/{index}", status_code=204, openapi_extra=BINARY_REQUEST)
+async def put_chunk(
+    context: Shared,
+    request: Request,
+    name: str,
+    index: Index,
+    checksum: ChecksumHeader,
+    id: ObservationId = None,
+) -> None:
+    """Acknowledged only once durable. Sending the same chunk again is harmless."""
+    keep = partial(context.observations.accept, name, index, observation_id=id)
+    await upload(request, context.uploads, checksum, keep)
+
+
+@router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)
+async def get_chunk(context: Shared, name: str, index: Index) -> Response:
+    """A chunk of a sealed observation, as it was accepted."""
+
+    def fetch() -> list[Bytes]:
+        observation = context.observations.get(name)
+        source = context.source(observation)
+        if index >= observation.accepted.chunks:
+            raise NotFoundError(f"{name} has only {observation.accepted.chunks} chunks.")
+        return encode_chunk(source.chunk(index))
+
+    return Download(context.downloads, context.limits, CHUNK_COST, fetch)
+
+
+@router.get("/{name}/chunks")
+def list_received_chunks(context: Shared, name: str) -> list[int]:
+    """The chunks that a resumed ingest can skip."""
+    return context.observations.received(name)
+
+
+@router.post("/{name}/seal")
+async def seal_observation(
+    context: Shared, name: str, seal: Seal, id: ObservationId = None
+) -> ObservationInfo:
+    """End the ingest. From now on the observation can be imaged, and can never change."""
+    close = partial(context.observations.seal, name, seal.chunks, id)
+    return observation_info(await context.planning.run(close))
+
+
+@router.delete("/{name}", status_code=204)
+async def abandon_observation(context: Shared, name: str) -> None:
+    """Give up an ingest that was not sealed, and free its name."""
+    await context.planning.run(partial(context.observations.abandon, name))

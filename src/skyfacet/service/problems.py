@@ -1,0 +1,48 @@
+"""Every refusal has one shape: the error's name, and a sentence that says what to do."""
+
+import math
+
+from fastapi import FastAPI, Request
+from fastapi.exceptions import RequestValidationError
+from fastapi.responses import JSONResponse
+from starlette.exceptions import HTTPException
+
+from skyfacet.errors import (
+    BadInputError,
+    NotFoundError,
+    SkyfacetError,
+    UnauthorisedError,
+    UnavailableError,
+)
+from skyfacet.schemas import ERRORS, Problem, explain
+
+_WIRE = {kind: (name, status) for name, (kind, status) in ERRORS.items()}
+
+
+def problem(error: SkyfacetError, status: int | None = None) -> JSONResponse:
+    known = (_WIRE[kind] for kind in type(error).__mro__ if kind in _WIRE)
+    name, usual_status = next(known, _WIRE[BadInputError])
+    headers = {}
+    if isinstance(error, UnavailableError):
+        headers["Retry-After"] = str(math.ceil(error.retry_after))
+    if isinstance(error, UnauthorisedError):
+        headers["WWW-Authenticate"] = "Bearer"
+    body = Problem(error=name, message=str(error)).model_dump()
+    return JSONResponse(body, status or usual_status, headers)
+
+
+def answer_errors_with_problems(app: FastAPI) -> None:
+    @app.exception_handler(SkyfacetError)
+    async def ours(request: Request, error: SkyfacetError) -> JSONResponse:
+        return problem(error)
+
+    @app.exception_handler(RequestValidationError)
+    async def invalid(request: Request, error: RequestValidationError) -> JSONResponse:
+        return problem(explain(error.errors()))
+
+    @app.exception_handler(HTTPException)
+    async def of_http(request: Request, error: HTTPException) -> JSONResponse:
+        kind = {404: NotFoundError, 408: UnavailableError}.get(error.status_code, BadInputError)
+        response = problem(kind(f"{error.detail}: see /openapi.json."), error.status_code)
+        response.headers.update(error.headers or {})
+        return response

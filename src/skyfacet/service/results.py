@@ -1,0 +1,69 @@
+"""What runs have made. An image is readable only once complete; a predicted chunk, once whole."""
+
+import numpy as np
+from fastapi import APIRouter, Response
+
+from skyfacet.chunks import Chunk
+from skyfacet.errors import NotFoundError
+from skyfacet.schemas import AbsentError, Identifier, Index, ManifestInfo, Verdict
+from skyfacet.service.context import Context, Shared
+from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
+from skyfacet.service.views import manifest_info
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.records import Run
+from skyfacet.storage.store import Bytes, read
+
+router = APIRouter(prefix="/runs/{id}", tags=["results"])
+
+
+@router.get("/manifest")
+def get_manifest(context: Shared, id: Identifier) -> ManifestInfo:
+    """What a complete run counted, beside what ingest accepted, and its image's checksums."""
+    return manifest_info(context.runs.manifest(context.runs.get(id)))
+
+
+@router.post("/verify")
+async def verify_run(context: Shared, id: Identifier) -> Verdict:
+    """Read every result of a complete run back, and check its checksums and counts."""
+    problems = await context.verifying.run(lambda: context.runs.verify(context.runs.get(id)))
+    return Verdict(problems=problems)
+
+
+@router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
+def get_tile(context: Shared, id: Identifier, index: Index) -> Response:
+    """A bare little-endian [y, x] array, padded to the full tile size. Tiles go row by row."""
+    image = context.runs.manifest(context.runs.get(id)).image
+    ref = image.tiles[index] if image and index < len(image.tiles) else None
+    if ref is None:
+        raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")
+    return Download(context.downloads, context.limits, ref.size, lambda: [read(context.store, ref)])
+
+
+@router.get("/predicted")
+def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
+    """The chunks that can be read, also while the run is going. The list only ever grows."""
+    return context.runs.predicted(_prediction(context, id))
+
+
+@router.get("/predicted/{index}", response_class=Response, responses=BINARY_RESPONSE)
+async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> Response:
+    """The whole chunk, in the format of ingest and with weights of 1; or the error `absent`."""
+
+    def fetch() -> list[Bytes]:
+        run = _prediction(context, id)
+        data = context.runs.predicted_chunk(run, index)
+        if data is None:
+            raise AbsentError(f"Run {id} has not written chunk {index}.")
+        sampling = context.source(run.observation).sampling(index)
+        visibilities = np.frombuffer(data, "<c8").reshape(sampling.shape)
+        weights = np.ones((sampling.shape[0], 1), np.float32)
+        return encode_chunk(Chunk(sampling, visibilities, weights))
+
+    return Download(context.downloads, context.limits, CHUNK_COST, fetch)
+
+
+def _prediction(context: Context, id: str) -> Run:
+    run = context.runs.get(id)
+    if run.kind != "predict":
+        raise NotFoundError(f"Run {id} made an image, not visibilities: export it with -o.")
+    return run

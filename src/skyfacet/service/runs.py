@@ -1,0 +1,63 @@
+"""The queue: plan, submit, watch, cancel."""
+
+from functools import partial
+from typing import Annotated
+
+from fastapi import APIRouter, Body
+
+from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.schemas import Identifier, NewInvert, NewPredict, PlanRequest, RunStatus
+from skyfacet.service import admission
+from skyfacet.service.context import Context, Shared
+from skyfacet.service.views import run_status
+from skyfacet.storage.records import Manifest, Run
+from skyfacet.storage.runs import ACTIVE
+
+router = APIRouter(tags=["runs"])
+
+
+@router.post("/plans")
+async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
+    """What a run would need, with nothing stored. Refused as the run itself would be."""
+
+    def summarise() -> dict[str, float]:
+        observation = context.observations.get(request.observation)
+        return admission.plan_run(context, observation, request.image, request.options).summary()
+
+    return await context.planning.run(summarise)
+
+
+@router.put("/runs/{id}")
+async def submit_run(
+    context: Shared,
+    id: Identifier,
+    new: Annotated[NewInvert | NewPredict, Body(discriminator="kind")],
+) -> RunStatus:
+    """The client chooses the id, so that repeating a request whose answer was lost is harmless."""
+    return run_status(await context.planning.run(partial(admission.submit, context, id, new)))
+
+
+@router.get("/runs")
+def list_runs(context: Shared) -> list[RunStatus]:
+    return [run_status(run) for run in context.runs.all()]
+
+
+@router.get("/runs/{id}")
+def get_run(context: Shared, id: Identifier) -> RunStatus:
+    run = context.runs.get(id)
+    if run.state == "complete":
+        return run_status(run, manifest=_manifest_if_at_hand(context, run))
+    return run_status(run, context.runs.live(id) if run.state in ACTIVE else None)
+
+
+@router.post("/runs/{id}/cancel")
+def cancel_run(context: Shared, id: Identifier) -> RunStatus:
+    return run_status(context.runs.cancel(id))
+
+
+def _manifest_if_at_hand(context: Context, run: Run) -> Manifest | None:
+    """A run's state is the catalog's to tell, whatever ails the store."""
+    try:
+        return context.runs.manifest(run)
+    except (UnavailableError, DamagedError):
+        return None

@@ -1,0 +1,49 @@
+"""The catalog's records as users see them: no store keys, and nothing that is not theirs to use."""
+
+from skyfacet.chunks import Tally
+from skyfacet.schemas import Counts, ImageInfo, ManifestInfo, ObservationInfo, RunStatus
+from skyfacet.storage.records import Live, Manifest, Observation, Run, StoredImage
+
+
+def counts(tally: Tally) -> Counts:
+    return Counts(
+        chunks=tally.chunks,
+        visibilities=tally.visibilities,
+        weight_sum=float(tally.weight_sum),
+        exact_weight_sum=str(tally.weight_sum),
+        off_grid=tally.off_grid,
+    )
+
+
+def observation_info(observation: Observation) -> ObservationInfo:
+    fields = vars(observation) | {"accepted": counts(observation.accepted)}
+    return ObservationInfo.model_validate(fields)
+
+
+def image_info(image: StoredImage) -> ImageInfo:
+    checksums = [ref.checksum if ref else None for ref in image.tiles]
+    return ImageInfo.model_validate(vars(image) | {"tiles": checksums})
+
+
+def manifest_info(manifest: Manifest) -> ManifestInfo:
+    return ManifestInfo(
+        accepted=counts(manifest.accepted),
+        counted=[counts(tally) for tally in manifest.counted],
+        image=image_info(manifest.image) if manifest.image else None,
+    )
+
+
+def run_status(run: Run, live: Live | None = None, manifest: Manifest | None = None) -> RunStatus:
+    accepted = run.observation.accepted
+    fields = vars(run) | {
+        "observation": run.observation.name,
+        "chunks": accepted.chunks,
+        "visibilities": accepted.visibilities,
+        "live": live,
+        "off_grid": manifest.counted[0].off_grid if manifest else None,
+    }
+    # The two times come from two nodes' clocks, which may disagree.
+    if run.state == "complete" and run.finished is not None and run.finished > run.submitted:
+        seconds = run.finished - run.submitted
+        fields |= {"seconds": seconds, "visibilities_per_second": accepted.visibilities / seconds}
+    return RunStatus.model_validate(fields)

@@ -1,0 +1,96 @@
+"""Bad input gets one sentence and a non-zero exit, and changes nothing stored."""
+
+import os
+import shutil
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from skyfacet.formats.fits import write_image
+from skyfacet.formats.ms import write_simulation
+from tests.support import measurement_sets
+from tests.support.commands import Shell
+from tests.support.service import SIMULATION, TOKEN, running_service
+
+IMAGE = "--size 128 --scale 1amin"
+
+
+@pytest.fixture(scope="module")
+def place(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("inputs")
+    write_simulation(SIMULATION, folder / "good.ms")
+    measurement_sets.build(folder / "fields.ms", fields=2)
+    with measurement_sets.edit(measurement_sets.build(folder / "flagged.ms")) as main:
+        main.putcol("FLAG_ROW", np.ones(main.nrows(), bool))
+    shutil.copytree(folder / "good.ms", folder / "short.ms")
+    largest = max((folder / "short.ms").glob("table.f*"), key=lambda path: path.stat().st_size)
+    os.truncate(largest, largest.stat().st_size // 20)
+
+    pixels = np.ones((128, 128), np.float32)
+    for name, values in (("good", pixels), ("moved", pixels), ("nan", pixels * np.nan)):
+        write_image(
+            folder / f"{name}.fits", SIMULATION.image, SIMULATION.pointing, [(0, 0, values)]
+        )
+    fits.setval(folder / "moved.fits", "CRVAL2", value=-10.0)
+
+    with running_service(folder) as service:
+        service.add_node()
+        service.client.ingest(folder / "good.ms", "obs")
+        service.client.cancel(service.client.invert("obs", SIMULATION.image).id)
+        yield service, Shell(folder, folder, SKYFACET_URL=service.url, SKYFACET_TOKEN=TOKEN)
+
+
+@pytest.mark.parametrize(
+    ("line", "hint"),
+    [
+        ("ingest missing.ms --name new", "missing.ms"),
+        ("ingest short.ms --name new", "truncated"),
+        ("ingest good.ms --name new --column CORRECTED_DATA", "CORRECTED_DATA"),
+        ("ingest fields.ms --name new", "field"),
+        ("ingest flagged.ms --name new", "flagged"),
+        ("ingest good.ms --name obs", "new name"),
+        ("ingest fields.ms --name obs --field 1", "new name"),
+        ("simulate nothing --name new", "standin"),
+        ("simulate demo --name new --set dumps", "NAME=NUMBER"),
+        ("simulate demo --name obs --ms new.ms", "new name"),
+        (f"invert nothing {IMAGE}", "no observation"),
+        ("invert obs --size 127 --scale 1amin", "128"),
+        ("invert obs --size 128 --scale 1", "unit"),
+        ("invert obs --size 128 --scale 1deg", "horizon"),
+        ("invert obs --size 262144 --scale 0.1asec", "memory"),
+        ("invert obs --size 128", "--scale"),
+        (f"invert obs {IMAGE} --weight briggs:0", "not supported yet"),
+        (f"invert obs {IMAGE} --checkpoint-seconds -1", "checkpoint"),
+        (f"invert obs {IMAGE} -o nowhere/image.fits", "nowhere"),
+        ("predict obs --model missing.fits", "missing.fits"),
+        ("predict obs --model nan.fits", "NaN"),
+        ("predict obs --model moved.fits", "phase centre"),
+        ("predict obs --model good.fits --to-ms flagged.ms", "ingested from"),
+        ("status nothing", "no run"),
+        ("wait {cancelled}", "cancelled"),
+        ("verify {cancelled}", "cancelled"),
+        ("export {cancelled} -o image.fits", "cancelled"),
+    ],
+)
+def test_refusal(place, line, hint):
+    service, shell = place
+    before = service.contents(), sorted(shell.folder.iterdir())
+    assert hint in shell.refusal(line.format(cancelled=service.client.runs()[0].id))
+    assert (service.contents(), sorted(shell.folder.iterdir())) == before
+
+
+def test_a_locked_measurement_set(place):
+    service, shell = place
+    before = service.contents()
+    with measurement_sets.edit(shell.folder / "good.ms") as main:
+        main.lock()
+        assert "lock" in shell.refusal("ingest good.ms --name new")
+        assert "lock" in shell.refusal("predict obs --model good.fits --to-ms good.ms")
+    assert service.contents() == before
+
+
+def test_a_wrong_token(place):
+    service, shell = place
+    stranger = Shell(shell.folder, shell.folder, SKYFACET_URL=service.url, SKYFACET_TOKEN="wrong")
+    assert "SKYFACET_TOKEN" in stranger.refusal("runs")

@@ -1,0 +1,144 @@
+import json
+import socket
+import threading
+
+import httpx
+import numpy as np
+import pytest
+
+from skyfacet.client import Client, new_id
+from skyfacet.client.client import RunEndedError
+from skyfacet.errors import UnauthorisedError, UnavailableError
+from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
+
+
+class Wire(httpx.HTTPTransport):
+    """A real transport, on which `meddle(request, response)` sees every exchange."""
+
+    def __init__(self, meddle):
+        super().__init__()
+        self._meddle = meddle
+
+    def handle_request(self, request):
+        response = super().handle_request(request)
+        response.read()
+        return self._meddle(request, response) or response
+
+
+def url_of(listener):
+    return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_dead_and_paused_nodes_are_passed_over(service):
+    with socket.socket() as dead, socket.create_server(("127.0.0.1", 0)) as paused:
+        dead.bind(("127.0.0.1", 0))
+        with Client(f"{url_of(dead)}, {url_of(paused)},{service.url}", TOKEN) as client:
+            assert client.runs() == []
+        with Client(url_of(dead), TOKEN, patience=0.2) as client, pytest.raises(UnavailableError):
+            client.runs()
+
+
+def test_a_wrong_token_is_not_retried(service):
+    seen = []
+    wire = Wire(lambda request, response: seen.append(response.status_code))
+    with Client(service.url, "wrong", transport=wire) as client, pytest.raises(UnauthorisedError):
+        client.runs()
+    assert seen == [401]
+
+
+def test_uploads_are_spread_over_the_nodes_that_the_first_names(service, tmp_path):
+    ports = set()
+
+    def note(request, response):
+        if "/chunks/" in request.url.path:
+            ports.add(request.url.port)
+
+    with running_service(tmp_path) as other, Client(service.url, TOKEN, transport=Wire(note)) as c:
+        service.add_node(url=other.url)
+        c.simulate("standin", "obs", options=SMALL)
+    assert len(ports) == 2
+
+
+def test_a_lost_answer_to_a_submit_makes_one_run(service):
+    service.add_node()
+    service.simulate()
+    answers = []
+
+    def lose_the_first(request, response):
+        answers.append(response.status_code)
+        if len(answers) == 1:
+            raise httpx.ReadError("lost")
+
+    with Client(service.url, TOKEN, transport=Wire(lose_the_first)) as client:
+        run = client.invert("obs", SIMULATION.image)
+    assert answers == [200, 200]
+    assert service.client.runs() == [run]
+
+
+def test_a_download_that_is_changed_on_its_way_is_fetched_again(service):
+    service.simulate()
+    tries = []
+
+    def flip_a_bit_once(request, response):
+        tries.append(request)
+        if len(tries) == 1:
+            body = bytearray(response.content)
+            body[len(body) // 2] ^= 1
+            return httpx.Response(200, headers=response.headers, content=bytes(body))
+        return None
+
+    with Client(service.url, TOKEN, transport=Wire(flip_a_bit_once)) as client:
+        chunk = client.chunk("obs", 0)
+    assert len(tries) == 2
+    assert np.array_equal(chunk.visibilities, SIMULATION.chunk(0).visibilities)
+
+
+def test_a_refusal_is_retried_until_there_is_room(service):
+    service.simulate()
+    statuses = []
+
+    def bring_a_node(request, response):
+        statuses.append(response.status_code)
+        service.add_node()
+
+    with Client(service.url, TOKEN, transport=Wire(bring_a_node)) as client:
+        client.invert("obs", SIMULATION.image)
+    assert statuses == [503, 200]
+
+
+def test_a_wait_outlasts_a_restart_on_another_port(tmp_path):
+    def announce(service):
+        (tmp_path / "draft").write_text(json.dumps({"urls": [service.url]}))
+        (tmp_path / "draft").replace(tmp_path / "cluster.json")
+
+    noticed, endings = threading.Event(), []
+
+    def wait():
+        with pytest.raises(RunEndedError) as ending:
+            client.wait(run, watch=lambda status: None if status else noticed.set())
+        endings.append(ending.value.status.state)
+
+    with Client(token=TOKEN, home=tmp_path, patience=0.2) as client:
+        with running_service(tmp_path) as service:
+            service.add_node()
+            service.simulate()
+            run = service.client.invert("obs", SIMULATION.image).id
+            announce(service)
+            waiter = threading.Thread(target=wait, daemon=True)
+            waiter.start()
+        (tmp_path / "cluster.json").unlink()
+        assert noticed.wait(60)
+        with running_service(tmp_path) as service:
+            announce(service)
+            service.client.cancel(run)
+            waiter.join(60)
+    assert endings == ["cancelled"]
+
+
+def test_ids_sort_by_time(monkeypatch):
+    ids = []
+    for seconds in (0, 1, 31, 32, 1e6, 1e9):
+        monkeypatch.setattr("time.time", lambda seconds=seconds: 1.8e9 + seconds)
+        ids.append(new_id())
+    assert ids == sorted(set(ids))
+    assert new_id() != new_id()

@@ -1,0 +1,73 @@
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from skyfacet.client.ingest import Batch, ingest
+from skyfacet.errors import BadInputError, ConflictError
+from tests.support.service import NEW, SIMULATION, SMALL
+
+COUNT = SIMULATION.chunk_count
+
+
+def send(service, make_chunk):
+    def read(index):
+        return [(index, make_chunk(index))]
+
+    batches = [Batch(range(index, index + 1), partial(read, index)) for index in range(COUNT)]
+    return ingest(service.client, "obs", NEW, batches, COUNT, 1, None)
+
+
+def test_an_interrupted_ingest_is_kept_and_resumed(service):
+    def interrupt(index):
+        if index == 2:
+            raise KeyboardInterrupt
+        return SIMULATION.chunk(index)
+
+    with pytest.raises(KeyboardInterrupt):
+        send(service, interrupt)
+    assert service.client.received("obs") == [0, 1]
+    read = []
+    sealed = send(service, lambda index: read.append(index) or SIMULATION.chunk(index))
+    assert read == list(range(2, COUNT))
+    assert (sealed.state, sealed.accepted.visibilities) == ("sealed", SIMULATION.visibilities)
+
+
+@pytest.mark.parametrize("flaw", ["a bad chunk", "everything flagged"])
+def test_bad_input_leaves_nothing(service, flaw):
+    def spoil(index):
+        chunk = SIMULATION.chunk(index)
+        if flaw == "everything flagged":
+            return replace(chunk, weights=chunk.weights * 0)
+        return replace(chunk, weights=-chunk.weights) if index == 2 else chunk
+
+    before = service.contents()
+    with pytest.raises(BadInputError):
+        send(service, spoil)
+    assert service.contents() == before
+
+
+@pytest.mark.parametrize("streamed", [False, True])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_name_is_used_once_even_for_the_same_data(service, seed, streamed):
+    service.simulate(streamed=streamed)
+    before = service.contents()
+    with pytest.raises(ConflictError, match="new name"):
+        service.client.simulate("standin", "obs", seed=seed, options=SMALL, streamed=streamed)
+    assert service.contents() == before
+
+
+def test_the_last_shard_seals(service):
+    assert [service.simulate(shard=(i, 3)).state for i in (2, 0, 1)] == ["open", "open", "sealed"]
+    assert service.client.observation("obs").accepted == service.simulate("whole").accepted
+
+
+def test_several_processes_send_what_one_would(service):
+    options = SMALL | {"channels": 5000}
+    for name, processes in (("one", 1), ("two", 2)):
+        observation = service.client.simulate("standin", name, options=options, processes=processes)
+    assert observation.accepted.chunks > 16
+    for index in range(observation.accepted.chunks):
+        one, two = (service.client.chunk(name, index).visibilities for name in ("one", "two"))
+        assert np.array_equal(one, two)

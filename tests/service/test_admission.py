@@ -1,0 +1,114 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.client import ImageGeometry
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.schemas import NewInvert, NewModel, NewPredict
+from skyfacet.service.limits import Limits
+from skyfacet.storage.store import checksum
+from tests.support.service import NEW, SIMULATION, running_service
+
+IMAGE = SIMULATION.image
+INVERT = NewInvert(owner="tester", observation="obs", image=IMAGE)
+LONG_GONE = -1000
+
+
+@pytest.fixture
+def client(service):
+    service.add_node()
+    service.simulate()
+    return service.client
+
+
+def test_a_repeated_submit_is_one_run(client):
+    first = client.submit("a", INVERT)
+    assert (first.state, first.progress, first.owner) == ("queued", 0, "tester")
+    assert client.submit("a", INVERT) == first
+    with pytest.raises(ConflictError):
+        client.submit("a", INVERT.model_copy(update={"image": replace(IMAGE, size=64)}))
+    assert client.runs() == [first]
+
+
+def test_an_unfinished_run_has_no_results(client):
+    client.submit("a", INVERT)
+    for ask in (client.manifest, client.image, client.open_image, lambda run: client.tile(run, 0)):
+        with pytest.raises(ConflictError):
+            ask("a")
+    with pytest.raises(ConflictError):
+        client.predict("obs", "a")
+    assert client.verify("a")
+    assert client.cancel("a").state == client.status("a").state == "cancelled"
+
+
+def test_a_full_queue_refuses_new_runs_but_not_a_repeat(tmp_path):
+    with running_service(tmp_path, Limits(queued_runs=1)) as service:
+        service.add_node()
+        service.simulate()
+
+        def submit(id):
+            return service.http.put(f"/runs/{id}", json=INVERT.model_dump())
+
+        assert submit("a").status_code == submit("a").status_code == 200
+        refusal = submit("b")
+        assert (refusal.status_code, refusal.headers["Retry-After"]) == (429, "5")
+        service.client.cancel("a")
+        assert submit("b").status_code == 200
+
+
+def test_refused_runs_store_nothing(service, client):
+    client.open("unfinished", NEW)
+    before = service.contents()
+    with pytest.raises(BadInputError):
+        client.invert("obs", ImageGeometry(2**18, 1e-7))
+    with pytest.raises(NotFoundError):
+        client.invert("nothing", IMAGE)
+    with pytest.raises(ConflictError):
+        client.invert("unfinished", IMAGE)
+    with pytest.raises(NotFoundError):
+        client.predict("obs", "nothing")
+    odd = INVERT.model_dump() | {"image": {"size": 101, "pixel": 1e-6}}
+    assert "use 102" in service.http.put("/runs/a", json=odd).json()["message"]
+    assert service.contents() == before
+
+
+def test_absent_nodes_are_no_reason_to_refuse_for_good(service):
+    service.simulate()
+    refusal = service.http.put("/runs/a", json=INVERT.model_dump())
+    assert (refusal.status_code, refusal.headers["Retry-After"]) == (503, "1")
+    large = ImageGeometry(2**15, IMAGE.pixel / 256)
+    service.add_node("here")
+    with pytest.raises(BadInputError):
+        service.client.plan("obs", large)
+    for index in range(15):
+        service.add_node(f"away{index}", beat=LONG_GONE)
+    assert [node.name for node in service.client.nodes()] == ["here"]
+    assert service.client.invert("obs", large).state == "queued"
+
+
+def test_the_service_checks_models_again(client):
+    def commit(digest, dtype="float32", tile=IMAGE.size, pointing=SIMULATION.pointing):
+        new = NewModel(geometry=IMAGE, pointing=pointing, tile=tile, dtype=dtype, tiles=[digest])
+        client.commit_model("m", new)
+
+    pixels = np.ones((IMAGE.size, IMAGE.size), "<f4")
+    predict = NewPredict(owner="tester", observation="obs", model="m")
+    for bad in (pixels * np.nan, pixels[1:]):
+        with pytest.raises(BadInputError):
+            client.add_tile("m", IMAGE.size, "float32", [bad.data])
+    client.add_tile("m", IMAGE.size, "float32", [pixels.data])
+    digest = checksum(pixels.data)
+    for wrong in (("0" * 32,), (digest, "float64"), (digest, "float32", IMAGE.size // 2)):
+        with pytest.raises(BadInputError):
+            commit(*wrong)
+    with pytest.raises(NotFoundError):
+        client.submit("a", predict)
+
+    elsewhere = replace(SIMULATION.pointing, declination=0.0)
+    commit(digest, pointing=elsewhere)
+    commit(digest, pointing=elsewhere)
+    with pytest.raises(ConflictError):
+        commit(digest)
+    with pytest.raises(BadInputError, match="phase centre"):
+        client.submit("a", predict)

@@ -1,0 +1,63 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.storage.chunk_format import encode_chunk
+from tests.support.service import NEW, SIMULATION
+
+COUNT = SIMULATION.chunk_count
+
+
+def test_every_step_of_an_ingest_can_be_repeated(service):
+    client = service.client
+    observation = client.open("obs", NEW)
+    assert client.open("obs", NEW) == observation
+    for index in [*reversed(range(1, COUNT)), 1]:
+        assert service.put_chunk("obs", index).status_code == 204
+    assert client.received("obs") == list(range(1, COUNT))
+    with pytest.raises(ConflictError, match="chunk 0"):
+        client.seal(observation, COUNT)
+    service.put_chunk("obs", 0)
+    sealed = client.seal(observation, COUNT)
+    assert client.seal(observation, COUNT) == sealed
+    assert sealed.accepted.visibilities == SIMULATION.visibilities
+    assert sealed.accepted.exact_weight_sum == str(SIMULATION.tally().weight_sum)
+    assert np.array_equal(client.chunk("obs", 1).visibilities, SIMULATION.chunk(1).visibilities)
+    with pytest.raises(NotFoundError):
+        client.chunk("obs", COUNT)
+    with pytest.raises(ConflictError):
+        client.abandon("obs")
+
+
+def test_bad_chunks_change_nothing(service):
+    service.client.open("obs", NEW)
+    service.put_chunk("obs", 0)
+    before = service.contents()
+    chunk = SIMULATION.chunk(1)
+    whole = b"".join(encode_chunk(chunk))
+    spoilt = b"".join(encode_chunk(replace(chunk, visibilities=chunk.visibilities * np.nan)))
+    assert service.put_chunk("obs", 1, digest="0" * 32).json()["error"] == "garbled"
+    assert service.put_chunk("obs", 1, whole[:-8]).json()["error"] == "bad_input"
+    assert service.put_chunk("obs", 1, spoilt).json()["error"] == "bad_input"
+    assert service.put_chunk("obs", -1, whole).json()["error"] == "bad_input"
+    assert service.put_chunk("obs", 0, whole).json()["error"] == "conflict"
+    assert service.put_chunk("other", 1).json()["error"] == "not_found"
+    assert service.contents() == before
+
+
+def test_a_late_chunk_cannot_stray_into_a_later_use_of_the_name(service):
+    first = service.client.open("obs", NEW)
+    service.client.abandon("obs")
+    service.client.open("obs", NEW)
+    with pytest.raises(ConflictError):
+        service.client.put_chunk(first, 0, SIMULATION.chunk(0))
+    assert service.client.received("obs") == []
+
+
+@pytest.mark.parametrize("name", ["", "..", "../x", "a b", "a?b", ".hidden", "x" * 200])
+def test_a_name_is_not_a_path(service, name):
+    with pytest.raises(BadInputError):
+        service.client.open(name, NEW)
+    assert service.client.observations() == []

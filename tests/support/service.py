@@ -1,0 +1,72 @@
+"""The API on a thread of the test, over a real directory store and SQLite catalog. No workers."""
+
+import socket
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import httpx
+
+from skyfacet.client import Client
+from skyfacet.schemas import CHECKSUM_HEADER, NewObservation
+from skyfacet.service.app import create_app
+from skyfacet.service.server import serving
+from skyfacet.simulate import Simulation
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.nodes import report
+from skyfacet.storage.records import Node
+from skyfacet.storage.store import Store, checksum
+
+TOKEN = "the-token"
+SMALL = {"antennas": 16, "channels": 128, "dumps": 4, "size": 128, "field": 2.0}
+SIMULATION = Simulation("standin", 1, **SMALL)
+NEW = NewObservation(owner="tester", pointing=SIMULATION.pointing, fingerprint="source")
+
+
+@dataclass(frozen=True)
+class Service:
+    url: str
+    catalog: Catalog
+    store: Store
+    http: httpx.Client  # with the token, and no retries
+    client: Client
+
+    def add_node(self, name="node0", memory=2**32, url=None, beat=0):
+        node = Node(name, "127.0.0.1", 1, 2, memory, memory, url, seen=0.0, beat=beat)
+        report(self.catalog, node)
+
+    def simulate(self, name="obs", **keywords):
+        return self.client.simulate("standin", name, seed=1, options=SMALL, **keywords)
+
+    def put_chunk(self, name, index, body=None, digest=None):
+        body = body or b"".join(encode_chunk(SIMULATION.chunk(index)))
+        headers = {CHECKSUM_HEADER: digest or checksum(body)}
+        return self.http.put(f"/observations/{name}/chunks/{index}", content=body, headers=headers)
+
+    def begin_request(self, line, *headers):
+        """A socket on which a request's head has been sent, and nothing else."""
+        peer = socket.create_connection(("127.0.0.1", urlsplit(self.url).port), timeout=60)
+        lines = [f"{line} HTTP/1.1", "Host: test", f"Authorization: Bearer {TOKEN}", *headers]
+        peer.sendall("\r\n".join([*lines, "", ""]).encode())
+        return peer
+
+    def contents(self):
+        """All that is stored."""
+        folders = ("observations/", "chunks/", "models/", "runs/")
+        return self.catalog.scan(""), [sorted(self.store.keys(folder)) for folder in folders]
+
+
+@contextmanager
+def running_service(folder: Path, limits=None):
+    catalog = open_catalog(f"sqlite://{folder / 'catalog.sqlite'}")
+    store = open_store(str(folder / "store"))
+    headers = {"Authorization": f"Bearer {TOKEN}"}
+    with (
+        serving(create_app(catalog, store, TOKEN, limits)) as url,
+        httpx.Client(base_url=url, headers=headers, timeout=60, trust_env=False) as http,
+        Client(url, TOKEN, owner="tester") as client,
+    ):
+        yield Service(url, catalog, store, http, client)
