@@ -7,6 +7,7 @@ turns into the server, so signals reach the server itself.
 """
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -21,12 +22,13 @@ WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
 Masters = Annotated[str, typer.Option(help="Every master's address, with commas between.")]
 Copies = Annotated[int, typer.Option(min=1, help="Volume servers that hold each object.")]
 
+patiently = retry(stop=stop_after_delay(30), wait=wait_fixed(1), reraise=True)
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
 @app.command()
 def master(
-    directory: Path, address: str, masters: Masters, copies: Copies = 2, volume_mb: int = 4096
+    directory: Path, address: str, masters: Masters, copies: Copies = 2, volume_mb: int = 1024
 ) -> None:
     """Keep the map of volumes. Run one, or three to survive the loss of one."""
     _become(
@@ -48,6 +50,8 @@ def volume(directory: Path, address: str, masters: Masters, most_volumes: int = 
     if any(directory.glob("*.dat")):
         # Only the data files are synced, so a power cut may have left their indices short.
         subprocess.run([WEED, "fix", directory], check=True)
+    # Without this, servers refuse to copy volumes from a loopback address.
+    on_loopback = ["-volume.allowUntrustedRemoteEndpoints"] if address.startswith("127.") else []
     _become(
         directory,
         "volume",
@@ -57,6 +61,7 @@ def volume(directory: Path, address: str, masters: Masters, most_volumes: int = 
         f"-max={most_volumes}",
         "-minFreeSpace=2GiB",
         "-preStopSeconds=0",
+        *on_loopback,
     )
 
 
@@ -85,6 +90,8 @@ def gateway(
         "filer",
         *_listen(address),
         f"-master={masters}",
+        # Filers of one group route each key to an owner, so a paused one would stall them all.
+        f"-filerGroup={re.sub('[.:]', '-', address)}",
         "-localSocket=filer.sock",
         "-s3",
         f"-s3.port={s3_port}",
@@ -96,23 +103,40 @@ def gateway(
 
 
 @app.command()
-def prepare(bucket: str, masters: Masters, copies: Copies = 2) -> None:
-    """Turn on fsync and make the bucket. Run it once, when a gateway is up."""
+def prepare(bucket: str, gateways: list[str], masters: Masters, copies: Copies = 2) -> None:
+    """Turn on fsync and make the bucket. Name EVERY running gateway; later ones inherit it."""
     settings = f"-locationPrefix=/buckets/ -fsync -replication={_replication(copies)}"
-    _shell(masters, f"fs.configure {settings} -apply")
-    _shell(masters, f"s3.bucket.create -name {bucket}")
+    for address in gateways:
+        _shell(masters, f"fs.configure {settings} -apply", filer=address)
+    _shell(masters, f"s3.bucket.create -name {bucket}", filer=gateways[0])
+    # The cleaner of empty folders races with puts into them.
+    _shell(masters, f"s3.bucket.allowEmptyFolders -name {bucket} -enable", filer=gateways[0])
 
 
 @app.command()
 def repair(masters: Masters) -> None:
     """Restore every object's copies, after a volume server has lost or rolled back its disk."""
-    _shell(masters, "lock", "volume.fix.replication -apply", "volume.check.disk -apply", "unlock")
+    # Bringing back a deleted object's bytes wastes space, but no key names them.
+    catch_up = "volume.check.disk -slow -resurrectMissingNeedles -nonRepairThreshold=1 -apply"
+    _shell(masters, "lock", "volume.fix.replication -apply", catch_up, "unlock")
+    _confirm_copies(masters)
 
 
-@retry(stop=stop_after_delay(60), wait=wait_fixed(1), reraise=True)
-def _shell(masters: str, *commands: str) -> None:
+@patiently
+def _confirm_copies(masters: str) -> None:
+    """The commands that repair also succeed when they have declined to."""
+    report = _shell(masters, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock")
+    if re.search("under replicated|divergence|not resurrecting|missed [1-9]", report):
+        raise RuntimeError(
+            "Some objects still lack a copy: add a volume server, or empty the disk of the one "
+            "that is behind, and repair again."
+        )
+
+
+@patiently
+def _shell(masters: str, *commands: str, filer: str = "") -> str:
     result = subprocess.run(
-        [WEED, "shell", f"-master={masters}"],
+        [WEED, "shell", f"-master={masters}", f"-filer={filer}"],
         input="\n".join(commands),
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
@@ -121,6 +145,7 @@ def _shell(masters: str, *commands: str) -> None:
     print(result.stdout)
     if result.returncode or "error:" in result.stdout:
         raise RuntimeError(f"weed shell failed at one of {commands}.")
+    return result.stdout
 
 
 def _replication(copies: int) -> str:

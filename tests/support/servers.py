@@ -156,12 +156,13 @@ class Seaweed:
             return f"{HOST}:{reserve_port()}"
 
         s3_ports = [reserve_port() for _ in range(gateways)]
+        self._filers = [fresh() for _ in range(gateways)]
         metadata = f"--etcd={etcd.addresses if etcd else ''}"
         self.master = server("master", 0, address, "--volume-mb=256")
         self.volumes = [server("volume", i, fresh(), "--most-volumes=64") for i in range(volumes)]
         self.gateways = [
-            server("gateway", i, fresh(), f"--s3-port={port}", metadata)
-            for i, port in enumerate(s3_ports)
+            server("gateway", i, self._filers[i], f"--s3-port={s3_ports[i]}", metadata)
+            for i in range(gateways)
         ]
         self.servers = [self.master, *self.volumes, *self.gateways]
         self.endpoints = [f"http://{HOST}:{port}" for port in s3_ports]
@@ -174,7 +175,7 @@ class Seaweed:
             for server in self.servers:
                 server.start()
             self.wait_until_whole()
-            self.administer("prepare", "skyfacet")
+            self.administer("prepare", "skyfacet", *self._filers)
             wait_until(lambda: open_store(self.url).put("ready", b"yes") is None)
         return self
 
