@@ -1,0 +1,73 @@
+"""What gridders and facet workers have in common: they serve several jobs, and outlive them."""
+
+import gc
+import threading
+from abc import ABC, abstractmethod
+from collections import deque
+from typing import ClassVar, Generic, TypeVar
+
+import ray
+from threadpoolctl import threadpool_limits
+
+from skyfacet.cluster import process
+from skyfacet.cluster.messages import GoneError, Job
+from skyfacet.cluster.peers import forget_peers
+from skyfacet.storage.backends import open_store
+
+State = TypeVar("State")
+
+TIDY_AFTER = 1.0
+"""Seconds after a job's end, by when the calls that it left running have given up."""
+
+
+class Actor(ABC, Generic[State]):
+    """Calls in the `control` group have threads of their own, so work never delays them."""
+
+    THREADS: ClassVar[int]  # for calls in no group
+    GROUPS: ClassVar[tuple[tuple[str, int], ...]]
+
+    def __init__(self, store_url: str) -> None:
+        process.reuse_buffers()
+        threadpool_limits(1)
+        self._store = open_store(store_url)
+        self._jobs: dict[str, State] = {}
+        self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
+        self._jobs_lock = threading.Lock()
+
+    @ray.method(concurrency_group="control")
+    def ping(self) -> None:
+        """Shows that the process runs, and can be reached."""
+
+    @ray.method(concurrency_group="control")
+    def end(self, job: str) -> int:
+        """Free all that the job has here. Returns the process's peak memory while it ran."""
+        with self._jobs_lock:
+            self._ended.append(job)
+            if self._jobs.pop(job, None) is None:
+                return 0
+        threading.Timer(TIDY_AFTER, self._tidy).start()
+        return process.peak_memory()
+
+    @abstractmethod
+    def _new_state(self, job: Job) -> State: ...
+
+    def _open(self, job: Job) -> State:
+        with self._jobs_lock:
+            if job.id in self._ended:
+                raise GoneError
+            if not self._jobs:
+                process.reset_peak_memory()
+            if job.id not in self._jobs:
+                self._jobs[job.id] = self._new_state(job)
+            return self._jobs[job.id]
+
+    def _state(self, job: str) -> State:
+        if (state := self._jobs.get(job)) is None:
+            raise GoneError
+        return state
+
+    def _tidy(self) -> None:
+        if not self._jobs:
+            forget_peers()
+        gc.collect()
+        process.return_memory()

@@ -1,0 +1,271 @@
+"""The coordinator: one for each epoch, on the leader. It admits runs and shares out the workers.
+
+It is a single event loop, and keeps nothing that matters: its successor starts from the catalog.
+What it decides is in `decisions`, and what it commits is in `skyfacet.storage.commits`.
+"""
+
+import argparse
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import ray
+
+from skyfacet.cluster.decisions.dispatch import choose
+from skyfacet.cluster.decisions.placement import Demand, Homes, admit
+from skyfacet.cluster.decisions.predict import PredictSchedule
+from skyfacet.cluster.fleet import Clock, Fleet
+from skyfacet.cluster.logs import log_to_stderr
+from skyfacet.cluster.messages import Worker, explain
+from skyfacet.cluster.passes.base import Context, Pass, persist
+from skyfacet.cluster.passes.invert import InvertPass
+from skyfacet.cluster.passes.predict import PredictPass
+from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError, check_fence
+from skyfacet.storage.nodes import live_nodes
+from skyfacet.storage.records import Live, Run
+from skyfacet.storage.runs import Runs
+
+log = logging.getLogger("skyfacet.cluster.coordinator")
+
+QUEUE_SECONDS = 0.05
+TICK_SECONDS = 0.25
+NODES_SECONDS = 0.5
+SWEEP_SECONDS = 5.0
+"""Between a run's end and its sweep, by when the writes that were under way have landed."""
+
+OVERDUE_SECONDS = 30.0
+IO_THREADS = 64
+
+
+@dataclass
+class _Entry:
+    """A run in the queue."""
+
+    task: asyncio.Task[None] = field(init=False)
+    since: float  # when it last had all the memory that it wants, or none
+    wants: Demand | None = None  # until it is admitted, and once its plan has been read
+    admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
+    active: Pass[Any] | None = None
+
+    def demand(self, now: float) -> Demand | None:
+        if self.active:
+            return self.active.schedule.demand(now) if self.active.streaming else None
+        return self.wants
+
+
+class Coordinator:
+    def __init__(self, runs: Runs, store_url: str, fence: int, heartbeat: Path | None) -> None:
+        self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
+        self._clock = Clock()
+        self._tasks = asyncio.TaskGroup()
+        self._fleet = Fleet(store_url, self._clock, self._spawn, self._worker_lost)
+        self._queue: dict[str, _Entry] = {}
+        self._passes: list[Pass[Any]] = []
+
+    async def run(self) -> None:
+        """Ends only by an exception, such as `DeposedError`."""
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
+        async with self._tasks:
+            for loop in (self._follow_nodes, self._follow_queue, self._tick, self._sweep):
+                self._spawn(loop())
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        return self._tasks.create_task(work)
+
+    async def _follow_nodes(self) -> None:
+        catalog = self._runs.catalog
+        nodes = await persist(live_nodes, catalog)
+        while True:
+            self._fleet.reconcile(await asyncio.to_thread(ray.nodes), nodes)
+            await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
+            with suppress(UnavailableError):
+                await asyncio.to_thread(check_fence, catalog, self._fence)
+                nodes = await asyncio.to_thread(live_nodes, catalog)
+
+    async def _follow_queue(self) -> None:
+        while True:
+            waiting = await persist(self._runs.waiting)
+            for id in self._queue.keys() - set(waiting):
+                self._queue.pop(id).task.cancel()
+            for id in waiting:
+                if id not in self._queue:
+                    self._enqueue(id)
+            await asyncio.sleep(QUEUE_SECONDS)
+
+    async def _tick(self) -> None:
+        while True:
+            if self._heartbeat:
+                self._heartbeat.touch()
+            self._fleet.enforce_deadlines()
+            self._admit()
+            self._relieve_stragglers()
+            for each in self._passes:
+                each.tick()
+            self._feed_all()
+            await asyncio.sleep(TICK_SECONDS)
+
+    async def _sweep(self) -> None:
+        while True:
+            ended = await persist(self._runs.unswept)
+            await asyncio.sleep(SWEEP_SECONDS)
+            for id in ended:
+                await persist(self._runs.sweep, id)
+
+    # The life of a run
+
+    def _enqueue(self, id: str) -> None:
+        entry = self._queue[id] = _Entry(self._clock.now())
+        entry.task = self._spawn(self._conduct(id, entry))
+
+    async def _conduct(self, id: str, entry: _Entry) -> None:
+        fenced = FencedRun(self._runs, await persist(self._runs.get, id), self._fence)
+        with suppress(RunEndedError):
+            try:
+                await self._carry_out(fenced, entry)
+            except (DeposedError, RunEndedError):
+                raise
+            except Exception as error:
+                log.error(
+                    "Run %s failed: %s", id, error, exc_info=not isinstance(error, SkyfacetError)
+                )
+                await persist(fenced.fail, explain(error))
+
+    async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
+        entry.wants = await persist(self._demand_of, fenced.run)
+        try:
+            homes = await self._await_admission(fenced, entry)
+            await persist(fenced.start)
+            entry.active = active = await self._new_pass(fenced)
+        finally:
+            entry.wants = None
+        log.info("Run %s starts on %d facet workers", fenced.run.id, len(homes))
+        active.schedule.place(homes)
+        self._passes.append(active)
+        try:
+            self._feed_all()
+            await active.run()
+        finally:
+            self._passes.remove(active)
+            self._admit()
+
+    def _demand_of(self, run: Run) -> Demand:
+        """The plan is read again on admission, because a long queue's plans would fill memory."""
+        plan = self._runs.plan(run)
+        return Demand(plan.facet_bytes, plan.overhead_bytes, range(plan.layout.facet_count), {})
+
+    async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
+        self._admit()
+        if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
+            live = Live(fenced.run.progress, 0.0, 0, "memory on the facet workers", time.time())
+            await persist(fenced.publish, live)
+        return await asyncio.shield(entry.admitted)
+
+    async def _new_pass(self, fenced: FencedRun) -> Pass[Any]:
+        plan = await persist(self._runs.plan, fenced.run)
+        context = Context(self._fleet, self._clock, self._feed, self._feed_all)
+        model = await persist(self._runs.model, fenced.run)
+        if model is None:
+            return InvertPass(context, fenced, plan)
+        now = self._clock.now()
+        schedule = await persist(
+            lambda: PredictSchedule(plan, self._runs.receipts(fenced.run), now)
+        )
+        return PredictPass(context, fenced, schedule, model)
+
+    # Sharing the workers
+
+    def _demands(self, now: float) -> dict[str, Demand]:
+        return {id: each for id, entry in self._queue.items() if (each := entry.demand(now))}
+
+    def _admit(self) -> None:
+        now = self._clock.now()
+        demands = self._demands(now)
+        for id, demand in demands.items():
+            if not demand.homeless:
+                self._queue[id].since = now
+        if self._fleet.settling:
+            return
+        overdue = [
+            id
+            for id, entry in self._queue.items()
+            if entry.active and now > entry.since + OVERDUE_SECONDS
+        ]
+        admission = admit(demands, self._fleet.facet_workers, overdue)
+        for id, homes in admission.homes.items():
+            entry = self._queue[id]
+            if entry.active:
+                entry.active.schedule.place(homes)
+                entry.active.act()
+            else:
+                entry.wants = demands[id].housed(homes)
+                entry.admitted.set_result(homes)
+        if admission.suspend:
+            log.warning("Suspending run %s, for lack of memory", admission.suspend)
+            self._queue[admission.suspend].task.cancel()
+            self._enqueue(admission.suspend)
+
+    def _relieve_stragglers(self) -> None:
+        now, fleet = self._clock.now(), self._fleet
+        demands = {id: each for id, each in self._demands(now).items() if each.held}
+        for each in self._passes:
+            others = [demand for id, demand in demands.items() if id != each.job.run]
+            each.schedule.relieve_straggler(others, fleet.facet_workers, len(fleet.gridders), now)
+
+    def _feed_all(self) -> None:
+        """In rounds, so that everyone gets a first unit before anyone gets a second."""
+        hungry = list(self._fleet.gridders) if self._passes else []
+        while hungry:
+            hungry = [gridder for gridder in hungry if self._feed_one(gridder)]
+
+    def _feed(self, gridder: Worker) -> None:
+        while gridder in self._fleet.gridders and self._feed_one(gridder):
+            pass
+
+    def _feed_one(self, gridder: Worker) -> bool:
+        passes = {each.schedule: each for each in self._passes if each.streaming}
+        choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now())
+        if choice:
+            passes[choice[0]].begin(choice[1], gridder)
+        return choice is not None
+
+    def _worker_lost(self, worker: Worker) -> None:
+        schedules = [each.schedule for each in self._passes]
+        on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
+        for each in self._passes:
+            if not on_trial:
+                each.schedule.suspicion.outside_fault()
+            each.schedule.worker_lost(worker, self._clock.now())
+            each.act()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Started by the leading node's supervisor.")
+    for name in ("catalog", "store", "engine", "host", "node"):
+        parser.add_argument(f"--{name}", required=True)
+    parser.add_argument("--fence", type=int, required=True, help="the version of `leader`")
+    parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
+    flags = parser.parse_args()
+    log_to_stderr("INFO")
+    try:
+        runs = Runs(open_catalog(flags.catalog), open_store(flags.store))
+        ray.init(address=flags.engine, _node_ip_address=flags.host, log_to_driver=False)
+        coordinator = Coordinator(runs, flags.store, flags.fence, flags.heartbeat)
+        asyncio.new_event_loop().run_until_complete(coordinator.run())
+    except* DeposedError:
+        log.info("The coordinator on %s has been deposed", flags.node)
+    except* Exception:
+        log.exception("The coordinator on %s failed", flags.node)
+    os._exit(1)  # without waiting for threads that are stuck in an outage
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,40 @@
+"""Sharing the gridders between the runs that are active."""
+
+from collections.abc import Collection
+
+from skyfacet.cluster.decisions.schedule import Schedule
+from skyfacet.cluster.messages import Worker
+
+DEPTH = 2
+"""Units given to a gridder at once: one computes while the other reads or writes."""
+
+
+def choose(
+    gridder: Worker, schedules: Collection[Schedule], gridders: int, now: float
+) -> tuple[Schedule, int] | None:
+    """The run and unit that a gridder should take next. The run with least under way goes first.
+
+    If that run's unit must wait for the gridder to drain, nothing is chosen: giving the turn to
+    another run could keep it waiting for ever.
+    """
+    attempts = [attempt for schedule in schedules for attempt in schedule.attempts_on(gridder)]
+    if len(attempts) >= DEPTH or any(attempt.trial for attempt in attempts):
+        return None
+    for schedule in sorted(schedules, key=lambda each: (len(each.running), each.last_served)):
+        if schedule.plan.gridder_bytes > gridder.memory:
+            continue
+        unit = schedule.next_unit(gridder, not attempts, gridders, now)
+        if unit is None:
+            continue
+        needs_solitude = unit == schedule.suspicion.accused and bool(attempts)
+        if needs_solitude or peak_bytes(gridder, schedule, schedules) > gridder.memory:
+            return None
+        return schedule, unit
+    return None
+
+
+def peak_bytes(gridder: Worker, taker: Schedule, schedules: Collection[Schedule]) -> int:
+    """A gridder's peak if it takes one more unit: all its outboxes, and one unit's workspace."""
+    computing = [each for each in schedules if each is taker or each.attempts_on(gridder)]
+    workspace = max(each.plan.gridder_bytes - each.plan.outbox_bytes for each in computing)
+    return workspace + sum(each.held[gridder] for each in schedules) + taker.unit_bytes

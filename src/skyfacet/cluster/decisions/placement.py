@@ -1,0 +1,95 @@
+"""Which facet worker holds which facets, and which runs may start."""
+
+import heapq
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from skyfacet.cluster.messages import Worker
+from skyfacet.planning.memory import PROCESS_BYTES
+
+MOST_RUNS = 8
+"""Active at once. More would only share the same gridders more thinly."""
+
+Homes = dict[Worker, Sequence[int]]
+
+
+@dataclass(frozen=True)
+class Demand:
+    """What one run asks of the facet workers' memory."""
+
+    facet_bytes: int
+    overhead_bytes: int  # once on each worker that holds any of its facets
+    homeless: Sequence[int]  # facets that need a place, in order
+    held: Mapping[Worker, int]  # how many of its facets each worker has already
+    shunned: Collection[Worker] = ()  # found slow or cut off
+
+    def housed(self, homes: Homes) -> "Demand":
+        placed = Counter({worker: len(facets) for worker, facets in homes.items()})
+        return replace(self, homeless=(), held=Counter(self.held) + placed)
+
+    def bytes_on(self, worker: Worker) -> int:
+        count = self.held.get(worker, 0)
+        return count * self.facet_bytes + self.overhead_bytes if count else 0
+
+
+def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:
+    """Homes for all of a run's homeless facets, or None if they do not all fit.
+
+    Workers end up with counts as equal as their memory allows, and each gets a block of
+    consecutive facets, which share rows. A shunned worker is used only when the rest are full.
+    """
+    free = {worker: worker.memory - PROCESS_BYTES - demand.overhead_bytes for worker in workers}
+    for other in others:
+        for worker in other.held.keys() & free.keys():
+            free[worker] -= other.bytes_on(worker)
+    emptiest = [(w in demand.shunned, demand.held.get(w, 0), -free[w], w) for w in workers]
+    heapq.heapify(emptiest)
+    counts: dict[Worker, int] = {}
+    unplaced = len(demand.homeless)
+    while unplaced and emptiest:
+        is_shunned, count, tie, worker = heapq.heappop(emptiest)
+        if (count + 1) * demand.facet_bytes <= free[worker]:
+            counts[worker] = counts.get(worker, 0) + 1
+            unplaced -= 1
+            heapq.heappush(emptiest, (is_shunned, count + 1, tie, worker))
+    if unplaced:
+        return None
+    blocks, start = {}, 0
+    for worker, count in sorted(counts.items()):
+        blocks[worker] = demand.homeless[start : start + count]
+        start += count
+    return blocks
+
+
+@dataclass(frozen=True)
+class Admission:
+    homes: dict[str, Homes]  # by run
+    suspend: str | None = None  # a run that must give up its memory, and queue again
+
+
+def admit(
+    queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str] = ()
+) -> Admission:
+    """Find homes for runs in the order of the queue, whether they are new or have lost a worker.
+
+    Nothing overtakes a run that waits for others to end. A run that would not fit even alone
+    waits for more nodes, and nothing waits behind it. Runs that each hold what the other needs
+    would wait for ever, so once one is `overdue`, the last in the queue is suspended.
+    """
+    demands, homes = dict(queue), {}
+    for position, (run, demand) in enumerate(queue.items()):
+        if not demand.homeless:
+            continue
+        others = [other for name, other in demands.items() if name != run and other.held]
+        if not demand.held and len(others) >= MOST_RUNS:
+            break
+        if found := place(demand, others, workers):
+            homes[run] = found
+            demands[run] = demand.housed(found)
+        elif place(demand, (), workers):
+            later = [name for name in list(queue)[position + 1 :] if queue[name].held]
+            return Admission(homes, later[-1] if later and run in overdue else None)
+        elif demand.held and run in overdue and len(queue) > 1:
+            return Admission(homes, run)
+    return Admission(homes)

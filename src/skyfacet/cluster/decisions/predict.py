@@ -1,0 +1,100 @@
+"""The predict pass: one receipt for every unit. Facets only serve, so they hold no work."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from skyfacet.chunks import Tally
+from skyfacet.cluster.decisions.schedule import Attempt, Schedule
+from skyfacet.cluster.messages import Incarnation, Predicted, Worker
+from skyfacet.planning import Plan
+from skyfacet.storage.commits import MOST_RECEIPTS
+from skyfacet.storage.records import Receipt
+
+MOST_CHUNKS = 4000
+"""Named in one commit, which keeps it well below the size of request that etcd accepts."""
+
+
+class PredictSchedule(Schedule):
+    def __init__(self, plan: Plan, committed: Iterable[tuple[int, Receipt]], now: float) -> None:
+        super().__init__(plan, now)
+        self.tally = Tally()
+        """Of the committed receipts."""
+        self.uncommitted: dict[int, Receipt] = {}
+        self._shares = plan.costs / plan.costs.sum()
+        self._written = np.zeros(plan.unit_count, bool)
+        for unit, receipt in committed:
+            self._written[unit] = True
+            self.tally += receipt.tally
+        self._unwritten = int((~self._written).sum())
+        self._committed_share = float(self._shares[self._written].sum())
+        self._enqueue(np.flatnonzero(~self._written).tolist())
+
+    @property
+    def unit_bytes(self) -> int:
+        return 0
+
+    @property
+    def streamed(self) -> float:
+        return self.share_with(self.uncommitted)
+
+    @property
+    def all_written(self) -> bool:
+        return not self._unwritten
+
+    @property
+    def done(self) -> bool:
+        return self.all_written and not self.uncommitted
+
+    def _needs(self, unit: int) -> bool:
+        return not self._written[unit]
+
+    def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
+        return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
+
+    def predicted(self, attempt: Attempt, result: Predicted, now: float) -> None:
+        if not self._succeeded(attempt, result.busy, now):
+            return
+        self._written[attempt.unit] = True
+        self._unwritten -= 1
+        self.uncommitted[attempt.unit] = result.receipt
+        self.counts["visibilities"] += result.receipt.tally.visibilities
+        self.counts["contributions"] += result.contributions
+        self.pace.starve(result.starved)
+        for host, (seconds, size) in result.pulls.items():
+            self.pace.record(host, seconds, size)
+            self.counts["exchanged_bytes"] += size
+
+    def unreachable(self, attempt: Attempt, host: Worker, now: float) -> None:
+        if attempt.id in self.running and self.facets.on(host):
+            self.cuts.report(attempt.gridder, host, now)
+        self.abandoned(attempt)
+
+    def batch(self) -> dict[int, Receipt]:
+        """The receipts to commit next."""
+        batch: dict[int, Receipt] = {}
+        chunks = 0
+        for unit, receipt in self.uncommitted.items():
+            chunks += len(receipt.chunks)
+            if batch and (len(batch) == MOST_RECEIPTS or chunks > MOST_CHUNKS):
+                break
+            batch[unit] = receipt
+        return batch
+
+    def share_with(self, units: Iterable[int]) -> float:
+        """The durable share of the pass, once these units are committed too."""
+        return self._committed_share + float(self._shares[list(units)].sum())
+
+    def committed(self, batch: dict[int, Receipt]) -> None:
+        self._committed_share = self.share_with(batch)
+        for unit in batch:
+            self.tally += self.uncommitted.pop(unit).tally
+
+    def loaded(self, incarnation: Incarnation) -> None:
+        if self.facets.is_current(incarnation):
+            self.facets.away.remove(incarnation.facet)
+
+    def move(self, host: Worker, now: float) -> None:
+        self._shun(host, now)
+        for incarnation in self.facets.on(host):
+            self.evict(incarnation)

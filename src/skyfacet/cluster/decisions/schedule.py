@@ -1,0 +1,256 @@
+"""What the two passes have in common: units to hand out, and facets to keep resident.
+
+A schedule is told what happened, through its methods, and leaves what must be done in `actions`.
+"""
+
+import heapq
+import math
+from abc import ABC, abstractmethod
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from itertools import count
+
+from skyfacet.cluster.decisions.placement import Demand, Homes, place
+from skyfacet.cluster.decisions.residency import Residency
+from skyfacet.cluster.decisions.stragglers import Cuts, Pace
+from skyfacet.cluster.decisions.suspicion import Suspicion
+from skyfacet.cluster.messages import Incarnation, Worker
+from skyfacet.planning import Plan
+
+OVERDUE = 3.0
+"""A unit is given to a second gridder once it has taken this many times what was expected."""
+
+FACET_FAILURES = 4
+SHUN_SECONDS = 120.0
+STORE_PAUSE = 1.0
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One gridder's go at one unit. In an invert, its id also names the gridding."""
+
+    id: int
+    unit: int
+    gridder: Worker
+    since: float
+    cost: float  # with that of the attempt ahead of it on the gridder
+    trial: bool
+
+
+@dataclass(frozen=True)
+class Release:
+    """Tell the gridder to give the attempt up, and to free what it made."""
+
+    attempt: Attempt
+
+
+@dataclass(frozen=True)
+class Load:
+    incarnation: Incarnation
+
+
+@dataclass(frozen=True)
+class Drop:
+    incarnation: Incarnation
+
+
+@dataclass(frozen=True)
+class Fail:
+    reason: str
+
+
+class Schedule(ABC):
+    def __init__(self, plan: Plan, now: float) -> None:
+        self.plan = plan
+        self.actions: deque[object] = deque()
+        self.facets = Residency(plan.layout.facet_count)
+        self.suspicion = Suspicion()
+        self.cuts = Cuts()
+        self.pace = Pace(4 + plan.facet_bytes / 1e8, now)  # a window outlasts a fold or a save
+        self.running: dict[int, Attempt] = {}
+        self.held: Counter[Worker] = Counter()
+        """Bytes of each gridder's outbox that are filled or promised."""
+        self.counts: Counter[str] = Counter()
+        self.first_begun: float | None = None
+        self.last_succeeded: float | None = None
+        self.last_served = now
+        self.paused_until = -math.inf
+        self._ids = count()
+        self._pending: list[int] = []  # a heap, so that a replay goes first
+        self._is_pending: set[int] = set()
+        self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
+        self._by_unit: dict[int, list[Attempt]] = {}  # only those whose result we still want
+        self._cost_done = self._seconds_taken = 0.0
+        self._shunned: dict[Worker, float] = {}
+        self._facet_failures: Counter[int] = Counter()
+
+    @property
+    @abstractmethod
+    def unit_bytes(self) -> int:
+        """The room in a gridder's outbox that an attempt must be promised."""
+
+    @property
+    @abstractmethod
+    def streamed(self) -> float:
+        """The share of the pass that is done, durably or not."""
+
+    @abstractmethod
+    def _needs(self, unit: int) -> bool:
+        """Whether the unit must be computed (again), were no attempt under way."""
+
+    @abstractmethod
+    def move(self, host: Worker, now: float) -> None:
+        """Take the facets off a worker that is alive, but slow or cut off."""
+
+    # Handing out units
+
+    def attempts_on(self, gridder: Worker) -> list[Attempt]:
+        return self._by_gridder.get(gridder, [])
+
+    def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
+        """The unit that this gridder should be given, if any."""
+        if now < self.paused_until or self.cuts.benched(gridder, now):
+            return None
+        if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
+            return None
+        if (accused := self.suspicion.accused) is not None:
+            if self._needs(accused):
+                due = accused not in self._by_unit and self.suspicion.may_try(gridder.node, now)
+                return accused if due else None
+            self.suspicion.acquit(accused)
+        while self._pending and not self._is_open(self._pending[0]):
+            self._is_pending.remove(heapq.heappop(self._pending))
+        if not self._pending:
+            return self._straggler(now) if idle else None
+        # The last units wait for whichever gridder is free first, which keeps the tail short.
+        return self._pending[0] if idle or len(self._pending) >= gridders else None
+
+    def begin(self, unit: int, gridder: Worker, now: float) -> Attempt:
+        ahead = sum(float(self.plan.costs[each.unit]) for each in self.attempts_on(gridder))
+        cost = ahead + float(self.plan.costs[unit])
+        attempt = Attempt(next(self._ids), unit, gridder, now, cost, unit == self.suspicion.accused)
+        self.counts["units_speculated"] += unit in self._by_unit
+        self.running[attempt.id] = attempt
+        self._by_gridder[gridder].append(attempt)
+        self._by_unit.setdefault(unit, []).append(attempt)
+        self.held[gridder] += self.unit_bytes
+        self.first_begun = self.first_begun or now
+        self.last_served = now
+        return attempt
+
+    def abandoned(self, attempt: Attempt) -> None:
+        """The attempt came to nothing, through no fault of its unit."""
+        if self._end(attempt):
+            self._enqueue([attempt.unit])
+
+    def pause(self, now: float) -> None:
+        """The store is unavailable, so more units would only fail too."""
+        self.paused_until = now + STORE_PAUSE
+
+    def failed(self, attempt: Attempt, reason: str, now: float, died: bool = False) -> None:
+        if attempt.id not in self.running:
+            return
+        self.abandoned(attempt)
+        if not (attempt.trial and attempt.unit == self.suspicion.accused):
+            self.suspicion.strike(attempt.unit)
+        elif self.suspicion.trial_failed(attempt.gridder.node, died, now - attempt.since, now):
+            self.actions.append(Fail(f"Unit {attempt.unit} fails every time. {reason}"))
+
+    def _succeeded(self, attempt: Attempt, busy: float, now: float) -> bool:
+        """Returns whether this is the result that counts. If so, its rivals are called off."""
+        if not self._end(attempt):
+            return False
+        self.suspicion.acquit(attempt.unit)
+        self._cost_done += attempt.cost
+        self._seconds_taken += now - attempt.since
+        self.counts["busy_milliseconds"] += round(1000 * busy)
+        if not self._needs(attempt.unit):
+            return False
+        self.last_succeeded = now
+        self.actions.extend(map(Release, self._by_unit.pop(attempt.unit, ())))
+        return True
+
+    def _end(self, attempt: Attempt) -> bool:
+        if self.running.pop(attempt.id, None) is None:
+            return False
+        self.held[attempt.gridder] -= self.unit_bytes
+        self._by_gridder[attempt.gridder].remove(attempt)
+        if rivals := [each for each in self._by_unit.pop(attempt.unit, ()) if each != attempt]:
+            self._by_unit[attempt.unit] = rivals
+        return True
+
+    def _is_open(self, unit: int) -> bool:
+        return unit not in self._by_unit and self._needs(unit)
+
+    def _enqueue(self, units: Iterable[int]) -> None:
+        for unit in units:
+            if unit not in self._is_pending and self._is_open(unit):
+                self._is_pending.add(unit)
+                heapq.heappush(self._pending, unit)
+
+    def _straggler(self, now: float) -> int | None:
+        """An overdue unit that has only one attempt. Only the oldest such attempt is looked at."""
+        if not self._cost_done:
+            return None
+        for attempt in self.running.values():
+            if self._by_unit.get(attempt.unit) == [attempt]:
+                expected = attempt.cost * self._seconds_taken / self._cost_done
+                return attempt.unit if now - attempt.since > 1 + OVERDUE * expected else None
+        return None
+
+    # Keeping facets resident
+
+    def demand(self, now: float, leaving: Worker | None = None) -> Demand:
+        """What the run needs now, or would need if one worker gave up its facets."""
+        held = self.facets.counts()
+        homeless = set(self.facets.homeless)
+        if leaving:
+            homeless |= {incarnation.facet for incarnation in self.facets.on(leaving)}
+            del held[leaving]
+        shunned = {host for host, until in self._shunned.items() if now < until}
+        plan = self.plan
+        return Demand(plan.facet_bytes, plan.overhead_bytes, sorted(homeless), held, shunned)
+
+    def place(self, homes: Homes) -> None:
+        for host, facets in homes.items():
+            self.actions.extend(Load(self.facets.place(facet, host)) for facet in facets)
+
+    def relieve_straggler(
+        self, others: Collection[Demand], workers: set[Worker], gridders: int, now: float
+    ) -> None:
+        """Move the facets of a worker that is slow or cut off, if the rest have room for them."""
+        hosts = list(self.facets.by_host())
+        for host in (*self.cuts.cut_off(gridders, now), self.pace.laggard(hosts, gridders, now)):
+            if host and host in hosts and not self.facets.away:
+                demand = self.demand(now, leaving=host)
+                if place(demand, others, workers - {host, *demand.shunned}):
+                    self.move(host, now)
+
+    def _shun(self, host: Worker, now: float) -> None:
+        self._shunned[host] = now + SHUN_SECONDS
+        self.cuts.forget(host)
+        self.counts["facets_moved"] += len(self.facets.on(host))
+
+    def evict(self, incarnation: Incarnation) -> None:
+        """Give up a facet's memory. It is placed again, and loaded from what is durable."""
+        if self.facets.is_current(incarnation):
+            self.facets.lose(incarnation.facet)
+            self.actions.append(Drop(incarnation))
+
+    def broken(self, incarnation: Incarnation, reason: str) -> None:
+        """A facet raised an exception, so its memory cannot be trusted."""
+        if self.facets.is_current(incarnation):
+            self.evict(incarnation)
+            self._facet_failures[incarnation.facet] += 1
+            if self._facet_failures[incarnation.facet] >= FACET_FAILURES:
+                self.actions.append(Fail(f"Facet {incarnation.facet} fails every time. {reason}"))
+
+    def worker_lost(self, worker: Worker, now: float) -> None:
+        for attempt in list(self.attempts_on(worker)):
+            self.failed(attempt, "Its gridder dies, perhaps for lack of memory.", now, died=True)
+        for incarnation in self.facets.on(worker):
+            self.evict(incarnation)
+        self.cuts.forget(worker)
+        self._by_gridder.pop(worker, None)
+        del self.held[worker]

@@ -1,0 +1,78 @@
+"""Finding the facet worker that holds a pass back, and the gridders that cannot reach one."""
+
+from collections import Counter, defaultdict
+from statistics import median
+
+from skyfacet.cluster.messages import Worker
+
+STARVED_SHARE = 0.25
+SLOWER = 3.0
+FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
+
+
+class Pace:
+    """Compares facet workers' seconds per byte, window by window.
+
+    One is a laggard only if gridders stand idle and it is far slower than its peers. When all
+    are slow that is back-pressure, and moving facets would only add to it.
+    """
+
+    def __init__(self, window: float, now: float) -> None:
+        self._window = window
+        self._restart(now)
+
+    def record(self, host: Worker, seconds: float = 0.0, size: int = 0) -> None:
+        self._seconds[host] += seconds
+        self._bytes[host] += size
+
+    def starve(self, gridder_seconds: float) -> None:
+        self._starved += gridder_seconds
+
+    def laggard(self, hosts: list[Worker], gridders: int, now: float) -> Worker | None:
+        if now < self._start + self._window:
+            return None
+        starved = self._starved > STARVED_SHARE * gridders * (now - self._start)
+        pace = {host: self._seconds[host] / (self._bytes[host] + 1) for host in hosts}
+        self._restart(now)
+        if not starved or len(pace) < 2:
+            return None
+        slowest = max(pace, key=pace.__getitem__)
+        return slowest if pace.pop(slowest) > SLOWER * median(pace.values()) else None
+
+    def _restart(self, now: float) -> None:
+        self._start, self._starved = now, 0.0
+        self._seconds: defaultdict[Worker, float] = defaultdict(float)
+        self._bytes: Counter[Worker] = Counter()
+
+
+class Cuts:
+    """Pairs of a gridder and a facet worker that failed to talk, though both answer us.
+
+    Every unit must reach every facet, so one of the two has to step aside. That is the gridder,
+    which holds nothing, unless half of all gridders have the same complaint.
+    """
+
+    def __init__(self) -> None:
+        self._until: dict[Worker, dict[Worker, float]] = {}  # by gridder, then facet worker
+        self._repeats: Counter[Worker] = Counter()
+
+    def report(self, gridder: Worker, host: Worker, now: float) -> None:
+        if not self.benched(gridder, now):
+            self._repeats[gridder] += 1
+        bench = min(FIRST_BENCH * self._repeats[gridder], LONGEST_BENCH)
+        self._until.setdefault(gridder, {})[host] = now + bench
+
+    def benched(self, gridder: Worker, now: float) -> bool:
+        return gridder in self._until and any(now < end for end in self._until[gridder].values())
+
+    def cut_off(self, gridders: int, now: float) -> list[Worker]:
+        complaints = Counter(
+            host for hosts in self._until.values() for host, end in hosts.items() if now < end
+        )
+        return [host for host, count in complaints.most_common() if 2 * count >= gridders]
+
+    def forget(self, worker: Worker) -> None:
+        """The worker has died or has no facets any more, which explains every cut to it."""
+        self._until.pop(worker, None)
+        for hosts in self._until.values():
+            hosts.pop(worker, None)

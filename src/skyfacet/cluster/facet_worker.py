@@ -1,0 +1,177 @@
+"""The facet worker: one process on each node, which keeps facets resident.
+
+In an invert it pulls contributions from the gridders' outboxes, as fast as its credit allows.
+In a predict the gridders pull contributions from it.
+"""
+
+import logging
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from queue import Empty, SimpleQueue
+from typing import TypeVar
+
+import numpy as np
+import ray
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Tally
+from skyfacet.cluster.actor import Actor
+from skyfacet.cluster.budget import Budget
+from skyfacet.cluster.messages import (
+    Delivery,
+    GoneError,
+    Incarnation,
+    Job,
+    Offer,
+    Piece,
+    UnreachableError,
+    explain,
+)
+from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
+from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.storage.images import read_region
+from skyfacet.storage.records import StoredImage
+from skyfacet.storage.store import Ref
+from skyfacet.transform import FacetModel, Subgrid
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+PULLS = 6
+"""Offers that one job works on at once, so that a silent gridder does not hold up the others."""
+
+POLL_SECONDS = 0.1
+"""How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
+
+
+@dataclass
+class _State:
+    job: Job
+    credit: Budget
+    facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
+    models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
+    pullers: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS, "pull"))
+    deliveries: SimpleQueue[Delivery] = field(default_factory=SimpleQueue)
+
+
+class FacetWorker(Actor[_State]):
+    THREADS = 8  # loading, saving and finishing
+    GROUPS = (("control", 2), ("collect", 8), ("serve", 8))
+
+    def _new_state(self, job: Job) -> _State:
+        return _State(job, Budget(job.credit_bytes))
+
+    @ray.method(concurrency_group="control")
+    def drop(self, job: str, incarnation: Incarnation) -> None:
+        if state := self._jobs.get(job):
+            state.facets.pop(incarnation, None)
+            state.models.pop(incarnation, None)
+
+    # Invert
+
+    def restore(
+        self, job: Job, incarnation: Incarnation, checkpoint: Ref | None
+    ) -> NDArray[np.bool_]:
+        """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
+        state = self._open(job)
+        facet = ResidentFacet(self._store, job, incarnation.facet, checkpoint)
+        state.facets[incarnation] = facet
+        return facet.ledger.units.copy()
+
+    @ray.method(concurrency_group="collect")
+    def collect(self, job: str, offers: list[Offer]) -> list[Delivery]:
+        """Start on these offers, and report on all, new or earlier, that have been dealt with."""
+        state = self._state(job)
+        for offer in offers:
+            state.pullers.submit(self._take, state, offer)
+        deliveries = []
+        with suppress(Empty):
+            deliveries.append(state.deliveries.get(timeout=POLL_SECONDS))
+            while True:
+                deliveries.append(state.deliveries.get_nowait())
+        return deliveries
+
+    def save(self, job: str, incarnation: Incarnation) -> tuple[Ref, NDArray[np.bool_]]:
+        return _resident(self._state(job).facets, incarnation).save()
+
+    def finish(self, job: str, incarnation: Incarnation) -> tuple[Ref, Tally]:
+        return _resident(self._state(job).facets, incarnation).finish()
+
+    def _take(self, state: _State, offer: Offer) -> None:
+        """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
+        delivery = Delivery(offer)
+        at_once = max(1, state.job.credit_bytes // 3 // max(1, offer.contribution_bytes))
+        for start in range(0, len(offer.facets), at_once):
+            group = [each for each in offer.facets[start : start + at_once] if each in state.facets]
+            size = offer.contribution_bytes * len(group)
+            state.credit.take(size)
+            try:
+                if group and state.job.id in self._jobs:
+                    _apply(state, delivery, group, _pull(state.job, offer, group))
+            except GoneError:
+                break
+            except UnreachableError:
+                delivery.unreachable = True
+                break
+            except Exception as error:
+                log.exception("Pulling unit %d failed", offer.unit)
+                delivery.broken |= dict.fromkeys(group, explain(error))
+            finally:
+                state.credit.give(size)
+        state.deliveries.put(delivery)
+
+    # Predict
+
+    def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
+        state = self._open(job)
+        pixels = read_region(self._store, model, *job.layout.facet_region(incarnation.facet))
+        facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots)
+        state.models[incarnation] = facet, threading.Lock()
+
+    @ray.method(concurrency_group="serve")
+    def extract(
+        self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
+    ) -> dict[int, list[NDArray[np.complex128]]]:
+        """Each facet's contribution to each of the subgrids."""
+        contributions = {}
+        for incarnation in facets:
+            model, lock = _resident(self._state(job).models, incarnation)
+            with lock:
+                contributions[incarnation.facet] = model.extract(subgrids)
+        return contributions
+
+
+def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:
+    if (facet := facets.get(incarnation)) is None:
+        raise GoneError
+    return facet
+
+
+def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
+    """All of one gridding, for these facets. Nothing is applied until all of it is here."""
+    facets = [incarnation.facet for incarnation in group]
+    pieces: list[Piece] = []
+    start = 0
+    while not (pieces and pieces[-1].last):
+        arguments = job.id, offer.gridding, facets, start
+        pieces.append(PeerCall(offer.gridder, "cut", *arguments, size=MESSAGE_BYTES).result())
+        start += len(pieces[-1].subgrids)
+    return pieces
+
+
+def _apply(
+    state: _State, delivery: Delivery, group: list[Incarnation], pieces: list[Piece]
+) -> None:
+    subgrids = [subgrid for piece in pieces for subgrid in piece.subgrids]
+    for index, incarnation in enumerate(group):
+        if facet := state.facets.get(incarnation):
+            contributions = [each[index] for piece in pieces for each in piece.contributions]
+            try:
+                facet.apply(delivery.offer.unit, pieces[0].tally, subgrids, contributions)
+            except Exception as error:
+                log.exception("Adding unit %d failed", delivery.offer.unit)
+                delivery.broken[incarnation] = explain(error)
+            else:
+                delivery.applied.append(incarnation)

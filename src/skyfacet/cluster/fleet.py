@@ -1,0 +1,192 @@
+"""The coordinator's workers: starting them, calling them, and replacing those that fail.
+
+There is one rule. A worker whose call fails in transit, or is not answered in time, is killed
+and replaced. So the coordinator never has to wonder what a living worker has heard.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Callable, Coroutine, Iterable
+from dataclasses import dataclass, field
+from functools import cache
+from typing import Any
+
+import ray
+from ray.actor import ActorHandle
+from ray.exceptions import RayError, RayTaskError
+
+from skyfacet.cluster.actor import Actor
+from skyfacet.cluster.engine import NODE_LABEL
+from skyfacet.cluster.facet_worker import FacetWorker
+from skyfacet.cluster.gridder import Gridder
+from skyfacet.cluster.messages import Worker
+from skyfacet.storage.records import Node
+
+log = logging.getLogger(__name__)
+
+START_SECONDS = 120.0
+SETTLE_SECONDS = 10.0
+PINGS_PER_SECOND = 200
+SILENCE = {Gridder: 8.0, FacetWorker: 15.0}
+"""How long a ping may go unanswered. Losing a facet worker by mistake costs far more."""
+
+_RESOURCE = {Gridder: "gridders", FacetWorker: "facet_worker"}
+
+Role = type[Gridder] | type[FacetWorker]
+
+
+class WorkerLostError(Exception):
+    """The worker has been retired, and the coordinator's schedules already know."""
+
+
+class Clock:
+    """Seconds for which this process has run, so that its own pause expires no deadline."""
+
+    LONGEST_STEP = 1.0
+
+    def __init__(self) -> None:
+        self._now = 0.0
+        self._read = time.monotonic()
+
+    def now(self) -> float:
+        last, self._read = self._read, time.monotonic()
+        self._now += max(0.0, min(self._read - last, self.LONGEST_STEP))
+        return self._now
+
+
+@dataclass
+class _Member:
+    handle: ActorHandle
+    calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
+
+
+class Fleet:
+    def __init__(
+        self,
+        store_url: str,
+        clock: Clock,
+        spawn: Callable[[Coroutine[Any, Any, None]], object],
+        on_loss: Callable[[Worker], None],
+    ) -> None:
+        self.gridders: set[Worker] = set()
+        self.facet_workers: set[Worker] = set()
+        self._store_url = store_url
+        self._clock = clock
+        self._spawn = spawn
+        self._on_loss = on_loss
+        self._members: dict[Worker, _Member] = {}
+        self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
+        self._expected: dict[str, float] = {}  # nodes with no facet worker yet, and since when
+        self._known: set[str] = set()
+
+    @property
+    def settling(self) -> bool:
+        """A facet worker is about to be ready. Placing facets without it would crowd the rest."""
+        now = self._clock.now()
+        return any(now < since + SETTLE_SECONDS for since in self._expected.values())
+
+    def reconcile(self, raylets: Iterable[dict[str, Any]], nodes: Iterable[Node]) -> None:
+        """Staff each new raylet as its node's record asks, and retire the staff of dead ones."""
+        working = {node.name: node for node in nodes if node.cores}
+        for name in working.keys() - self._known:
+            self._expected[name] = self._clock.now()
+        self._known |= working.keys()
+        alive = {
+            each["NodeID"]: each["Labels"].get(NODE_LABEL) for each in raylets if each["Alive"]
+        }
+        for raylet in self._raylets.keys() - alive.keys():
+            for worker in self._raylets.pop(raylet):
+                self._expected.pop(worker.node, None)
+                self._retire(worker, "its node has left")
+        for raylet in alive.keys() - self._raylets.keys():
+            if node := working.get(alive[raylet]):
+                self._raylets[raylet] = []
+                self._spawn(self._employ(FacetWorker, raylet, node.name, node.facet_memory))
+                for _ in range(node.cores):
+                    self._spawn(self._employ(Gridder, raylet, node.name, node.gridder_memory))
+
+    async def call(self, worker: Worker, method: str, *arguments: object, seconds: float) -> Any:
+        """The worker's reply or its exception, or else `WorkerLostError` within `seconds`."""
+        if (member := self._members.get(worker)) is None:
+            raise WorkerLostError
+        reply = asyncio.wrap_future(getattr(member.handle, method).remote(*arguments).future())
+        outcome = asyncio.get_running_loop().create_future()
+        reply.add_done_callback(lambda _: self._answered(worker, reply, outcome))
+        member.calls[outcome] = self._clock.now() + seconds
+        try:
+            return await outcome
+        finally:
+            del member.calls[outcome]
+
+    def _answered(
+        self, worker: Worker, reply: asyncio.Future[Any], outcome: asyncio.Future[Any]
+    ) -> None:
+        error = reply.exception()
+        if outcome.done():
+            return
+        if error is None:
+            outcome.set_result(reply.result())
+        elif isinstance(error, RayTaskError):
+            outcome.set_exception(error.cause)
+        else:
+            self._retire(worker, str(error))
+
+    def enforce_deadlines(self) -> None:
+        now = self._clock.now()
+        for worker, member in list(self._members.items()):
+            if member.calls and now > min(member.calls.values()):
+                self._retire(worker, "it did not answer in time")
+
+    def _retire(self, worker: Worker, reason: str) -> None:
+        if (member := self._members.pop(worker, None)) is None:
+            return
+        log.warning("Retiring %s: %s", worker.name, reason)
+        self.gridders.discard(worker)
+        self.facet_workers.discard(worker)
+        self._on_loss(worker)
+        for outcome in member.calls:
+            if not outcome.done():
+                outcome.set_exception(WorkerLostError())
+        asyncio.get_running_loop().run_in_executor(None, ray.kill, member.handle)
+
+    async def _employ(self, role: Role, raylet: str, node: str, memory: int) -> None:
+        """Keep one worker of this role on the raylet, for as long as the raylet lives."""
+        while raylet in self._raylets:
+            worker = Worker(f"{node}/{role.__name__}/{secrets.token_hex(4)}", node, memory)
+            if role is FacetWorker:
+                self._expected[node] = self._clock.now()
+            try:
+                handle = await asyncio.to_thread(self._create, role, worker, raylet)
+            except RayError:
+                log.exception("Ray did not create %s", worker.name)
+            else:
+                self._members[worker] = _Member(handle)
+                await self._watch(role, worker, raylet)
+            await asyncio.sleep(0.1)
+
+    def _create(self, role: Role, worker: Worker, raylet: str) -> ActorHandle:
+        options = {"label_selector": {"ray.io/node-id": raylet}, "resources": {_RESOURCE[role]: 1}}
+        return _actor_class(role).options(name=worker.name, **options).remote(self._store_url)
+
+    async def _watch(self, role: Role, worker: Worker, raylet: str) -> None:
+        staff = self._raylets.get(raylet, [])
+        staff.append(worker)
+        try:
+            await self.call(worker, "ping", seconds=START_SECONDS)
+            if worker in self._members:
+                (self.gridders if role is Gridder else self.facet_workers).add(worker)
+            if role is FacetWorker:
+                self._expected.pop(worker.node, None)
+            while True:
+                await asyncio.sleep(max(1.0, len(self._members) / PINGS_PER_SECOND))
+                await self.call(worker, "ping", seconds=SILENCE[role])
+        except WorkerLostError:
+            staff.remove(worker)
+
+
+@cache
+def _actor_class(role: type[Actor[Any]]) -> Any:
+    threads: Any = {"max_concurrency": role.THREADS, "concurrency_groups": dict(role.GROUPS)}
+    return ray.remote(num_cpus=0, **threads)(role)

@@ -1,0 +1,205 @@
+"""The gridder: one core that turns units into subgrid images, or subgrid images into chunks.
+
+It is given two units at a time. They take turns on the core, so that one reads or writes while
+the other computes. It holds nothing that cannot be made again.
+"""
+
+import secrets
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+import numpy as np
+import ray
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Chunk, Tally
+from skyfacet.cluster.actor import Actor
+from skyfacet.cluster.budget import Budget
+from skyfacet.cluster.messages import GoneError, Gridded, Incarnation, Job, Piece, Predicted, Worker
+from skyfacet.cluster.model_reader import ModelReader
+from skyfacet.cluster.peers import MESSAGE_BYTES
+from skyfacet.planning.memory import IO_BYTES
+from skyfacet.storage.observations import ChunkSource
+from skyfacet.storage.records import Receipt
+from skyfacet.storage.runs import folder
+from skyfacet.storage.store import Ref, write
+from skyfacet.transform import (
+    InvertUnit,
+    Layout,
+    PredictUnit,
+    Subgrid,
+    cut_contributions,
+    join_contributions,
+)
+
+READ_THREADS = 4
+WRITE_THREADS = 6
+
+
+@dataclass(frozen=True)
+class _Gridding:
+    subgrids: list[Subgrid]
+    images: list[NDArray[np.complex128]]
+    tally: Tally
+
+
+@dataclass
+class _State:
+    layout: Layout
+    source: ChunkSource
+    outbox: dict[int, _Gridding] = field(default_factory=dict)
+    """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
+    running: set[int] = field(default_factory=set)
+
+
+class _Turn:
+    """Times one unit's turn on the core."""
+
+    def __init__(self) -> None:
+        self._start = time.monotonic()
+        self.waited = 0.0
+
+    @contextmanager
+    def waiting(self) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self.waited += time.monotonic() - start
+
+    def busy(self) -> float:
+        return time.monotonic() - self._start - self.waited
+
+
+class Gridder(Actor[_State]):
+    THREADS = 4  # two units, and two that were called off and are giving up
+    GROUPS = (("control", 2), ("serve", 2))
+
+    def __init__(self, store_url: str) -> None:
+        super().__init__(store_url)
+        self._core = threading.Lock()
+        self._readers = ThreadPoolExecutor(READ_THREADS, "read")
+        self._writers = ThreadPoolExecutor(WRITE_THREADS, "write")
+        self._unwritten = Budget(IO_BYTES)
+
+    def _new_state(self, job: Job) -> _State:
+        return _State(job.layout, ChunkSource(self._store, job.observation))
+
+    def grid(self, job: Job, attempt: int, chunks: list[int]) -> Gridded:
+        """Grid a whole unit into the outbox, where it stays until it is released."""
+        with self._attempt(job, attempt) as (state, check):
+            first = state.source.chunk(chunks[0])
+            with self._core:
+                turn = _Turn()
+                stream = self._read_ahead(state.source, first, chunks[1:], turn, check)
+                del first
+                unit = InvertUnit(job.layout, stream)
+                images = []
+                for index in range(len(unit.subgrids)):
+                    check()
+                    images.append(unit.grid(index))
+                state.outbox[attempt] = _Gridding(unit.subgrids, images, unit.tally)
+                return Gridded(
+                    image_bytes=sum(image.nbytes for image in images),
+                    contribution_bytes=sum(map(job.layout.contribution_bytes, unit.subgrids)),
+                    subgrids=len(images),
+                    visibilities=unit.tally.visibilities,
+                    busy=turn.busy(),
+                )
+
+    @ray.method(concurrency_group="serve")
+    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
+        """About one message's worth of these facets' contributions, from subgrid `start` on."""
+        state = self._state(job)
+        if (gridding := state.outbox.get(attempt)) is None:
+            raise GoneError
+        contributions, size, stop = [], 0, start
+        while stop < len(gridding.subgrids) and size < MESSAGE_BYTES:
+            subgrid, image = gridding.subgrids[stop], gridding.images[stop]
+            contributions.append(cut_contributions(state.layout, subgrid, image, facets))
+            size += contributions[-1].nbytes
+            stop += 1
+        last = stop == len(gridding.subgrids)
+        return Piece(gridding.subgrids[start:stop], contributions, gridding.tally, last)
+
+    @ray.method(concurrency_group="control")
+    def release(self, job: str, attempt: int) -> None:
+        """Free an attempt's images, or call it off if it is still running."""
+        if state := self._jobs.get(job):
+            state.running.discard(attempt)
+            state.outbox.pop(attempt, None)
+
+    def predict(
+        self, job: Job, attempt: int, chunks: list[int], hosts: dict[Worker, list[Incarnation]]
+    ) -> Predicted:
+        """Predict a whole unit. On return its chunks are durable, under keys that nothing names."""
+        with self._attempt(job, attempt) as (state, check):
+            samplings = deque(self._readers.map(state.source.sampling, chunks))
+            with self._core:
+                turn = _Turn()
+                check()
+                unit = PredictUnit(job.layout, (samplings.popleft() for _ in chunks))
+                model = ModelReader(job, hosts, unit.subgrids)
+                for index, subgrid in enumerate(unit.subgrids):
+                    check()
+                    with turn.waiting():
+                        contributions = model.next()
+                    unit.degrid(index, join_contributions(job.layout, subgrid, contributions))
+                starved, writes = turn.waited, []
+                for index, visibilities in zip(chunks, unit.visibilities(), strict=True):
+                    check()
+                    with turn.waiting():
+                        writes.append(self._write_behind(job, index, visibilities))
+                busy, tally, subgrids = turn.busy(), unit.tally, len(unit.subgrids)
+                del unit  # the next unit needs its memory
+            receipt = Receipt(tuple(chunks), tuple(each.result() for each in writes), tally)
+            return Predicted(receipt, busy, starved, subgrids * job.layout.facet_count, model.pulls)
+
+    @contextmanager
+    def _attempt(self, job: Job, attempt: int) -> Iterator[tuple[_State, Callable[[], None]]]:
+        """Gives the job's state, and a check that raises once the attempt is no longer wanted."""
+        state = self._open(job)
+
+        def check() -> None:
+            if attempt not in self._state(job.id).running:
+                raise GoneError
+
+        state.running.add(attempt)
+        try:
+            yield state, check
+        finally:
+            state.running.discard(attempt)
+
+    def _read_ahead(
+        self,
+        source: ChunkSource,
+        chunk: Chunk,
+        rest: Sequence[int],
+        turn: _Turn,
+        check: Callable[[], None],
+    ) -> Iterator[Chunk]:
+        """`chunk` and then the rest, within IO_BYTES less the other unit's first chunk."""
+        unread, reads = deque(rest), deque[Future[Chunk]]()
+        largest = 0
+        while True:
+            check()
+            largest = max(largest, chunk.visibilities.nbytes + chunk.weights.nbytes)
+            while unread and len(reads) < np.clip(IO_BYTES // largest - 2, 1, READ_THREADS):
+                reads.append(self._readers.submit(source.chunk, unread.popleft()))
+            yield chunk
+            if not reads:
+                return
+            with turn.waiting():
+                chunk = reads.popleft().result()
+
+    def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
+        data = np.ascontiguousarray(values, "<c8").data.cast("B")
+        key = f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
+        size = data.nbytes
+        self._unwritten.take(size)
+        written = self._writers.submit(write, self._store, key, data)
+        written.add_done_callback(lambda _: self._unwritten.give(size))
+        return written

@@ -1,0 +1,113 @@
+"""What the coordinator, the gridders and the facet workers say to each other."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Tally
+from skyfacet.errors import SkyfacetError
+from skyfacet.storage.records import Observation, Receipt
+from skyfacet.transform import Layout, Subgrid
+
+
+class Worker(NamedTuple):
+    """One process. Its replacement has another name."""
+
+    name: str
+    node: str
+    memory: int  # its cap, bytes
+
+
+class Incarnation(NamedTuple):
+    """One stay of a facet in one worker's memory. What an earlier one reports is ignored."""
+
+    facet: int
+    number: int
+    host: Worker
+
+
+@dataclass(frozen=True)
+class Job:
+    """What workers need to know of a pass. Every call carries it, so none has to come first."""
+
+    id: str  # new each time that the run is admitted
+    run: str
+    observation: Observation
+    layout: Layout
+    slots: int
+    unit_count: int
+    credit_bytes: int
+
+
+@dataclass(frozen=True)
+class Gridded:
+    """A unit's subgrid images are in the gridder's outbox."""
+
+    image_bytes: int
+    contribution_bytes: int  # for one facet
+    subgrids: int
+    visibilities: int
+    busy: float  # seconds of computing
+
+
+@dataclass(frozen=True)
+class Offer:
+    """Tells a facet worker where it can pull a unit from, and for which of its facets."""
+
+    gridding: int
+    unit: int
+    gridder: Worker
+    contribution_bytes: int  # for one facet
+    facets: tuple[Incarnation, ...]
+
+
+@dataclass(frozen=True)
+class Piece:
+    """Some consecutive subgrids of a gridding, cut for some facets."""
+
+    subgrids: list[Subgrid]
+    contributions: list[NDArray[np.complex128]]  # for each subgrid, [facet, ky, kx]
+    tally: Tally  # of the whole unit
+    last: bool
+
+
+@dataclass
+class Delivery:
+    """What came of an offer. Each offer gets exactly one."""
+
+    offer: Offer
+    applied: list[Incarnation] = field(default_factory=list)
+    broken: dict[Incarnation, str] = field(default_factory=dict)  # with the reason
+    unreachable: bool = False
+
+
+@dataclass(frozen=True)
+class Predicted:
+    """A unit's chunks are durable in the store, and wait to be named."""
+
+    receipt: Receipt
+    busy: float  # seconds of computing
+    starved: float  # seconds of waiting for contributions
+    contributions: int
+    pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
+
+
+class GoneError(Exception):
+    """The job, gridding or facet has been given up, so the call has no purpose any more."""
+
+
+class UnreachableError(Exception):
+    """Another worker does not answer this one, though it may well answer others."""
+
+    def __init__(self, peer: Worker) -> None:
+        super().__init__(peer)
+        self.peer = peer
+
+
+def explain(error: BaseException) -> str:
+    """An error as a sentence for the user."""
+    if isinstance(error, SkyfacetError):
+        return str(error)
+    return f"It raises {type(error).__name__}: {str(error)[:500]}"

@@ -1,0 +1,1 @@
+"""The coordinator's side of a pass: thin shells that carry out what a schedule decides."""

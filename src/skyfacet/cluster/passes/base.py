@@ -1,0 +1,229 @@
+"""What carrying out either pass involves."""
+
+import asyncio
+import logging
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, Generic, ParamSpec, TypeVar
+
+from skyfacet.cluster.decisions.schedule import (
+    STORE_PAUSE,
+    Attempt,
+    Drop,
+    Fail,
+    Load,
+    Release,
+    Schedule,
+)
+from skyfacet.cluster.fleet import Clock, Fleet, WorkerLostError
+from skyfacet.cluster.messages import GoneError, Incarnation, Job, Worker, explain
+from skyfacet.cluster.passes.report import Report
+from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.records import Manifest
+
+S = TypeVar("S", bound=Schedule)
+T = TypeVar("T")
+P = ParamSpec("P")
+log = logging.getLogger(__name__)
+
+PATIENCE = 600.0
+"""Added to the deadline of real work. Pings find a dead worker; this finds a thread that hangs."""
+
+SLOWEST_CORE = 100.0  # times the planner's estimate
+SLOWEST_STORE = 1e6  # bytes/s
+CONTROL_SECONDS = 60.0
+FAREWELL_SECONDS = 0.5
+
+
+class FacetError(Exception):
+    """A facet worker raised something unexpected, which is the cause of this."""
+
+
+async def persist(step: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    """Run a step on the store or catalog, off the loop, again and again through any outage."""
+    while True:
+        try:
+            return await asyncio.to_thread(step, *args, **kwargs)
+        except UnavailableError as error:
+            log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
+            await asyncio.sleep(error.retry_after)
+
+
+@dataclass(frozen=True)
+class Context:
+    """What a pass uses of the coordinator."""
+
+    fleet: Fleet
+    clock: Clock
+    feed: Callable[[Worker], None]  # gives a gridder more units, if it has room
+    feed_all: Callable[[], None]
+
+
+class Pass(ABC, Generic[S]):
+    def __init__(self, context: Context, fenced: FencedRun, schedule: S) -> None:
+        run, plan = fenced.run, schedule.plan
+        self.schedule = schedule
+        self.job = Job(
+            f"{run.id}/{secrets.token_hex(4)}",
+            run.id,
+            run.observation,
+            plan.layout,
+            plan.slots,
+            plan.unit_count,
+            plan.credit_bytes,
+        )
+        self._fleet, self._now = context.fleet, context.clock.now
+        self._feed, self._feed_all = context.feed, context.feed_all
+        self._fenced = fenced
+        self._committing = asyncio.Lock()
+        self._report = Report(schedule, self._now())
+        self._used: set[Worker] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._outcome: asyncio.Future[Manifest] = asyncio.get_running_loop().create_future()
+
+    @abstractmethod
+    async def _compute(self, attempt: Attempt) -> None:
+        """Have the gridder do the attempt, and tell the schedule if it succeeded."""
+
+    @abstractmethod
+    async def _load(self, incarnation: Incarnation) -> None: ...
+
+    @abstractmethod
+    def _manifest(self) -> Manifest | None:
+        """The manifest, once everything in it is durable."""
+
+    async def run(self) -> None:
+        """Returns when the run is complete. However it ends, the workers free what it held."""
+        try:
+            self._spawn(self._publish())
+            self.act()
+            manifest = await self._outcome
+        finally:
+            self._outcome.cancel()
+            for task in self._tasks:
+                task.cancel()
+            peaks = await self._end_job()
+        ref = await persist(self._fenced.write_manifest, manifest)
+        statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
+        await persist(self._fenced.complete, ref, statistics)
+
+    @property
+    def streaming(self) -> bool:
+        return not self._outcome.done()
+
+    def begin(self, unit: int, gridder: Worker) -> None:
+        self._spawn(self._attempt(self.schedule.begin(unit, gridder, self._now())))
+
+    def tick(self) -> None:
+        self._report.tick(len(self._fleet.gridders), self._now())
+        self.act()
+
+    def act(self) -> None:
+        """Carry out whatever the schedule has decided."""
+        actions = self.schedule.actions
+        while actions and self.streaming:
+            self._spawn(self._perform(actions.popleft()))
+        if self.streaming and (manifest := self._manifest()):
+            self._outcome.set_result(manifest)
+
+    async def _perform(self, action: object) -> None:
+        match action:
+            case Release(attempt):
+                await self._tell(attempt.gridder, "release", attempt.id)
+                self._feed(attempt.gridder)
+            case Load(incarnation):
+                await self._tend(incarnation, self._load)
+                if not self.schedule.facets.is_current(incarnation):  # its drop came too early
+                    await self._perform(Drop(incarnation))
+                elif not self.schedule.facets.away:
+                    self._feed_all()
+            case Drop(incarnation):
+                await self._tell(incarnation.host, "drop", incarnation)
+            case Fail(reason):
+                raise SkyfacetError(reason)
+
+    async def _attempt(self, attempt: Attempt) -> None:
+        try:
+            await self._compute(attempt)
+        except (WorkerLostError, GoneError):
+            self.schedule.abandoned(attempt)
+        except UnavailableError:
+            self.schedule.pause(self._now())
+            self.schedule.abandoned(attempt)
+        except Exception as error:
+            log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
+            self.schedule.failed(attempt, explain(error), self._now())
+        self.act()
+        self._feed(attempt.gridder)
+
+    async def _tend(
+        self, incarnation: Incarnation, step: Callable[[Incarnation], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Take a facet through a step, repeating it while the store is unavailable."""
+        while self.schedule.facets.is_current(incarnation):
+            try:
+                return await step(incarnation)
+            except UnavailableError:
+                self.schedule.pause(self._now())
+                await asyncio.sleep(STORE_PAUSE)
+            except (WorkerLostError, GoneError):
+                self.schedule.evict(incarnation)
+            except FacetError as error:
+                log.warning("%s failed: %s", incarnation, error)
+                self.schedule.broken(incarnation, str(error))
+        return None
+
+    async def _call_gridder(self, attempt: Attempt, method: str, *arguments: object) -> Any:
+        self._used.add(attempt.gridder)
+        chunks = self.schedule.plan.unit(attempt.unit).tolist()
+        arguments = (self.job, attempt.id, chunks, *arguments)
+        seconds = PATIENCE + SLOWEST_CORE * attempt.cost
+        return await self._fleet.call(attempt.gridder, method, *arguments, seconds=seconds)
+
+    async def _call_host(self, incarnation: Incarnation, method: str, *arguments: object) -> Any:
+        host = incarnation.host
+        self._used.add(host)
+        size = self.schedule.plan.facet_bytes * len(self.schedule.facets.on(host))
+        seconds = PATIENCE + size / SLOWEST_STORE
+        try:
+            return await self._fleet.call(host, method, *arguments, seconds=seconds)
+        except (WorkerLostError, GoneError, UnavailableError, BadInputError):
+            raise
+        except Exception as error:
+            raise FacetError(explain(error)) from error
+
+    async def _tell(self, worker: Worker, method: str, *arguments: object) -> Any:
+        with suppress(WorkerLostError):
+            call = self._fleet.call
+            return await call(worker, method, self.job.id, *arguments, seconds=CONTROL_SECONDS)
+
+    async def _end_job(self) -> dict[Worker, int]:
+        """Returns the peak memory of each worker that answers promptly."""
+        ends = {worker: asyncio.create_task(self._tell(worker, "end")) for worker in self._used}
+        if ends:
+            await asyncio.wait(ends.values(), timeout=FAREWELL_SECONDS)
+        return {worker: end.result() or 0 for worker, end in ends.items() if end.done()}
+
+    async def _publish(self) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            with suppress(UnavailableError):
+                live = self._report.live(self._fleet.gridders, self._now())
+                await asyncio.to_thread(self._fenced.publish, live)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        """An exception that no step expected ends the pass."""
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if error and self.streaming:
+            self._outcome.set_exception(error)
+        self.act()

@@ -1,0 +1,108 @@
+"""Carrying out an invert pass."""
+
+import asyncio
+from contextlib import suppress
+
+from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
+from skyfacet.cluster.decisions.schedule import Attempt, Drop
+from skyfacet.cluster.fleet import WorkerLostError
+from skyfacet.cluster.messages import Incarnation, Worker
+from skyfacet.cluster.passes.base import CONTROL_SECONDS, Context, FacetError, Pass, persist
+from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.planning import Plan
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.records import Checkpoint, Manifest, StoredImage
+
+READS = 2
+"""Of a checkpoint before it is called damaged: the first may have been spoilt on the way."""
+
+
+class InvertPass(Pass[InvertSchedule]):
+    def __init__(self, context: Context, fenced: FencedRun, plan: Plan) -> None:
+        run = fenced.run
+        now = context.clock.now()
+        schedule = InvertSchedule(plan, run.checkpoints, run.checkpoint_seconds, now)
+        super().__init__(context, fenced, schedule)
+        self._collecting: set[Worker] = set()
+
+    def tick(self) -> None:
+        self.schedule.tick(self._now())
+        super().tick()
+
+    async def _perform(self, action: object) -> None:
+        match action:
+            case Collect(host):
+                await self._collect(host)
+            case Save(incarnation):
+                await self._tend(incarnation, self._save)
+                self.schedule.saved(incarnation, self._now())
+            case Finish(incarnation):
+                await self._tend(incarnation, self._finish)
+            case _:
+                await super()._perform(action)
+
+    async def _compute(self, attempt: Attempt) -> None:
+        result = await self._call_gridder(attempt, "grid")
+        self.schedule.gridded(attempt, result, self._now())
+
+    async def _collect(self, host: Worker) -> None:
+        """One call at a time, with all the offers so far: the busier we are, the fewer calls."""
+        if host in self._collecting:
+            return
+        self._collecting.add(host)
+        with suppress(WorkerLostError):
+            while self.schedule.backlog[host]:
+                arguments = self.job.id, self.schedule.take_offers(host)
+                call = self._fleet.call(host, "collect", *arguments, seconds=CONTROL_SECONDS)
+                for delivery in await call:
+                    self.schedule.delivered(host, delivery, self._now())
+                self.act()
+        self._collecting.remove(host)
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        # Once a commit under way has ended, nothing but this incarnation can replace the
+        # checkpoint, so it will not be deleted while it is read.
+        async with self._committing:
+            checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
+        for _ in range(READS if checkpoint else 0):
+            try:
+                return await self._restore(incarnation, checkpoint)
+            except FacetError as error:
+                if not isinstance(error.__cause__, DamagedError):
+                    raise
+        if checkpoint:
+            async with self._committing:
+                await persist(self._fenced.discard_checkpoint, checkpoint.ref)
+        return await self._restore(incarnation, None)
+
+    async def _restore(self, incarnation: Incarnation, checkpoint: Checkpoint | None) -> None:
+        ref = checkpoint.ref if checkpoint else None
+        ledger = await self._call_host(incarnation, "restore", self.job, incarnation, ref)
+        self.schedule.counts["facets_restored"] += bool(checkpoint)
+        self.schedule.loaded(incarnation, ledger)
+
+    async def _save(self, incarnation: Incarnation) -> None:
+        """Write the object, name it, and only then delete the one that it replaces."""
+        ref, ledger = await self._call_host(incarnation, "save", self.job.id, incarnation)
+        garbage = [ref]
+        async with self._committing:
+            if checkpoint := self.schedule.checkpoint(incarnation, ref, ledger):
+                facet, count = incarnation.facet, self.job.layout.facet_count
+                garbage = await persist(self._fenced.name_checkpoint, facet, checkpoint, count)
+                self.schedule.counts["checkpoints"] += 1
+        with suppress(UnavailableError):  # the sweep will find them
+            await asyncio.to_thread(self._fenced.delete, garbage)
+
+    async def _finish(self, incarnation: Incarnation) -> None:
+        tile, tally = await self._call_host(incarnation, "finish", self.job.id, incarnation)
+        self.schedule.finished(incarnation, tile, tally)
+        self.schedule.actions.append(Drop(incarnation))
+
+    def _manifest(self) -> Manifest | None:
+        if not self.schedule.done:
+            return None
+        layout, observation = self.job.layout, self.job.observation
+        facets = (self.schedule.tiles[facet] for facet in range(layout.facet_count))
+        tiles, tallies = zip(*facets, strict=True)
+        image = StoredImage(layout.image, observation.pointing, layout.facet_size, "float32", tiles)
+        return Manifest(observation.accepted, tallies, image)

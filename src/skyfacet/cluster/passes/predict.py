@@ -1,0 +1,52 @@
+"""Carrying out a predict pass."""
+
+from skyfacet.cluster.decisions.predict import PredictSchedule
+from skyfacet.cluster.decisions.schedule import Attempt
+from skyfacet.cluster.messages import Incarnation, UnreachableError
+from skyfacet.cluster.passes.base import Context, Pass, persist
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.records import Manifest, StoredImage
+
+
+class PredictPass(Pass[PredictSchedule]):
+    def __init__(
+        self, context: Context, fenced: FencedRun, schedule: PredictSchedule, model: StoredImage
+    ) -> None:
+        super().__init__(context, fenced, schedule)
+        self._model = model
+
+    def tick(self) -> None:
+        """Receipts gather between ticks, so commits are few however many gridders there are."""
+        self._commit_soon()
+        super().tick()
+
+    async def _compute(self, attempt: Attempt) -> None:
+        if self.schedule.facets.away:  # since the attempt was chosen
+            return self.schedule.abandoned(attempt)
+        try:
+            result = await self._call_gridder(attempt, "predict", self.schedule.facets.by_host())
+        except UnreachableError as error:
+            return self.schedule.unreachable(attempt, error.peer, self._now())
+        self.schedule.predicted(attempt, result, self._now())
+        if self.schedule.all_written:
+            self._commit_soon()
+        return None
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        await self._call_host(incarnation, "load", self.job, incarnation, self._model)
+        self.schedule.loaded(incarnation)
+
+    def _commit_soon(self) -> None:
+        if self.schedule.uncommitted and not self._committing.locked():
+            self._spawn(self._commit())
+
+    async def _commit(self) -> None:
+        async with self._committing:
+            while batch := self.schedule.batch():
+                await persist(self._fenced.name_receipts, batch, self.schedule.share_with(batch))
+                self.schedule.committed(batch)
+
+    def _manifest(self) -> Manifest | None:
+        if not self.schedule.done:
+            return None
+        return Manifest(self.job.observation.accepted, (self.schedule.tally,))

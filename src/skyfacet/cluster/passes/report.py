@@ -1,0 +1,86 @@
+"""How a pass is going and how it went, for people. No decision depends on any of this."""
+
+import time
+from collections import Counter, deque
+from collections.abc import Collection
+
+from skyfacet.cluster import process
+from skyfacet.cluster.decisions.schedule import STORE_PAUSE, Schedule
+from skyfacet.cluster.messages import Worker
+from skyfacet.storage.records import Live
+
+RATE_SAMPLES = 5
+COUNTS = (
+    "units_replayed",
+    "units_speculated",
+    "facets_moved",
+    "facets_restored",
+    "checkpoints",
+    "contributions",
+    "exchanged_bytes",
+)
+
+
+class Report:
+    def __init__(self, schedule: Schedule, now: float) -> None:
+        self._schedule = schedule
+        self._started = self._last = now
+        self._cpu = time.process_time()
+        self._gridder_seconds = 0.0
+        self._history = deque([(now, 0)], RATE_SAMPLES)
+
+    def tick(self, gridders: int, now: float) -> None:
+        self._gridder_seconds += gridders * (now - self._last)
+        self._last = now
+
+    def live(self, gridders: Collection[Worker], now: float) -> Live:
+        schedule = self._schedule
+        gridded = schedule.counts["visibilities"]
+        then, before = self._history[0]
+        self._history.append((now, gridded))
+        placement = {
+            host.node: [incarnation.facet for incarnation in facets]
+            for host, facets in schedule.facets.by_host().items()
+        }
+        rate = (gridded - before) / max(now - then, 1e-3)
+        waiting_for = self._waiting_for(gridders, now)
+        return Live(min(schedule.streamed, 1.0), rate, gridded, waiting_for, time.time(), placement)
+
+    def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:
+        schedule = self._schedule
+        usable = [each for each in gridders if each.memory >= schedule.plan.gridder_bytes]
+        idle = Counter(not schedule.attempts_on(each) for each in +schedule.held)[True]
+        reasons = {
+            "memory on the facet workers": schedule.facets.homeless,
+            "the store": now < schedule.paused_until + 5 * STORE_PAUSE,
+            "facets to load": schedule.facets.away,
+            "a gridder with enough memory": not usable,
+            "a unit that has failed": schedule.suspicion.accused is not None,
+            "the network": all(schedule.cuts.benched(each, now) for each in usable),
+            "the facet workers": not schedule.running or 2 * idle > len(usable),
+        }
+        return next((reason for reason, holds in reasons.items() if holds), "the gridders")
+
+    def statistics(
+        self, peaks: dict[Worker, int], gridders: Collection[Worker], now: float
+    ) -> dict[str, float]:
+        """These cover the coordinator that completed the run, and not those before it."""
+        self.tick(len(gridders), now)
+        schedule = self._schedule
+        first, last = schedule.first_begun or now, schedule.last_succeeded or now
+        busy = schedule.counts["busy_milliseconds"] / 1000
+        return {name: schedule.counts[name] for name in COUNTS} | {
+            "load_seconds": first - self._started,
+            "stream_seconds": last - first,
+            "finish_seconds": now - last,
+            "gridders": len(gridders),
+            "gridder_busy_seconds": busy,
+            "gridder_busy_fraction": busy / max(self._gridder_seconds, 1e-3),
+            "gridded_visibilities": schedule.counts["visibilities"],
+            "gridder_peak_bytes": max((v for w, v in peaks.items() if w in gridders), default=0),
+            "facet_worker_peak_bytes": max(
+                (v for w, v in peaks.items() if w not in gridders), default=0
+            ),
+            "coordinator_cpu_seconds": time.process_time() - self._cpu,
+            "coordinator_peak_bytes": process.peak_memory(),
+        }

@@ -1,0 +1,35 @@
+"""The memory of a long-lived worker process on Linux with glibc."""
+
+import ctypes
+from contextlib import suppress
+from pathlib import Path
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+
+
+def reuse_buffers() -> None:
+    """Keep freed buffers for the next chunk, which would otherwise fault in fresh pages.
+
+    One arena, because with one for each thread the process would keep every thread's peak.
+    """
+    with suppress(AttributeError):  # another C library has its own habits
+        mallopt = ctypes.CDLL(None).mallopt
+        mallopt(_M_ARENA_MAX, 1)
+        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 128 << 20)
+
+
+def return_memory() -> None:
+    with suppress(AttributeError):
+        ctypes.CDLL(None).malloc_trim(0)
+
+
+def reset_peak_memory() -> None:
+    with suppress(OSError):  # some sandboxes refuse; the peak then covers earlier runs too
+        Path("/proc/self/clear_refs").write_text("5")
+
+
+def peak_memory() -> int:
+    """The most resident bytes since the last reset."""
+    status = Path("/proc/self/status").read_text()
+    return 1024 * int(status.partition("VmHWM:")[2].split()[0])
