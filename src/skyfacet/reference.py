@@ -12,19 +12,19 @@ predict gives it 0. Throughout, uvw is [row, 3] in metres, frequencies are [chan
 visibilities are [row, channel], weights broadcast against them, and images are [y, x].
 """
 
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, TypeVar
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 Array = NDArray[Any]
-Block = TypeVar("Block", bound=Sequence[Array])
+Block = tuple[Array, Array, Array, Array]  # uvw, frequencies, visibilities, weights
 
 SPEED_OF_LIGHT = 299_792_458.0
 EPSILON = 1e-10
-BATCH = 2**26
-"""Samples in one call of ducc0. Each takes about 100 bytes at the peak."""
 
 _CACHED = 2**16  # elements in a temporary array that should stay in the cache
 
@@ -65,22 +65,25 @@ def predict(uvw: Array, frequencies: Array, model: Array, pixel: float, threads:
 
 
 def invert_blocks(
-    blocks: Iterable[tuple[Array, Array, Array, Array]],
-    size: int,
-    pixel: float,
-    threads: int = 1,
-    batch: int = BATCH,
+    blocks: Iterable[Block], size: int, pixel: float, threads: int = 1, batch: int = 2**28
 ) -> Array:
-    """`invert` of any number of (uvw, frequencies, visibilities, weights), in bounded memory."""
+    """`invert` of any number of blocks, holding `batch` samples at 10 to 45 bytes each.
+
+    Every call of ducc0 pays for all of its FFTs, so a large image wants a large batch.
+    """
     from ducc0.wgridder import vis2dirty
 
     image, weight_sum = np.zeros((size, size)), 0.0
-    for group in _batches(blocks, batch):
-        positions, values, weight = _weighted_samples(group, pixel)
-        weight_sum += weight
+    for group in _batches_by_band(blocks, batch):
+        uvw, frequencies = np.concatenate([block[0] for block in group]), group[0][1]
+        with ThreadPoolExecutor(threads) as pool:
+            parts, sums = zip(*pool.map(lambda block: _weigh(block, pixel), group), strict=True)
+        group.clear()
+        values, weight_sum = np.concatenate(parts), weight_sum + sum(sums)
+        del parts
         if values.any():
-            settings = _ducc_settings(positions, pixel, threads)
-            image += vis2dirty(vis=values[:, None], npix_x=size, npix_y=size, **settings).T
+            settings = _ducc_settings(uvw, np.sort(frequencies), pixel, threads)
+            image += vis2dirty(vis=values, npix_x=size, npix_y=size, **settings).T
     return image / weight_sum
 
 
@@ -89,18 +92,21 @@ def predict_blocks(
     model: Array,
     pixel: float,
     threads: int = 1,
-    batch: int = BATCH,
+    batch: int = 2**26,
 ) -> Iterator[Array]:
-    """`predict` for each of any number of (uvw, frequencies), in bounded memory."""
+    """`predict` for each (uvw, frequencies), holding `batch` samples at about 100 bytes each.
+
+    Each sample becomes a row of its own, so that blocks of any frequencies share a call of ducc0.
+    """
     from ducc0.wgridder import dirty2vis
 
     transposed = np.ascontiguousarray(model.T, np.float64)
     for group in _batches(blocks, batch):
         positions = np.concatenate([_in_wavelengths(*block) for block in group])
-        inside = _on_grid(positions, pixel)
+        inside = np.concatenate([_on_grid(*block, pixel).ravel() for block in group])
         values = np.zeros(len(positions), np.complex128)
         if inside.any():
-            settings = _ducc_settings(positions[inside], pixel, threads)
+            settings = _ducc_settings(positions[inside], np.array([SPEED_OF_LIGHT]), pixel, threads)
             values[inside] = dirty2vis(dirty=transposed, **settings)[:, 0]
         for uvw, frequencies in group:
             own, values = np.split(values, [len(uvw) * len(frequencies)])
@@ -118,8 +124,8 @@ def direct_invert(
     x: ArrayLike,
 ) -> Array:
     """The dirty image at pixels (y, x), by the definition, in float64."""
-    block = (uvw, frequencies, visibilities, weights)
-    positions, values, weight_sum = _weighted_samples([block], pixel)
+    values, weight_sum = _weigh((uvw, frequencies, visibilities, weights), pixel)
+    positions, values = _in_wavelengths(uvw, np.sort(frequencies)), values.ravel()
     directions = _directions(size, pixel, y, x)
     total = np.zeros(directions.shape[1])
     for part in _slices(len(positions), directions.shape[1]):
@@ -142,7 +148,7 @@ def direct_predict(
     values = np.empty(len(positions), np.complex128)
     for part in _slices(len(positions), directions.shape[1]):
         values[part] = np.exp(2j * np.pi * (positions[part] @ directions)) @ np.ravel(fluxes)
-    return (values * _on_grid(positions, pixel)).reshape(len(uvw), len(frequencies))
+    return values.reshape(len(uvw), len(frequencies)) * _on_grid(uvw, frequencies, pixel)
 
 
 def closed_form_invert(
@@ -168,7 +174,7 @@ def closed_form_invert(
     step = (frequencies[-1] - frequencies[0]) / (count - 1) if count > 1 else frequencies[0]
     if not np.allclose(frequencies, frequencies[0] + step * np.arange(count), rtol=1e-14, atol=0):
         raise ValueError("The closed form needs evenly spaced channels.")
-    if not _on_grid(uvw * (frequencies.max() / SPEED_OF_LIGHT), pixel).all():
+    if not _on_grid(uvw, frequencies.max(keepdims=True), pixel).all():
         raise ValueError("The closed form needs every sample to be on the grid.")
     to_radians = 2 * np.pi / SPEED_OF_LIGHT
     at_sources = _directions(size, pixel, *sources[:2]) * to_radians
@@ -215,30 +221,23 @@ def _in_wavelengths(uvw: Array, frequencies: Array) -> Array:
     return np.stack([np.outer(axis, per_metre).ravel() for axis in uvw.T], axis=1)
 
 
-def _on_grid(positions: Array, pixel: float) -> Array:
-    return np.maximum(np.abs(positions[:, 0]), np.abs(positions[:, 1])) * pixel < 0.5
+def _on_grid(uvw: Array, frequencies: Array, pixel: float) -> Array:
+    per_metre = np.asarray(frequencies, np.float64) / SPEED_OF_LIGHT
+    return np.outer(np.abs(uvw[:, :2]).max(axis=1), per_metre) * pixel < 0.5
 
 
-def _weighted_samples(
-    blocks: Iterable[tuple[Array, Array, Array, Array]], pixel: float
-) -> tuple[Array, Array, float]:
-    """The positions and W V of the samples that count, and their sum W."""
-    kept_positions, kept_values, weight_sum = [], [], 0.0
-    for uvw, frequencies, visibilities, weights in blocks:
-        positions = _in_wavelengths(uvw, frequencies)
-        weights = np.broadcast_to(weights, visibilities.shape).astype(np.float64).ravel()
-        kept = np.flatnonzero(_on_grid(positions, pixel) & (weights != 0))
-        kept_positions.append(positions.take(kept, axis=0))
-        kept_values.append(visibilities.take(kept).astype(np.complex128) * weights[kept])
-        weight_sum += weights[kept].sum()
-    return np.concatenate(kept_positions), np.concatenate(kept_values), weight_sum
+def _weigh(block: Block, pixel: float) -> tuple[Array, float]:
+    """W V, with channels in ascending frequency as ducc0 wants them, and sum W."""
+    uvw, frequencies, visibilities, weights = block
+    weights = np.asarray(weights, np.float64) * _on_grid(uvw, frequencies, pixel)
+    values = np.where(weights != 0, visibilities, 0).astype(np.complex128) * weights
+    return values.take(np.argsort(frequencies), axis=1), weights.sum()
 
 
-def _ducc_settings(positions: Array, pixel: float, threads: int) -> dict[str, Any]:
-    """Each sample is a row of its own, so blocks with any frequencies can share one call."""
+def _ducc_settings(uvw: Array, frequencies: Array, pixel: float, threads: int) -> dict[str, Any]:
     return {
-        "uvw": positions,
-        "freq": np.array([SPEED_OF_LIGHT]),
+        "uvw": np.asarray(uvw, np.float64),
+        "freq": np.asarray(frequencies, np.float64),
         "pixsize_x": pixel,
         "pixsize_y": pixel,
         "epsilon": EPSILON,
@@ -249,9 +248,25 @@ def _ducc_settings(positions: Array, pixel: float, threads: int) -> dict[str, An
     }
 
 
-def _batches(blocks: Iterable[Block], samples: int) -> Iterator[list[Block]]:
-    """Gather blocks until they hold `samples`: each call of ducc0 pays for all of its FFTs."""
-    group: list[Block] = []
+def _batches_by_band(blocks: Iterable[Block], samples: int) -> Iterator[list[Block]]:
+    """Gather blocks by their frequencies, giving up the fullest band once `samples` are held."""
+    groups: dict[bytes, list[Block]] = defaultdict(list)
+    held: Counter[bytes] = Counter()
+    for block in blocks:
+        band = block[1].tobytes()
+        groups[band].append(block)
+        held[band] += block[2].size
+        if held.total() >= samples:
+            ((fullest, _),) = held.most_common(1)
+            del held[fullest]
+            yield groups.pop(fullest)
+    yield from groups.values()
+
+
+def _batches(
+    blocks: Iterable[tuple[Array, Array]], samples: int
+) -> Iterator[list[tuple[Array, Array]]]:
+    group: list[tuple[Array, Array]] = []
     held = 0
     for block in blocks:
         group.append(block)

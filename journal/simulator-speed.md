@@ -1,0 +1,60 @@
+# Generating visibilities faster than they are gridded
+
+A streamed run generates each chunk on the core that grids it, so generating is pure overhead.
+The aim was 150 million visibilities/s on one core, in NumPy and BLAS alone. **It was missed:**
+whole `karoo` chunks come at 105 M/s on a lightly loaded machine, and 55 to 90 on a busy one.
+The machine was shared, and the same code varied by a factor of two from minute to minute.
+
+## The sum over sources
+
+256 channels, 8 sources, one core, best of three:
+
+| method | M/s | rms error |
+|---|---|---|
+| a sine and cosine for each sample and source | 7 | 2.5e-8 |
+| a running product along the channels | 23 | 2.5e-8 |
+| channel = 16 a + b, then [16 x S] @ [S x 16] for each row, complex128 | 134 | 2.5e-8 |
+| the same, with the product in complex64 | 152 | 6.9e-8 |
+
+Complex128 was kept: 13% was not worth errors above a single rounding. On 100 rows of `karoo` the
+direct sum of the generated values is within 8e-11 of the closed form.
+
+Nanoseconds for each visibility: the product 3.2, the powers 1.4, first phasors 0.8, touching the
+output 0.8, rounding into it 0.6, uvw 0.25.
+
+- The parts added up to 7 ns, but the first version took 8 to 13. Reusing the scratch arrays of each
+  batch raised the median of an interleaved comparison from 51 to 72 M/s.
+- Wrong guess: OpenBLAS's small real kernel does the product in 1.3 ns instead of 3.2, so writing the
+  complex product as a real one looked like a large gain. Transposing the operand ate it: 84
+  against 75 M/s with AVX-512 kernels, and 96 against 104 with AVX2 ones. In float32: 64 against 58.
+- Drawing normal deviates runs at 48 M samples/s, slower than everything else together. Hence the pool.
+- With noise, `standin` comes at 62 M/s, and `cored` and `wide` at 35. Those are stored, not streamed.
+
+Gaussians ride on the same product, by making the envelope log-linear within a channel block. That
+costs exactness (1e-3), which no check needs: invert is judged on whatever data it is given.
+
+## Chunks of an observation that cannot be sorted
+
+Sorting `standin`'s 1.3e6 rows takes under a second and 165 MB; the true run has 3e9. So `karoo`
+sorts its baselines once, into patches of 1,750 grid cells, and a chunk is a bundle of them over a few
+dumps. At 1,560 dumps a process is ready in 1.3 s and 76 MB. There are 1.6e7 chunks, the widest
+2,445 cells, and their footprints take 19 s and a peak of 0.9 GB, from convex hulls. At 16 dumps: 1 s.
+
+Every node must cut the same chunks. `argpartition` leaves the order of ties unspecified, and NumPy
+picks its code by instruction set, so two nodes could have disagreed on one baseline, far below 1e-6
+and with equal counts. Ties now go by row order. This was found by reading, not seen to happen.
+
+## The array
+
+The density ratio is solved for, by bisection on the antennas' radial power law. Over 20 seeds
+`standin` and `karoo` gave 49.8 to 50.2, `wide` 50.0 to 52.5, and `cored` 15,000.
+
+## The reference on large inputs
+
+The first version made each sample a row of its own, so that any chunks could share a call of ducc0.
+That took 181 ns a sample on one thread, and doubled ducc0's time (3.4 s against 1.7 s for 4.6e6
+samples). Invert now gathers chunks by band. Predict still flattens, because it is mostly asked for
+a few chunks of many bands, where FFTs dominate. Invert pays for that in small cases: 3.2e7 samples in
+seven bands at 2,048 pixels went from 23 s and 3.4 GB to 32 s and 0.85 GB (four threads, single runs).
+
+The closed form takes 57 µs a row for 8 sources and 256 pixels: half a core-hour for 16 dumps of `karoo`.
