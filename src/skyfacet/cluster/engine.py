@@ -172,7 +172,7 @@ def _worker_command(raylet: dict[str, object]) -> str:
 
 
 def _become_raylet(flags: dict[str, object]) -> None:
-    from ray._raylet import GcsClient
+    from ray._raylet import GcsClient  # type: ignore[attr-defined]
 
     _await_listener(str(flags["gcs_address"]))
     head = GcsClient(address=flags["gcs_address"])
