@@ -91,7 +91,7 @@ def gateway(
         *_listen(address),
         f"-master={masters}",
         # Filers of one group route each key to an owner, so a paused one would stall them all.
-        f"-filerGroup={re.sub('[.:]', '-', address)}",
+        f"-filerGroup={_group(address)}",
         "-localSocket=filer.sock",
         "-s3",
         f"-s3.port={s3_port}",
@@ -106,8 +106,11 @@ def gateway(
 def prepare(bucket: str, gateways: list[str], masters: Masters, copies: Copies = 2) -> None:
     """Turn on fsync and make the bucket. Name EVERY running gateway; later ones inherit it."""
     settings = f"-locationPrefix=/buckets/ -fsync -replication={_replication(copies)}"
-    for address in gateways:
-        _shell(masters, f"fs.configure {settings} -apply", filer=address)
+    _shell(masters, f"fs.configure {settings} -apply", filer=gateways[0])
+    for address in gateways[1:]:
+        # A filer reloads the shared settings only when it changes them itself.
+        change = f"fs.configure -locationPrefix=/unused/{_group(address)}/ -fsync -apply"
+        _shell(masters, change, filer=address)
     _shell(masters, f"s3.bucket.create -name {bucket}", filer=gateways[0])
     # The cleaner of empty folders races with puts into them.
     _shell(masters, f"s3.bucket.allowEmptyFolders -name {bucket} -enable", filer=gateways[0])
@@ -146,6 +149,10 @@ def _shell(masters: str, *commands: str, filer: str = "") -> str:
     if result.returncode or "error:" in result.stdout:
         raise RuntimeError(f"weed shell failed at one of {commands}.")
     return result.stdout
+
+
+def _group(address: str) -> str:
+    return re.sub("[.:]", "-", address)
 
 
 def _replication(copies: int) -> str:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
+import httpx
 import pytest
 
 from skyfacet.errors import UnavailableError
@@ -70,6 +71,22 @@ def checked_load(cluster: EtcdCluster) -> Iterator[Load]:
         assert sorted(receipts.values()) == list(range(1, len(receipts) + 1))
         assert load.acknowledged.items() <= receipts.items()
         assert load.refused.isdisjoint(receipts)
+
+
+def test_a_commit_whose_reply_is_lost_is_not_reported_as_refused(etcd, monkeypatch):
+    catalog, post = open_catalog(f"{etcd.url}/{uuid.uuid4()}"), httpx.Client.post
+
+    def lose_the_first_reply(client: httpx.Client, url: str, **options) -> httpx.Response:
+        response = post(client, url, **options)
+        if url.endswith("/txn"):
+            monkeypatch.undo()
+            raise httpx.ReadError("reset")
+        return response
+
+    monkeypatch.setattr(httpx.Client, "post", lose_the_first_reply)
+    with pytest.raises(UnavailableError):
+        catalog.commit({"a": ABSENT}, {"a": b"1"})
+    assert catalog.get("a").value == b"1"
 
 
 def test_the_leader_is_paused_and_then_killed(cluster):

@@ -1,6 +1,8 @@
 """SeaweedFS's servers die and lose their disks, and no acknowledged object goes with them."""
 
 import os
+import shutil
+import subprocess
 import uuid
 from collections.abc import Iterator
 
@@ -10,7 +12,9 @@ from skyfacet.errors import UnavailableError
 from skyfacet.storage.backends import open_store
 from skyfacet.storage.s3_store import S3Store
 from skyfacet.storage.store import Ref, Store, read, write
-from tests.support.servers import EtcdCluster, Seaweed, wait_until
+from tests.support.servers import EtcdCluster, Seaweed, Server, wait_until
+
+OBJECTS = 20
 
 
 @pytest.fixture
@@ -20,12 +24,36 @@ def cluster(tmp_path) -> Iterator[Seaweed]:
 
 
 def fill(store: Store) -> list[Ref]:
-    return [write(store, f"objects/{uuid.uuid4()}", os.urandom(100_000)) for _ in range(20)]
+    return [write(store, f"objects/{uuid.uuid4()}", os.urandom(100_000)) for _ in range(OBJECTS)]
 
 
 def check(store: Store, refs: list[Ref]) -> None:
     for ref in refs:
         read(store, ref)
+
+
+def syncs_while_filling(store: Store, server: Server) -> int:
+    command = ["strace", "-f", "-e", "trace=fsync", f"-p{server.process.pid}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            if "attached" not in tracer.stderr.readline():
+                pytest.skip("this user may not trace processes")
+            fill(store)
+        finally:
+            tracer.terminate()
+        return tracer.stderr.read().count("fsync(")
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_every_gateway_has_both_copies_synced(cluster):
+    stores = [S3Store("skyfacet", "", [endpoint]) for endpoint in cluster.endpoints]
+    for store in stores:
+        for volume in cluster.volumes:
+            assert syncs_while_filling(store, volume) >= OBJECTS
+    cluster.gateways[1].wipe()
+    cluster.gateways[1].start()
+    cluster.wait_until_whole()
+    assert syncs_while_filling(stores[1], cluster.volumes[0]) >= OBJECTS
 
 
 def test_a_paused_or_dead_gateway_is_left_for_another(cluster):

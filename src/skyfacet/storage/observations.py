@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,7 +24,6 @@ from skyfacet.errors import (
     NotFoundError,
     UnavailableError,
 )
-from skyfacet.simulate import Simulation
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
@@ -31,6 +31,9 @@ from skyfacet.storage.chunk_format import decode_chunk, decode_sampling
 from skyfacet.storage.chunk_table import ROW, ChunkTable, chunk_ref, head_ref
 from skyfacet.storage.records import Observation, Recipe, decode, encode
 from skyfacet.storage.store import Bytes, Ref, Store, checksum, read
+
+if TYPE_CHECKING:
+    from skyfacet.simulate import Simulation
 
 MOST_CHUNKS = 10**9
 
@@ -297,7 +300,9 @@ def _tally(rows: NDArray[np.void]) -> Tally:
     )
 
 
-def _simulation(recipe: Recipe) -> Simulation:
+def _simulation(recipe: Recipe) -> "Simulation":
+    from skyfacet.simulate import Simulation  # slow to import, and only streaming needs it
+
     return Simulation(recipe.preset, recipe.seed, **recipe.options)
 
 

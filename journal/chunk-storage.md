@@ -1,0 +1,35 @@
+# Reading, accepting and sealing chunks
+
+Figures are from one core of a shared, busy machine.
+
+## Reading
+
+80 chunks of 8.5 and 12.7 MB from the page cache, checksum included, three kept alive; two runs:
+
+| | GB/s | page faults a chunk |
+|---|---|---|
+| `read_bytes` | 1.36, 1.35 | 480 |
+| `bytearray` and `readinto` | 1.12, 1.10 | 480 |
+| `numpy.empty` and `readinto` | 1.35, 1.55 | 94 |
+| `mmap` | 4.75, 4.62 | 7 |
+
+We expected page faults to be the cost, but a fifth as many gained little. `mmap` is three times as
+fast and was rejected: mapped bytes can change after their checksum has been checked, and a disk
+error becomes SIGBUS. The copy costs about 5 ms a chunk. We read into `numpy.empty`.
+
+## Accepting
+
+For a 12.7 MB chunk, validation and checksums take 5.7 ms (2.2 GB/s) and copy no samples. The
+durable put takes 18 to 30 ms, of which 10 to 21 are kernel time. A first run into a fresh store
+managed only 170 to 200 MB/s from end to end (190 to 240 for each second of CPU); the parts, timed
+apart, add up to 480 to 820 MB/s for each second of CPU. The put is the limit either way.
+
+## Sealing
+
+Sealing scans the rows and then commits. A chunk numbered beyond the end, accepted between the two,
+would be acknowledged and dropped. A "sealing" state would close the gap, but a crash would leave
+the observation stuck in it. Instead every accept rewrites one key, whose version the seal expects.
+
+A flat table for 1e7 chunks is 800 MB, too much for each gridder. In pages of 4,096 rows, the list
+of pages is 308 KB, the first row arrives in 3 ms, and all footprints load in 1.5 s. Sealing itself
+still scans every row at once, and has not been tried at that size.

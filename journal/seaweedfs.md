@@ -1,0 +1,21 @@
+# What SeaweedFS 4.48 needed, beyond fsync and two copies
+
+Each was found by a test or a trace, and each had looked fine until then.
+
+- **One paused gateway stalled the other.** Filers of a group route each key to an owner, so failing
+  over in the client did not help. Skyfacet needs no locks from the store, so each gateway is now a
+  group of its own, sharing only etcd. Each then makes its own volumes.
+- **That silently turned off fsync.** Ten puts through the first gateway made 20 fsyncs on the volume
+  servers; ten through the second made none, although `fs.configure` had been run on both. A filer
+  reloads its settings only when it changes them itself. `prepare` now makes a distinct change
+  through each, and a test counts the syncs.
+- **The standard repair left a rolled-back server behind, and exited 0.** `volume.check.disk -apply`
+  declines to copy objects that might have been deleted. When the test then destroyed the other
+  server, acknowledged objects were gone. `repair` now passes `-resurrectMissingNeedles` with no
+  threshold, and fails unless a second check finds all copies equal.
+- Pinning gRPC ports broke the embedded S3 gateway, which never came up. We keep port + 10000.
+- The cleaner of empty folders has lost acknowledged puts in recent versions (SeaweedFS issue 10779).
+  We did not reproduce that, but turn it off.
+
+One client on loopback, 8 MB objects, one at a time: 72 MB/s put and 290 MB/s get. With the filers'
+etcd paused or dead, gets and listings timed out, rather than reporting objects as absent.
