@@ -120,6 +120,13 @@ def export_and_die(path, owner, method, calls):
     write_model_column(path, predicted)
 
 
+def kill_an_export(*arguments):
+    child = multiprocessing.get_context("spawn").Process(target=export_and_die, args=arguments)
+    child.start()
+    child.join()
+    assert child.exitcode == -signal.SIGKILL
+
+
 @pytest.mark.parametrize("earlier", [False, True])
 @pytest.mark.parametrize(
     ("moment", "finished"),
@@ -138,12 +145,7 @@ def test_a_killed_export_is_all_or_nothing(tmp_path, earlier, moment, finished):
     fingerprint = MeasurementSet(path).fingerprint
     if earlier:
         write_model_column(path, predictions(path))
-    child = multiprocessing.get_context("spawn").Process(
-        target=export_and_die, args=(path, *moment)
-    )
-    child.start()
-    child.join()
-    assert child.exitcode == -signal.SIGKILL
+    kill_an_export(path, *moment)
 
     if finished or earlier:
         assert_model(path, MIXED, [2 if finished else 1])
@@ -154,3 +156,33 @@ def test_a_killed_export_is_all_or_nothing(tmp_path, earlier, moment, finished):
     write_model_column(path, predictions(path, gain=3))
     assert_model(path, MIXED, [3])
     assert contents(path) == (columns | {"MODEL_DATA"}, folders)
+
+
+@pytest.mark.parametrize("moment", [("table", "removecols", 1), ("table", "flush", 4)])
+def test_a_kill_while_the_old_column_is_removed_is_mended_by_the_next_export(tmp_path, moment):
+    path = build(tmp_path / "a.ms", MIXED)
+    predicted = predictions(path)
+    write_model_column(path, predicted)
+    before = contents(path), len(list(path.iterdir()))
+    kill_an_export(path, *moment)
+    check_model_target(path)
+    assert_model(path, MIXED, [2])
+    write_model_column(path, predicted)
+    assert_model(path, MIXED, [1])
+    assert (contents(path), len(list(path.iterdir()))) == before
+
+
+def test_ctrl_c_between_the_two_renames_keeps_the_earlier_model(tmp_path, monkeypatch):
+    path = build(tmp_path / "a.ms")
+    write_model_column(path, predictions(path))
+    rename = table.renamecol
+
+    def interrupted(main, old, new):
+        rename(main, old, new)
+        if old == "MODEL_DATA":
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(table, "renamecol", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        write_model_column(path, predictions(path, gain=2))
+    assert_model(path, [PLAIN], [1])

@@ -9,7 +9,7 @@ import pytest
 from casacore.tables import default_ms, table
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import MeasurementSet, reading, stokes, write_model_column
+from skyfacet.formats.ms import MeasurementSet, reading, selection, stokes, write_model_column
 from tests.support.measurement_sets import PLAIN, Setup, build, edit, plain_stokes_i
 
 WIDE = np.geomspace(1.7e9, 0.9e9, 130)
@@ -155,7 +155,7 @@ def test_things_that_cannot_be_read(tmp_path):
 @pytest.mark.parametrize("manager", MANAGERS)
 @pytest.mark.parametrize("kept", [0, 0.5, 0.9])
 def test_any_truncated_file_is_refused_or_harmless(tmp_path, monkeypatch, manager, kept):
-    monkeypatch.setattr(reading, "_PROBE_SAMPLES", 100)
+    monkeypatch.setattr(selection, "PROBE_SAMPLES", 100)
     setups = [Setup(WIDE[:32], spectrum=1)]
     whole = build(tmp_path / "a.ms", setups, manager=manager)
     expected, refused = plain_stokes_i(whole, setups), 0

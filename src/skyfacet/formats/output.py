@@ -1,11 +1,10 @@
 """Results that appear whole or not at all."""
 
 import os
-import shutil
-import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from numpy.typing import NDArray
 
@@ -29,16 +28,24 @@ def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
     """Yield a place to build a file or folder, which becomes `path` once whole and durable."""
     path = Path(path)
     check_destination(path, replace)
-    scratch = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
-    try:
-        draft = scratch / "draft"
+    with writing(path), TemporaryDirectory(".partial", f".{path.name}.", path.parent) as scratch:
+        draft = Path(scratch, "draft")
         yield draft
         make_durable([*draft.rglob("*"), draft])
         check_destination(path, replace)
         draft.replace(path)
         make_durable([path.parent])
-    finally:
-        shutil.rmtree(scratch)
+
+
+@contextmanager
+def writing(path: str | Path) -> Iterator[None]:
+    """Put the file system's complaints in a user's words."""
+    try:
+        yield
+    except OSError as error:
+        raise BadInputError(
+            f"Cannot write {path} ({error.strerror or error}): check the disk's free space."
+        ) from error
 
 
 def make_durable(paths: Iterable[Path]) -> None:

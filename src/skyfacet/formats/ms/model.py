@@ -5,10 +5,7 @@ fill a column of another name, which becomes MODEL_DATA only when it is whole an
 """
 
 import math
-import secrets
-import shutil
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
@@ -18,17 +15,16 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Sampling
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.description import Window, read_window
+from skyfacet.formats.ms.swap import open_for_swap, swapping
 from skyfacet.formats.ms.tables import (
     Rows,
     Table,
     filled,
-    open_main,
     read_column,
     segments,
     select,
     tiled_manager,
 )
-from skyfacet.formats.output import make_durable
 
 SLAB_SAMPLES = 2**24
 """What is put in row order at once, at 9 bytes each."""
@@ -36,14 +32,13 @@ SLAB_SAMPLES = 2**24
 _SLAB_ROWS = 2**20
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
-_TEMPORARY = "SKYFACET_TEMPORARY_"
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
 
 
 def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> None:
     """Refuse, ahead of a run, a set that cannot be written or does not hold these samples."""
-    with open_main(Path(path), write=True) as main:
+    with open_for_swap(Path(path)) as main:
         target = _Target(main)
         for sampling in samplings:
             target.check(sampling)
@@ -55,28 +50,15 @@ def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None
     Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
     """
-    path = Path(path)
-    with open_main(path, write=True) as main, ExitStack() as cleanup:
-        scratch = path / "skyfacet.partial"
-        shutil.rmtree(scratch, ignore_errors=True)  # a killed export's: we hold the lock now
-        scratch.mkdir()
-        cleanup.callback(shutil.rmtree, scratch)
-        _drop_temporary_columns(main)
-        cleanup.callback(_drop_temporary_columns, main)
-
+    with open_for_swap(Path(path)) as main, swapping(main, _COLUMN) as (draft, scratch):
         target = _Target(main)
         slabs = _Slabs(main, scratch, target.most_channels)
         for sampling, visibilities in predicted:
             target.check(sampling)
             slabs.add(sampling, visibilities)
-        draft = target.add_column()
+        target.add_column(draft)
         for span in slabs.spans:
             target.fill(draft, span, *slabs.take(span))
-        _commit(main)
-        if _COLUMN in main.colnames():
-            main.renamecol(_COLUMN, _temporary_name())
-        main.renamecol(draft, _COLUMN)
-        _commit(main)
 
 
 class _Slabs:
@@ -135,15 +117,13 @@ class _Target:
             if not np.array_equal(self._windows[key].frequencies[channels], sampling.frequencies):
                 raise self._mismatch("has other frequencies than")
 
-    def add_column(self) -> str:
+    def add_column(self, name: str) -> None:
         if self._field is None:
             raise self._mismatch("has more samples than were predicted for")
-        name = _temporary_name()
         shapes = {window.cell_shape for window in self._windows.values()}
         fixed = list(max(shapes)) if len(shapes) == 1 else []
         column = makearrcoldesc(name, 0j, ndim=2, shape=fixed, valuetype="complex")
         self._main.addcols(maketabdesc(column), tiled_manager(name, max(shapes)))
-        return name
 
     def fill(
         self, draft: str, span: range, values: NDArray[np.complex64], given: NDArray[np.bool_]
@@ -178,35 +158,3 @@ class _Target:
             f"{self._main.name()} {difference} the observation: "
             "give the Measurement Set that it was ingested from."
         )
-
-
-def _temporary_name() -> str:
-    return _TEMPORARY + secrets.token_hex(4).upper()
-
-
-def _files(main: Table) -> list[Path]:
-    return list(Path(main.name()).glob("table.*"))
-
-
-def _commit(main: Table) -> None:
-    main.flush(recursive=False)
-    # Closing any descriptor of the lock file would release this process's lock.
-    make_durable(path for path in _files(main) if path.name != "table.lock")
-    make_durable([Path(main.name())])
-
-
-def _drop_temporary_columns(main: Table) -> None:
-    """Remove unfinished and superseded columns.
-
-    Casacore deletes a column's files before it rewrites the table's description. Holding the
-    files open defers the slow part of deleting, so that the two happen almost at once.
-    """
-    for name in main.colnames():
-        if name.startswith(_TEMPORARY):
-            _commit(main)
-            with ExitStack() as held:
-                for path in Path(main.name()).glob("table.f*"):
-                    held.enter_context(path.open("rb"))
-                with suppress(RuntimeError):  # it cannot go if it shares its tiles with another
-                    main.removecols(name)
-                _commit(main)

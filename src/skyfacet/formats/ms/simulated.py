@@ -1,11 +1,13 @@
 """A simulated observation as a Measurement Set that other imagers can read."""
 
+import shutil
 from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 from casacore.tables import default_ms, makearrcoldesc, maketabdesc
 
+from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.description import XX, XY, YX, YY
 from skyfacet.formats.ms.tables import Table, open_subtable, tiled_manager
 from skyfacet.formats.output import atomic_output
@@ -13,6 +15,7 @@ from skyfacet.simulate import Simulation
 
 _CORRELATIONS = {XX: (0, 0), XY: (0, 1), YX: (1, 0), YY: (1, 1)}
 _CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
+_BYTES_PER_SAMPLE = 49  # four correlations of data, weight and flag
 _PIECE_SAMPLES = 2**17
 _TOPOCENTRIC = 5
 _DISH_METRES = 13.5
@@ -24,6 +27,12 @@ def write_simulation(simulation: Simulation, path: str | Path) -> None:
         atomic_output(path, replace=False) as draft,
         closing(_create(draft, len(simulation.frequencies))) as main,
     ):
+        needed, free = simulation.visibilities * _BYTES_PER_SAMPLE, shutil.disk_usage(draft).free
+        if needed > free:
+            raise BadInputError(
+                f"{path} would take {needed / 1e9:,.1f} GB and {free / 1e9:,.1f} GB are free: "
+                "simulate fewer dumps, or write to a larger disk."
+            )
         for dump in simulation.dumps():
             start = main.nrows()
             _append(

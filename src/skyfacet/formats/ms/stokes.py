@@ -21,36 +21,35 @@ def read_stokes_i(
     excluded = excluded_rows(view)
     has_spectrum = filled(view, "WEIGHT_SPECTRUM")
     cells = _Cells(view, window, channels)
+    first, second = window.hands
     for piece in _pieces(has_spectrum, max(1, _PIECE_SAMPLES // shape[1])):
         stokes, weight = visibilities[piece], weights[piece]
+        parts = stokes.view(np.float32)
+        data = cells.read(column, piece, np.complex64)
         with np.errstate(invalid="ignore", over="ignore"):
-            np.add(*cells.hands(column, piece, np.complex64), out=stokes)
-            parts = stokes.view(np.float32)
+            np.add(data[..., first], data[..., second], out=stokes)
             parts *= 0.5
         if has_spectrum[piece.start]:
-            _lesser_weight(*cells.hands("WEIGHT_SPECTRUM", piece, np.float32), out=weight)
+            given = cells.read("WEIGHT_SPECTRUM", piece, np.float32)
         else:
-            of_rows = view.getcol("WEIGHT", piece.start, len(weight))
-            weight[:] = _lesser_weight(*(of_rows[:, [hand]] for hand in window.hands))
-        unusable = np.logical_or(*cells.hands("FLAG", piece, np.bool_))
-        unusable |= weight == 0
+            given = view.getcol("WEIGHT", piece.start, len(weight))[:, None]
+        if not given.max() < np.inf:
+            given[~np.isfinite(given)] = 0
+        weight[:] = np.minimum(given[..., first], given[..., second])
+        flags = cells.read("FLAG", piece, np.bool_)
+        unusable = weight <= 0
         unusable[excluded[piece]] = True
+        if flags.any():
+            unusable |= flags[..., first] | flags[..., second]
         if not np.isfinite(parts).all():
             unusable |= ~np.isfinite(stokes)
-        np.putmask(stokes, unusable, 0)
-        np.putmask(weight, unusable, 0)
+        stokes[unusable] = weight[unusable] = 0
     return visibilities, weights
 
 
 def excluded_rows(view: Table) -> NDArray[np.bool_]:
     """Flagged rows and autocorrelations."""
     return view.getcol("FLAG_ROW") | (view.getcol("ANTENNA1") == view.getcol("ANTENNA2"))
-
-
-def _lesser_weight(first: NDArray, second: NDArray, out: NDArray | None = None) -> NDArray:
-    lesser = np.minimum(first, second, out=out)
-    np.putmask(lesser, ~((lesser > 0) & (np.maximum(first, second) < np.inf)), 0)
-    return lesser
 
 
 def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
@@ -69,7 +68,7 @@ class _Cells:
         self._view, self._window = view, window
         self._channels = range(len(window.frequencies))[channels]
 
-    def hands(self, column: str, rows: slice, dtype: DTypeLike) -> tuple[NDArray, NDArray]:
+    def read(self, column: str, rows: slice, dtype: DTypeLike) -> NDArray:
         channels, count = self._channels, rows.stop - rows.start
         all_channels, correlations = self._window.cell_shape
         cells = np.empty((count, len(channels), correlations), dtype)
@@ -78,5 +77,4 @@ class _Cells:
         else:
             corners = [channels[0], 0], [channels[-1], correlations - 1]
             self._view.getcolslicenp(column, cells, *corners, [], rows.start, count)
-        first, second = self._window.hands
-        return cells[..., first], cells[..., second]
+        return cells

@@ -1,5 +1,6 @@
 """Opening casacore tables without waiting on a lock, and with errors that a user can act on."""
 
+import math
 import os
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -94,3 +95,10 @@ def tiled_manager(name: str, cell_shape: tuple[int, int]) -> dict[str, object]:
     channels, correlations = min(cell_shape[0], _TILE_CHANNELS), cell_shape[1]
     tile = np.array([correlations, channels, _TILE_SAMPLES // channels], np.int32)
     return {"TYPE": "TiledShapeStMan", "NAME": name, "SPEC": {"DEFAULTTILESHAPE": tile}}
+
+
+def tile_channels(table: Table, column: str) -> float:
+    """The fewest channels of a column that can be read without reading others too."""
+    cubes = table.getdminfo(column)["SPEC"].get("HYPERCUBES", {}).values()
+    shapes = [cube["TileShape"] for cube in cubes]
+    return max((shape[1] for shape in shapes if len(shape) == 3), default=math.inf)

@@ -1,0 +1,87 @@
+"""The whole product beside WSClean, from a Measurement Set to FITS and back to MODEL_DATA."""
+
+import math
+import os
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from astropy.wcs import WCS
+from casacore.tables import table
+
+from skyfacet import reference
+from skyfacet.formats.fits import write_image
+from skyfacet.formats.ms import write_simulation
+from skyfacet.simulate import Simulation
+from tests.support.clusters import local_cluster
+from tests.support.commands import Shell
+
+SIZE = 256
+WSCLEAN_ERROR = 1e-6
+"""Twice what WSClean measures against the reference on such data: 3e-7 to 5e-7."""
+
+
+def wsclean(folder, pixel, arguments):
+    command = (
+        "wsclean -j 2 -use-wgridder -wgridder-accuracy 1e-6 -no-small-inversion -weight natural "
+        f"-size {SIZE} {SIZE} -scale {math.degrees(pixel)!r}deg -name theirs {arguments}"
+    )
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    subprocess.run(command.split(), cwd=folder, env=environment, check=True)
+
+
+def column(path, name):
+    with table(str(path), ack=False) as main:
+        return main.getcol(name)
+
+
+def assert_same_sky(ours, theirs):
+    for name in ("CTYPE", "CRPIX", "CRVAL", "CDELT", "CUNIT", "NAXIS"):
+        for key in (f"{name}{axis}" for axis in range(1, 5)):
+            if key == "CRVAL1":  # WSClean wraps to +-180 degrees
+                assert math.remainder(ours[key] - theirs[key], 360) == pytest.approx(0, abs=1e-12)
+            elif isinstance(theirs[key], str):
+                assert ours[key] == theirs[key]
+            else:
+                assert ours[key] == pytest.approx(theirs[key], rel=1e-13, abs=0)
+    for key in ("BUNIT", "BTYPE", "EQUINOX", "SPECSYS", "TELESCOP"):
+        assert ours[key] == theirs[key]
+    corners = np.indices((2, 2)) * (SIZE - 1)
+    here, there = (WCS(each).celestial.pixel_to_world(*corners) for each in (ours, theirs))
+    assert here.separation(there).rad.max() < 1e-13
+
+
+@pytest.mark.filterwarnings("ignore::astropy.wcs.FITSFixedWarning")
+def test_images_and_predictions_agree_with_wsclean(tmp_path):
+    simulation = Simulation("demo", 1, antennas=24, dumps=6, channels=16, size=SIZE, flagged=0.2)
+    pixel, frequencies = simulation.image.pixel, simulation.frequencies
+    model = simulation.model(slice(0, SIZE), slice(0, SIZE))
+    write_image(
+        tmp_path / "theirs-model.fits", simulation.image, simulation.pointing, [(0, 0, model)]
+    )
+    write_simulation(simulation, tmp_path / "ours.ms")
+    source = shutil.copytree(tmp_path / "ours.ms", tmp_path / "theirs.ms")
+
+    wsclean(tmp_path, pixel, "theirs.ms")
+    wsclean(tmp_path, pixel, "-predict theirs.ms")
+    with local_cluster(tmp_path / "home", nodes=1):
+        shell = Shell(tmp_path / "home", tmp_path)
+        shell.run("ingest ours.ms --name sky")
+        shell.run(f"invert sky --size {SIZE} --scale {pixel!r}rad -o ours.fits")
+        shell.run("predict sky --model theirs-model.fits --to-ms ours.ms")
+
+    uvw = column(source, "UVW")
+    data, weights = (column(source, name)[..., 0] for name in ("DATA", "WEIGHT_SPECTRUM"))
+    exact = reference.invert(uvw, frequencies, data, weights, SIZE, pixel)
+    ours, our_header = fits.getdata(tmp_path / "ours.fits", header=True)
+    theirs, their_header = fits.getdata(tmp_path / "theirs-dirty.fits", header=True)
+    assert reference.error(theirs[0, 0], exact) < WSCLEAN_ERROR
+    assert reference.error(ours, theirs) < WSCLEAN_ERROR
+    assert_same_sky(our_header, their_header)
+
+    exact = reference.predict(uvw, frequencies, model, pixel)
+    ours, theirs = (column(tmp_path / name, "MODEL_DATA") for name in ("ours.ms", "theirs.ms"))
+    assert reference.error(theirs[..., 0], exact) < WSCLEAN_ERROR
+    assert reference.error(ours, theirs) < WSCLEAN_ERROR
