@@ -61,13 +61,13 @@ def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
 
 
 class Question(BaseModel):
-    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, defer_build=True)
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True)
 
 
 class Answer(BaseModel):
     """Unknown fields are ignored, so that an old client can talk to a newer service."""
 
-    model_config = ConfigDict(from_attributes=True, frozen=True, defer_build=True)
+    model_config = ConfigDict(from_attributes=True, frozen=True)
 
 
 class Problem(Answer):
@@ -153,10 +153,10 @@ class ImageInfo(Answer):
 
 
 class RunOptions(Question):
-    accuracy: float = Field(1e-6, gt=0, lt=1)
-    facets: int | None = Field(None, ge=1, le=2**16, description="In all; a square.")
-    subgrids: int | None = Field(None, ge=1, le=2**24, description="In all; a square.")
-    checkpoint_seconds: float = Field(CHECKPOINT_SECONDS, gt=0)
+    accuracy: float = Field(default=1e-6, gt=0, lt=1)
+    facets: int | None = Field(default=None, ge=1, le=2**16, description="In all; a square.")
+    subgrids: int | None = Field(default=None, ge=1, le=2**24, description="In all; a square.")
+    checkpoint_seconds: float = Field(default=CHECKPOINT_SECONDS, gt=0)
 
 
 class PlanRequest(Question):
@@ -205,8 +205,10 @@ class RunStatus(Answer):
     warnings: list[str]
     statistics: dict[str, float]
     live: LiveInfo | None = None
-    off_grid: int | None = Field(None, description="Once complete; not given in a list of runs.")
-    seconds: float | None = Field(None, description="From submit to complete.")
+    off_grid: int | None = Field(
+        default=None, description="Once complete; not given in a list of runs."
+    )
+    seconds: float | None = Field(default=None, description="From submit to complete.")
     visibilities_per_second: float | None = None
 
     @property

@@ -58,7 +58,7 @@ def place(tmp_path_factory):
         ("invert obs --size 127 --scale 1amin", "128"),
         ("invert obs --size 128 --scale 1", "unit"),
         ("invert obs --size 128 --scale 1deg", "horizon"),
-        ("invert obs --size 262144 --scale 0.1asec", "memory"),
+        ("invert obs --size 262144 --scale 0.1asec", "too large"),
         ("invert obs --size 128", "--scale"),
         (f"invert obs {IMAGE} --weight briggs:0", "not supported yet"),
         (f"invert obs {IMAGE} --checkpoint-seconds -1", "checkpoint"),

@@ -2,6 +2,7 @@
 
 import signal
 import sys
+from collections.abc import Callable
 
 import typer
 from pydantic import ValidationError
@@ -15,19 +16,20 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for command in (cluster.up, cluster.node, runs.nodes):
-    app.command(rich_help_panel="Cluster")(command)
-for command in (
-    observations.simulate,
-    observations.ingest,
-    observations.observations,
-    observations.abandon,
-):
-    app.command(rich_help_panel="Observations")(command)
-for command in (jobs.plan, jobs.invert, jobs.predict):
-    app.command(rich_help_panel="Jobs")(command)
-for command in (runs.runs, runs.status, runs.wait, runs.cancel, runs.verify, runs.export):
-    app.command(rich_help_panel="Runs")(command)
+_PANELS: dict[str, list[Callable[..., None]]] = {
+    "Cluster": [cluster.up, cluster.node, runs.nodes],
+    "Observations": [
+        observations.simulate,
+        observations.ingest,
+        observations.observations,
+        observations.abandon,
+    ],
+    "Jobs": [jobs.plan, jobs.invert, jobs.predict],
+    "Runs": [runs.runs, runs.status, runs.wait, runs.cancel, runs.verify, runs.export],
+}
+for panel, commands in _PANELS.items():
+    for command in commands:
+        app.command(rich_help_panel=panel)(command)
 
 
 def main() -> None:
