@@ -9,7 +9,7 @@ from typing import ClassVar, Generic, TypeVar
 import ray
 from threadpoolctl import threadpool_limits
 
-from skyfacet.cluster import process
+from skyfacet.cluster import allocator
 from skyfacet.cluster.messages import GoneError, Job
 from skyfacet.cluster.peers import forget_peers
 from skyfacet.storage.backends import open_store
@@ -27,7 +27,7 @@ class Actor(ABC, Generic[State]):
     GROUPS: ClassVar[tuple[tuple[str, int], ...]]
 
     def __init__(self, store_url: str) -> None:
-        process.reuse_buffers()
+        allocator.reuse_buffers()
         threadpool_limits(1)
         self._store = open_store(store_url)
         self._jobs: dict[str, State] = {}
@@ -46,7 +46,7 @@ class Actor(ABC, Generic[State]):
             if self._jobs.pop(job, None) is None:
                 return 0
         threading.Timer(TIDY_AFTER, self._tidy).start()
-        return process.peak_memory()
+        return allocator.peak_memory()
 
     @abstractmethod
     def _new_state(self, job: Job) -> State: ...
@@ -56,7 +56,7 @@ class Actor(ABC, Generic[State]):
             if job.id in self._ended:
                 raise GoneError
             if not self._jobs:
-                process.reset_peak_memory()
+                allocator.reset_peak_memory()
             if job.id not in self._jobs:
                 self._jobs[job.id] = self._new_state(job)
             return self._jobs[job.id]
@@ -70,4 +70,4 @@ class Actor(ABC, Generic[State]):
         if not self._jobs:
             forget_peers()
         gc.collect()
-        process.return_memory()
+        allocator.return_memory()

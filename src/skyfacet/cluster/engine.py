@@ -20,6 +20,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from skyfacet.cluster.allocator import ONE_ARENA
 from skyfacet.cluster.machine import LOOPBACK
 from skyfacet.cluster.processes import ONE_BLAS_THREAD, python_module
 from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, engine_token
@@ -96,6 +97,7 @@ def environment(host: str) -> dict[str, str]:
     return {
         **inherited,
         **ONE_BLAS_THREAD,
+        **ONE_ARENA,
         **{f"RAY_{name}": str(value) for name, value in _CONFIG.items()},
         "RAY_AUTH_MODE": "token",
         "RAY_AUTH_TOKEN": engine_token(),

@@ -4,7 +4,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Collection
 
-from skyfacet.cluster import process
+from skyfacet.cluster import allocator
 from skyfacet.cluster.decisions.schedule import STORE_PAUSE, Schedule
 from skyfacet.cluster.messages import Worker
 from skyfacet.storage.records import Live
@@ -82,5 +82,5 @@ class Report:
                 (v for w, v in peaks.items() if w not in gridders), default=0
             ),
             "coordinator_cpu_seconds": time.process_time() - self._cpu,
-            "coordinator_peak_bytes": process.peak_memory(),
+            "coordinator_peak_bytes": allocator.peak_memory(),
         }

@@ -4,19 +4,19 @@ import ctypes
 from contextlib import suppress
 from pathlib import Path
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+ONE_ARENA = {"MALLOC_ARENA_MAX": "1"}
+"""With an arena for each thread, a worker keeps every thread's peak. This must be in the
+environment, because Ray starts its threads before any of our code runs."""
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 def reuse_buffers() -> None:
-    """Keep freed buffers for the next chunk, which would otherwise fault in fresh pages.
-
-    One arena, because with one for each thread the process would keep every thread's peak.
-    """
+    """Keep freed buffers for the next chunk, which would otherwise fault in fresh pages."""
     with suppress(AttributeError):  # another C library has its own habits
         mallopt = ctypes.CDLL(None).mallopt
-        mallopt(_M_ARENA_MAX, 1)
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-        mallopt(_M_TRIM_THRESHOLD, 128 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 64 << 20)
 
 
 def return_memory() -> None:
