@@ -20,9 +20,10 @@ error becomes SIGBUS. The copy costs about 5 ms a chunk. We read into `numpy.emp
 ## Accepting
 
 For a 12.7 MB chunk, validation and checksums take 5.7 ms (2.2 GB/s) and copy no samples. The
-durable put takes 18 to 30 ms, of which 10 to 21 are kernel time. A first run into a fresh store
-managed only 170 to 200 MB/s from end to end (190 to 240 for each second of CPU); the parts, timed
-apart, add up to 480 to 820 MB/s for each second of CPU. The put is the limit either way.
+durable put takes 18 to 30 ms, of which 10 to 21 are kernel time. From end to end, one thread
+accepted 169, 201, 328, 383 and 269 MB/s in five runs, or 191, 235, 448, 537 and 341 MB for each
+second of CPU. The aim of 500 MB/s a core is mostly missed, and the kernel's share of the put is the
+largest cost. Direct I/O has not been tried.
 
 ## Sealing
 

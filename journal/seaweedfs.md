@@ -19,3 +19,5 @@ Each was found by a test or a trace, and each had looked fine until then.
 
 One client on loopback, 8 MB objects, one at a time: 72 MB/s put and 290 MB/s get. With the filers'
 etcd paused or dead, gets and listings timed out, rather than reporting objects as absent.
+With one of three volume servers paused, two gets were unaffected and a third failed after 40 s.
+With three masters, each killed in turn, the next put took 20 s, 0.01 s and 20 s.
