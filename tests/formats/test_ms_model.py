@@ -186,3 +186,19 @@ def test_ctrl_c_between_the_two_renames_keeps_the_earlier_model(tmp_path, monkey
     with pytest.raises(KeyboardInterrupt):
         write_model_column(path, predictions(path, gain=2))
     assert_model(path, [PLAIN], [1])
+
+
+def test_a_reference_to_another_set_is_read_but_not_written(tmp_path):
+    with table(str(build(tmp_path / "a.ms")), ack=False) as main:
+        main.selectrows(np.arange(10, 60)).copy(str(tmp_path / "part.ms")).close()
+    predicted = predictions(tmp_path / "part.ms")
+    assert sum(values.size for _, values in predicted) == 50 * 6
+    with pytest.raises(BadInputError, match="deep copy"):
+        write_model_column(tmp_path / "part.ms", predicted)
+
+
+def test_a_set_is_written_through_a_relative_link(tmp_path, monkeypatch):
+    (tmp_path / "link.ms").symlink_to(build(tmp_path / "a.ms"))
+    monkeypatch.chdir(tmp_path)
+    write_model_column("link.ms/", predictions("link.ms/"))
+    assert_model(tmp_path / "a.ms", [PLAIN], [1])

@@ -1,5 +1,7 @@
 """FITS images with WSClean's header, written and read a piece at a time."""
 
+from __future__ import annotations
+
 import math
 import os
 import warnings
@@ -7,18 +9,19 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import numpy as np
-from astropy.coordinates import angular_separation
 from astropy.io import fits
 from astropy.utils.exceptions import AstropyWarning
-from astropy.wcs import WCS
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.output import Piece, atomic_output, covering
 from skyfacet.sky import ImageGeometry, Pointing
+
+if TYPE_CHECKING:  # slow to import, and not needed for writing
+    from astropy.wcs import WCS
 
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
@@ -81,6 +84,8 @@ class FitsModel:
     """A model image whose header and pixels have all been checked. Pixels are taken as Jy."""
 
     def __init__(self, path: str | Path) -> None:
+        from astropy.wcs import WCS
+
         self.path = Path(path)
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
             size, wcs = self._size(hdu.shape), WCS(hdu.header)
@@ -93,6 +98,8 @@ class FitsModel:
             self._check_pixels()
 
     def check_pointing(self, pointing: Pointing) -> None:
+        from astropy.coordinates import angular_separation
+
         wanted = pointing.right_ascension, pointing.declination
         if angular_separation(*self._centre, *wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
             raise self._refusal(

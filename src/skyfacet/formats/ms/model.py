@@ -96,6 +96,10 @@ class _Target:
     """The Measurement Set that takes the model. The samples' rows say which field is meant."""
 
     def __init__(self, main: Table) -> None:
+        if main.partnames() != [main.name()]:
+            raise BadInputError(
+                f"{main.name()} only refers to other Measurement Sets: write to a deep copy of it."
+            )
         self._main = main
         used = (np.unique(read_column(main, "DATA_DESC_ID", span)) for span in segments(main))
         self._windows = {key: read_window(main, key) for key in set(np.hstack([*used]).tolist())}

@@ -55,9 +55,10 @@ class Selection:
         """Refuse cells of the wrong shape, and data that have no coordinates."""
         shape = self.windows[description].cell_shape
         ends = select(main, rows[[0, -1]])
-        spectra = ["WEIGHT_SPECTRUM"] if filled(ends, "WEIGHT_SPECTRUM").all() else []
-        for name in (self.column, "FLAG", *spectra):
-            if not filled(ends, name).all() or ends.getcol(name).shape[1:] != shape:
+        weights = "WEIGHT_SPECTRUM" if filled(ends, "WEIGHT_SPECTRUM").all() else "WEIGHT"
+        for name in (self.column, "FLAG", weights):
+            wanted = shape[1:] if name == "WEIGHT" else shape
+            if not filled(ends, name).all() or ends.getcol(name).shape[1:] != wanted:
                 raise BadInputError(
                     f"{name} in {main.name()} is empty, or does not have its window's "
                     f"{shape[0]} channels and {shape[1]} correlations: fill or repair it."

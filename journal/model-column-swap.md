@@ -1,0 +1,31 @@
+# Writing MODEL_DATA so that a crash cannot pass for success
+
+Predicted chunks are scattered rows of one band, a column is whole rows in order, and casacore has
+no transactions.
+
+**Order.** Writing each chunk in place would touch nearly every tile of its block once per chunk, so
+I did not try it. Chunks are instead appended to one scratch file for each slab of 2^24 samples, and
+each slab is assembled in memory and written once. This takes chunks in any order, however they were
+cut, and checks all their coordinates before the table is touched. It exported 6.4e7 visibilities at
+7.1 million a second (230 MB/s of column), fsync included; the largest part is `putcol`.
+
+**Identity.** Comparing fingerprints would refuse a set that was reflagged since the ingest, and one
+written from a simulation that was ingested directly. Comparing each chunk's rows, uvw and
+frequencies refuses exactly the sets for which the prediction is wrong.
+
+**Commit.** The column is filled under a temporary name. Both renames, old out and new in, reach the
+disk in one flush, and casacore replaces `table.dat` by a new file rather than rewriting it. Tests
+send SIGKILL at eight points and then export again.
+
+**Deleting the old column** is the weak step: casacore unlinks its files first and rewrites
+`table.dat` at the next flush. With the files held elsewhere, so that unlinking is quick, the gap was
+4.5 ms for a 2 GB column. That is short, but the set may be someone's only copy. So the files are
+hard-linked into `skyfacet.undo` beforehand, and the next export puts them back if `table.dat` has
+not moved on.
+
+**Locks.** I first took a user lock with a few attempts. The first export then failed for want of
+a lock: `selectrows` had silently released it. A permanent lock survives, and is refused at once
+rather than waited for.
+
+**Mixed shapes** cost casacore time for every `putcol`. For a million alternating rows, writing
+took 13 s in pieces of 4,096 rows. I guessed that smaller pieces would help; 1,024 took 25 s.
