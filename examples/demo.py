@@ -65,7 +65,7 @@ def major_cycle(simulation: Simulation, sky: np.ndarray, output: Path) -> np.nda
     with (
         tempfile.TemporaryDirectory(prefix="skyfacet-") as home,
         temporary_cluster(Path(home), nodes=2, cores_per_node=cores),
-        Client(home=home, token=Path(home, "token").read_text()) as client,
+        Client(home=home) as client,
     ):
         say(f"Simulating and ingesting {simulation.visibilities:,} visibilities")
         client.simulate(PRESET, "demo", seed=SEED)
@@ -100,7 +100,7 @@ def draw(image: np.ndarray, wcs: WCS, chunks: list[Chunk], true_image: np.ndarra
     peak = image.max()
 
     sky = figure.add_subplot(panels[:, 0], projection=wcs, title="The dirty image")
-    stretch = AsinhNorm(0.08 * peak, vmin=np.percentile(image, 30), vmax=0.8 * peak)
+    stretch = AsinhNorm(0.08 * peak, vmin=np.percentile(image, 30), vmax=0.6 * peak)
     sky.imshow(image, cmap="inferno", norm=stretch)
     sky.set(xlabel="Right ascension", ylabel="Declination")
 

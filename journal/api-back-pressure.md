@@ -27,6 +27,15 @@ I expected the event loop to be the cost. In a profile, about half of the sample
 store's write of the file, a seventh in the event loop, and under a tenth each in checksums and in
 checking values. A body is hashed for the wire and again for the store; that was not worth merging.
 
+**Status needs only the catalog.** It first read a complete run's off-grid count from the manifest,
+so a slow store could have held every status thread. The count is now copied into the run's record.
+
+**Start-up.** A tiny `invert -o` from the command line took 2.2 s, of which the run was 0.25 s.
+Importing astropy's WCS, which writing FITS does not need, took 0.43 s, and the interpreter took
+0.38 s to exit. Without the import, and with `gc.freeze()` before exit, it takes 1.2 to 1.8 s on the
+busy machine, and 1.0 to 1.3 s with no file to write. A `predict` from FITS, which does need WCS,
+takes 1.8 to 2.4 s.
+
 **A wrong turn.** `defer_build` on the pydantic models, meant to speed the command's start, made
 FastAPI warn on standard error about each request body, which would have spoilt the one-sentence
 errors of a command that serves the API to itself. It was removed.

@@ -205,9 +205,7 @@ class RunStatus(Answer):
     warnings: list[str]
     statistics: dict[str, float]
     live: LiveInfo | None = None
-    off_grid: int | None = Field(
-        default=None, description="Once complete; not given in a list of runs."
-    )
+    off_grid: int | None = Field(description="Visibilities left out; known once complete.")
     seconds: float | None = Field(default=None, description="From submit to complete.")
     visibilities_per_second: float | None = None
 

@@ -2,6 +2,8 @@
 
 import json
 import re
+import signal
+import time
 
 import numpy as np
 import psutil
@@ -17,7 +19,7 @@ from skyfacet.cluster.processes import in_use
 from skyfacet.storage.store import checksum
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell, finish
-from tests.support.service import SIMULATION, SMALL
+from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
 
 SIZE, PIXEL = SIMULATION.image.size, SIMULATION.image.pixel
 SIMULATE = "simulate standin --seed 1 " + " ".join(f"--set {k}={v}" for k, v in SMALL.items())
@@ -114,3 +116,19 @@ def test_commands_with_no_service_start_their_own(tmp_path):
     for name in "abc":
         assert reference.error(pixels(tmp_path / f"{name}.fits"), expected_image()) <= 1e-6
     assert not in_use(home)
+
+
+def test_ctrl_c_leaves_no_sender_behind_and_the_ingest_resumes(tmp_path):
+    line = "simulate standin --name obs --set dumps=1 --processes 2"
+    with running_service(tmp_path) as service:
+        shell = Shell(tmp_path, tmp_path, SKYFACET_URL=service.url, SKYFACET_TOKEN=TOKEN)
+        command = shell.start(line)
+        while command.poll() is None and not service.catalog.scan("chunks/"):
+            time.sleep(0.01)
+        command.send_signal(signal.SIGINT)
+        _, errors = command.communicate()  # returns only when no child holds the pipes
+        assert (command.returncode, errors) == (130, "")
+        assert service.client.observation("obs").state == "open"
+        assert service.client.received("obs")
+        shell.run(line)
+        assert service.client.observation("obs").accepted.visibilities == 19900 * 1600

@@ -1,5 +1,7 @@
 """The `skyfacet` command. NumPy, astropy and the server load only in commands that use them."""
 
+import gc
+import os
 import signal
 import sys
 from collections.abc import Callable
@@ -36,6 +38,7 @@ def main() -> None:
     """Run a command. Whatever a user can put right ends in one sentence, with no traceback."""
     # Unwind on SIGTERM as on Ctrl-C, so that a cluster started for the command is stopped.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # commands work in processes instead
     try:
         sys.exit(app(sys.argv[1:] or ["--help"], prog_name="skyfacet", standalone_mode=False))
     except typer.TyperException as error:
@@ -46,6 +49,8 @@ def main() -> None:
         _fail(str(explain(error.errors())), 1)
     except OSError as error:
         _fail(f"Could not use {error.filename or 'a file'}: {error.strerror or error}.", 1)
+    finally:
+        gc.freeze()  # or collecting astropy's modules delays the exit by a third of a second
 
 
 def _fail(sentence: str, code: int) -> None:

@@ -87,8 +87,7 @@ def activity(status: RunStatus) -> str:
 def outcome(status: RunStatus) -> str:
     """What a complete run did."""
     text = f"Run {status.id} is complete: {status.visibilities:,} visibilities"
-    if status.off_grid is not None:
-        text += f" ({status.off_grid:,} off the grid)"
+    text += f" ({status.off_grid or 0:,} off the grid)"
     if status.seconds:
         text += f" in {status.seconds:.1f} s, {status.visibilities_per_second:.3g} visibilities/s"
     return f"{text}."

@@ -34,13 +34,6 @@ def default_home() -> Path:
     return Path(os.environ.get("SKYFACET_HOME") or "~/.skyfacet").expanduser().absolute()
 
 
-def find_token(home: Path) -> str:
-    try:
-        return (os.environ.get("SKYFACET_TOKEN") or (home / "token").read_text()).strip()
-    except FileNotFoundError:
-        raise UnauthorisedError("Set SKYFACET_TOKEN to the cluster's token.") from None
-
-
 @dataclass(frozen=True)
 class LocalCluster:
     """A locator that reads the cluster's home afresh, because a restart may change the ports."""
@@ -51,18 +44,21 @@ class LocalCluster:
     def __call__(self) -> Address:
         try:
             urls = json.loads((self.home / "cluster.json").read_text())["urls"]
+            token = self.token or (self.home / "token").read_text().strip()
         except FileNotFoundError:
             raise UnavailableError(
                 f"No cluster is running in {self.home}: "
                 "start one with `skyfacet up`, or set SKYFACET_URL."
             ) from None
-        return Address(tuple(urls), self.token or find_token(self.home))
+        return Address(tuple(urls), token)
 
 
 def locator(url: str | None, token: str | None, home: Path | None) -> Locator:
     """What is given comes first, then SKYFACET_URL, then the cluster in SKYFACET_HOME."""
     url = url or (None if home else os.environ.get("SKYFACET_URL"))
-    home = home or default_home()
-    if url:
-        return Address(parse_urls(url), token or find_token(home))
-    return LocalCluster(home, token)
+    if not url:
+        return LocalCluster(home or default_home(), token)
+    token = token or os.environ.get("SKYFACET_TOKEN", "").strip()
+    if not token:
+        raise UnauthorisedError(f"Set SKYFACET_TOKEN to the token of the cluster at {url}.")
+    return Address(parse_urls(url), token)

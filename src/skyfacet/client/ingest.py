@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import lru_cache, partial
 
 import psutil
+from threadpoolctl import threadpool_limits
 
 from skyfacet.chunks import Chunk
 from skyfacet.client.address import Locator
@@ -124,7 +125,8 @@ def _send(api: Api, observation: ObservationInfo, job: tuple[Batch, set[int]]) -
 def _send_apart(
     locate: Locator, patience: float, observation: ObservationInfo, job: tuple[Batch, set[int]]
 ) -> int:
-    return _send(_api_of_this_process(locate, patience), observation, job)
+    with threadpool_limits(1):
+        return _send(_api_of_this_process(locate, patience), observation, job)
 
 
 @lru_cache(maxsize=1)

@@ -5,12 +5,10 @@ from typing import Annotated
 
 from fastapi import APIRouter, Body
 
-from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.schemas import Identifier, NewInvert, NewPredict, PlanRequest, RunStatus
 from skyfacet.service import admission
-from skyfacet.service.context import Context, Shared
+from skyfacet.service.context import Shared
 from skyfacet.service.views import run_status
-from skyfacet.storage.records import Manifest, Run
 from skyfacet.storage.runs import ACTIVE
 
 router = APIRouter(tags=["runs"])
@@ -44,20 +42,11 @@ def list_runs(context: Shared) -> list[RunStatus]:
 
 @router.get("/runs/{id}")
 def get_run(context: Shared, id: Identifier) -> RunStatus:
+    """Answered from the catalog alone, whatever ails the store."""
     run = context.runs.get(id)
-    if run.state == "complete":
-        return run_status(run, manifest=_manifest_if_at_hand(context, run))
     return run_status(run, context.runs.live(id) if run.state in ACTIVE else None)
 
 
 @router.post("/runs/{id}/cancel")
 def cancel_run(context: Shared, id: Identifier) -> RunStatus:
     return run_status(context.runs.cancel(id))
-
-
-def _manifest_if_at_hand(context: Context, run: Run) -> Manifest | None:
-    """A run's state is the catalog's to tell, whatever ails the store."""
-    try:
-        return context.runs.manifest(run)
-    except (UnavailableError, DamagedError):
-        return None

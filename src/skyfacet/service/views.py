@@ -33,14 +33,13 @@ def manifest_info(manifest: Manifest) -> ManifestInfo:
     )
 
 
-def run_status(run: Run, live: Live | None = None, manifest: Manifest | None = None) -> RunStatus:
+def run_status(run: Run, live: Live | None = None) -> RunStatus:
     accepted = run.observation.accepted
     fields = vars(run) | {
         "observation": run.observation.name,
         "chunks": accepted.chunks,
         "visibilities": accepted.visibilities,
         "live": live,
-        "off_grid": manifest.counted[0].off_grid if manifest else None,
     }
     # The two times come from two nodes' clocks, which may disagree.
     if run.state == "complete" and run.finished is not None and run.finished > run.submitted:

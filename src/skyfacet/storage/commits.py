@@ -107,9 +107,14 @@ class FencedRun:
         return ref
 
     def complete(self, manifest: Ref, statistics: dict[str, float]) -> None:
+        counted = self._runs.manifest(replace(self.run, manifest=manifest)).counted[0]
         self._commit(
             lambda run: replace(
-                ended(run, "complete"), progress=1.0, manifest=manifest, statistics=statistics
+                ended(run, "complete"),
+                progress=1.0,
+                manifest=manifest,
+                statistics=statistics,
+                off_grid=counted.off_grid,
             )
         )
 

@@ -140,6 +140,7 @@ class Run:
     error: str | None = None
     warnings: tuple[str, ...] = ()
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory
+    off_grid: int | None = None  # from the manifest, so that a status never needs the store
 
 
 @dataclass(frozen=True)
