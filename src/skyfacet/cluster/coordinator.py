@@ -118,7 +118,10 @@ class Coordinator:
             ended = await persist(self._runs.unswept)
             await asyncio.sleep(SWEEP_SECONDS)
             for id in ended:
-                await persist(self._runs.sweep, id)
+                try:
+                    await persist(self._runs.sweep, id)
+                except (SkyfacetError, OSError):
+                    log.exception("Run %s was not swept", id)
 
     # The life of a run
 

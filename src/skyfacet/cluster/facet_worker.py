@@ -5,6 +5,7 @@ In a predict the gridders pull contributions from it.
 """
 
 import logging
+import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -52,7 +53,7 @@ class _State:
     credit: Budget
     facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
-    pullers: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS, "pull"))
+    threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     deliveries: SimpleQueue[Delivery] = field(default_factory=SimpleQueue)
 
 
@@ -85,7 +86,7 @@ class FacetWorker(Actor[_State]):
         """Start on these offers, and report on all, new or earlier, that have been dealt with."""
         state = self._state(job)
         for offer in offers:
-            state.pullers.submit(self._take, state, offer)
+            state.threads.submit(self._take, state, offer)
         deliveries = []
         with suppress(Empty):
             deliveries.append(state.deliveries.get(timeout=POLL_SECONDS))
@@ -129,6 +130,14 @@ class FacetWorker(Actor[_State]):
         pixels = read_region(self._store, model, *job.layout.facet_region(incarnation.facet))
         facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots)
         state.models[incarnation] = facet, threading.Lock()
+        state.threads.submit(self._prepare, job, incarnation)
+
+    def _prepare(self, job: Job, incarnation: Incarnation) -> None:
+        """Unfold the first w-planes while the gridders are still sorting their first units."""
+        for plane in range(min(job.slots, job.layout.plane_count)):
+            model, lock = _resident(self._state(job.id).models, incarnation)
+            with lock:
+                model.prepare(plane)
 
     @ray.method(concurrency_group="serve")
     def extract(
@@ -136,7 +145,7 @@ class FacetWorker(Actor[_State]):
     ) -> dict[int, list[NDArray[np.complex128]]]:
         """Each facet's contribution to each of the subgrids."""
         contributions = {}
-        for incarnation in facets:
+        for incarnation in _shuffled(facets):
             model, lock = _resident(self._state(job).models, incarnation)
             with lock:
                 contributions[incarnation.facet] = model.extract(subgrids)
@@ -147,6 +156,11 @@ def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:
     if (facet := facets.get(incarnation)) is None:
         raise GoneError
     return facet
+
+
+def _shuffled(facets: list[T]) -> list[T]:
+    """Threads that all took facets in one order would queue behind whichever is at an FFT."""
+    return random.sample(facets, len(facets))
 
 
 def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
@@ -165,7 +179,7 @@ def _apply(
     state: _State, delivery: Delivery, group: list[Incarnation], pieces: list[Piece]
 ) -> None:
     subgrids = [subgrid for piece in pieces for subgrid in piece.subgrids]
-    for index, incarnation in enumerate(group):
+    for index, incarnation in _shuffled(list(enumerate(group))):
         if facet := state.facets.get(incarnation):
             contributions = [each[index] for piece in pieces for each in piece.contributions]
             try:

@@ -142,7 +142,7 @@ class Fleet:
     def _retire(self, worker: Worker, reason: str) -> None:
         if (member := self._members.pop(worker, None)) is None:
             return
-        log.warning("Retiring %s: %s", worker.name, reason)
+        log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
         self.gridders.discard(worker)
         self.facet_workers.discard(worker)
         self._on_loss(worker)
@@ -156,7 +156,7 @@ class Fleet:
         while raylet in self._raylets:
             worker = Worker(f"{node}/{role.__name__}/{secrets.token_hex(4)}", node, memory)
             if role is FacetWorker:
-                self._expected[node] = self._clock.now()
+                self._expected.setdefault(node, self._clock.now())
             try:
                 handle = await asyncio.to_thread(self._create, role, worker, raylet)
             except RayError:

@@ -183,6 +183,7 @@ class InvertSchedule(Schedule):
         if not self.facets.is_current(incarnation):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
+        del self._facet_failures[incarnation.facet]  # it has got further, so they were passing
         return Checkpoint(ref, int(ledger.sum()), float(self._shares[ledger].sum()))
 
     def saved(self, incarnation: Incarnation, now: float) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Generic, ParamSpec, TypeVar
@@ -21,7 +21,7 @@ from skyfacet.cluster.decisions.schedule import (
 from skyfacet.cluster.fleet import Clock, Fleet, WorkerLostError
 from skyfacet.cluster.messages import GoneError, Incarnation, Job, Worker, explain
 from skyfacet.cluster.passes.report import Report
-from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
+from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest
 
@@ -43,11 +43,18 @@ class FacetError(Exception):
     """A facet worker raised something unexpected, which is the cause of this."""
 
 
+async def _twice(step: Callable[[], Awaitable[T]]) -> T:
+    """Damage is believed only when seen twice: an object may have been spoilt on its way."""
+    with suppress(DamagedError):
+        return await step()
+    return await step()
+
+
 async def persist(step: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
     """Run a step on the store or catalog, off the loop, again and again through any outage."""
     while True:
         try:
-            return await asyncio.to_thread(step, *args, **kwargs)
+            return await _twice(lambda: asyncio.to_thread(step, *args, **kwargs))
         except UnavailableError as error:
             log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
             await asyncio.sleep(error.retry_after)
@@ -190,7 +197,7 @@ class Pass(ABC, Generic[S]):
         size = self.schedule.plan.facet_bytes * len(self.schedule.facets.on(host))
         seconds = PATIENCE + size / SLOWEST_STORE
         try:
-            return await self._fleet.call(host, method, *arguments, seconds=seconds)
+            return await _twice(lambda: self._fleet.call(host, method, *arguments, seconds=seconds))
         except (WorkerLostError, GoneError, UnavailableError, BadInputError):
             raise
         except Exception as error:

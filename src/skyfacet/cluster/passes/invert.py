@@ -13,9 +13,6 @@ from skyfacet.planning import Plan
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Checkpoint, Manifest, StoredImage
 
-READS = 2
-"""Of a checkpoint before it is called damaged: the first may have been spoilt on the way."""
-
 
 class InvertPass(Pass[InvertSchedule]):
     def __init__(self, context: Context, fenced: FencedRun, plan: Plan) -> None:
@@ -64,16 +61,14 @@ class InvertPass(Pass[InvertSchedule]):
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
-        for _ in range(READS if checkpoint else 0):
-            try:
-                return await self._restore(incarnation, checkpoint)
-            except FacetError as error:
-                if not isinstance(error.__cause__, DamagedError):
-                    raise
-        if checkpoint:
+        try:
+            await self._restore(incarnation, checkpoint)
+        except FacetError as error:
+            if not (checkpoint and isinstance(error.__cause__, DamagedError)):
+                raise
             async with self._committing:
                 await persist(self._fenced.discard_checkpoint, checkpoint.ref)
-        return await self._restore(incarnation, None)
+            await self._restore(incarnation, None)
 
     async def _restore(self, incarnation: Incarnation, checkpoint: Checkpoint | None) -> None:
         ref = checkpoint.ref if checkpoint else None

@@ -1,0 +1,346 @@
+"""A state machine over ledgers, checkpoints and epochs.
+
+The schedule, the facets, the commits, the store and the catalog are the real ones. In place of
+Ray and the event loop, each activity is a generator that stops at every message and commit, and
+Hypothesis chooses which goes next and what goes wrong in between.
+"""
+
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import cache, partial
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+from hypothesis import HealthCheck, settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
+
+from skyfacet.chunks import Tally
+from skyfacet.cluster.decisions.dispatch import choose
+from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
+from skyfacet.cluster.decisions.placement import place
+from skyfacet.cluster.decisions.schedule import Attempt, Fail, Load, Release
+from skyfacet.cluster.messages import Delivery, Gridded, Incarnation, Job, Offer, Worker
+from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.checkpoints import read_checkpoint
+from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError
+from skyfacet.storage.records import Manifest, StoredImage
+from skyfacet.storage.runs import Runs
+from skyfacet.transform import FacetAccumulator, InvertUnit, cut_contributions
+from tests.support.plans import GIB, TINY, new_epoch, observe, plan_of, simulation_of
+
+FACETS, UNITS = 4, 6
+PLAN = plan_of(TINY, UNITS, FACETS)
+Activity = Iterator[None]
+picks = st.integers(0, 10_000)
+
+
+@cache
+def gridded(unit: int, facet: int) -> tuple[Tally, list, list]:
+    made = InvertUnit(PLAN.layout, map(simulation_of(TINY).chunk, PLAN.unit(unit).tolist()))
+    cuts = [
+        cut_contributions(PLAN.layout, subgrid, made.grid(index), [facet])[0]
+        for index, subgrid in enumerate(made.subgrids)
+    ]
+    return made.tally, made.subgrids, cuts
+
+
+@cache
+def summed(facet: int, units: tuple[int, ...]) -> FacetAccumulator:
+    """The facet with each of these units exactly once."""
+    accumulator = FacetAccumulator(PLAN.layout, facet, PLAN.slots)
+    for unit in units:
+        accumulator.add(*gridded(unit, facet)[1:])
+    return accumulator
+
+
+def assert_close(out: np.ndarray, expected: np.ndarray) -> None:
+    assert np.abs(out - expected).max() <= 1e-6 * np.abs(expected).max()
+
+
+class DoubtfulCatalog:
+    """Can lose the answer to a commit, before or after the real catalog has seen it."""
+
+    def __init__(self, url: str) -> None:
+        self.real = open_catalog(url)
+        self.get, self.scan = self.real.get, self.real.scan
+        self.doubts: list[str] = []
+        self.delayed: list[Callable[[], object]] = []
+
+    def commit(self, *arguments):
+        commit = partial(self.real.commit, *arguments)
+        if not self.doubts:
+            return commit()
+        if self.doubts.pop() == "landed":
+            commit()
+        else:
+            self.delayed.append(commit)
+        raise UnavailableError("No answer.")
+
+
+class Epoch:
+    """A coordinator with its workers. Those that it has given up carry on as zombies."""
+
+    def __init__(self, runs: Runs) -> None:
+        self.runs = runs
+        self.fenced = FencedRun(runs, runs.get("run"), new_epoch(runs.catalog.real))
+        self.now = 0.0
+        self.names = count()
+        self.gridders = [self.worker() for _ in range(2)]
+        self.hosts = [self.worker() for _ in range(2)]
+        self.facets: dict[Incarnation, ResidentFacet] = {}
+        self.outbox: set[int] = set()
+        self.schedule: InvertSchedule | None = None
+        self.committing = False
+        self.activities: list[Activity] = [self.start()]
+
+    def worker(self) -> Worker:
+        name = str(next(self.names))
+        return Worker(name, name, 4 * GIB)
+
+    def step(self, pick: int) -> None:
+        self.now += 0.05
+        if self.activities:
+            activity = self.activities.pop(pick % len(self.activities))
+            with suppress(StopIteration, DeposedError, RunEndedError):
+                next(activity)
+                self.activities.append(activity)
+        if schedule := self.schedule:
+            schedule.tick(self.now)
+            schedule.place(place(schedule.demand(self.now), (), self.hosts))
+            for gridder in self.gridders:
+                if choice := choose(gridder, [schedule], len(self.gridders), self.now):
+                    self.activities.append(self.grid(schedule.begin(choice[1], gridder, self.now)))
+            while schedule.actions:
+                self.perform(schedule.actions.popleft())
+
+    def perform(self, action: object) -> None:
+        match action:
+            case Load(incarnation):
+                self.activities.append(self.load(incarnation))
+            case Collect(host):
+                self.activities.append(self.collect(host))
+            case Save(incarnation):
+                self.activities.append(self.save(incarnation))
+            case Finish(incarnation):
+                self.activities.append(self.finish(incarnation))
+            case Release(attempt):
+                self.outbox.discard(attempt.id)
+            case Fail(reason):
+                raise AssertionError(f"Outside faults failed the run: {reason}")
+
+    def commit(self, step: Callable, *arguments: object):
+        """Make a commit, as often as it takes for its outcome to be certain."""
+        while True:
+            with suppress(UnavailableError):
+                return step(*arguments)
+            self.committing = True
+            yield
+            self.committing = False
+
+    def turn(self) -> Activity:
+        while self.committing:
+            yield
+
+    def start(self) -> Activity:
+        yield from self.commit(self.fenced.start)
+        run = self.fenced.run
+        self.job = Job("job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0)
+        self.schedule = InvertSchedule(PLAN, run.checkpoints, 0.1, self.now)
+
+    def grid(self, attempt: Attempt) -> Activity:
+        self.outbox.add(attempt.id)
+        yield
+        self.schedule.gridded(attempt, Gridded(PLAN.unit_image_bytes, 1, 1, 1, 0.0), self.now)
+
+    def collect(self, host: Worker) -> Activity:
+        while self.schedule.backlog[host]:
+            self.activities += [self.take(host, each) for each in self.schedule.take_offers(host)]
+            yield
+
+    def take(self, host: Worker, offer: Offer) -> Activity:
+        delivery = Delivery(offer)
+        for incarnation in offer.facets:
+            if offer.gridding in self.outbox:
+                self.apply(offer.unit, incarnation)
+                delivery.applied.append(incarnation)
+                yield
+        if host in self.hosts:
+            self.schedule.delivered(host, delivery, self.now)
+
+    def apply(self, unit: int, incarnation: Incarnation) -> None:
+        self.facets[incarnation].apply(unit, *gridded(unit, incarnation.facet))
+
+    def load(self, incarnation: Incarnation) -> Activity:
+        yield from self.turn()
+        named = self.fenced.run.checkpoints.get(incarnation.facet)
+        yield
+        restore = partial(ResidentFacet, self.runs.store, self.job, incarnation.facet)
+        try:
+            facet = restore(named.ref if named else None)
+        except DamagedError:
+            yield from self.turn()
+            yield from self.commit(self.fenced.discard_checkpoint, named.ref)
+            facet = restore(None)
+        self.facets[incarnation], ledger = facet, facet.ledger.units.copy()
+        yield
+        self.schedule.loaded(incarnation, ledger)
+
+    def save(self, incarnation: Incarnation) -> Activity:
+        ref, ledger = self.facets[incarnation].save()
+        yield
+        yield from self.turn()
+        garbage = [ref]
+        if checkpoint := self.schedule.checkpoint(incarnation, ref, ledger):
+            arguments = incarnation.facet, checkpoint, FACETS
+            garbage = yield from self.commit(self.fenced.name_checkpoint, *arguments)
+        yield
+        self.fenced.delete(garbage)
+        self.schedule.saved(incarnation, self.now)
+
+    def finish(self, incarnation: Incarnation) -> Activity:
+        tile, tally = self.facets[incarnation].finish()
+        yield
+        self.schedule.finished(incarnation, tile, tally)
+        if self.schedule.done:
+            observation, layout = self.fenced.run.observation, PLAN.layout
+            tiles, tallies = zip(*map(self.schedule.tiles.get, range(FACETS)), strict=True)
+            size = layout.facet_size
+            image = StoredImage(layout.image, observation.pointing, size, "float32", tiles)
+            manifest = self.fenced.write_manifest(Manifest(observation.accepted, tallies, image))
+            yield
+            yield from self.commit(self.fenced.complete, manifest, {})
+
+    def lose(self, pick: int) -> None:
+        workers = self.gridders if pick % 2 else self.hosts
+        lost = workers.pop(pick // 2 % len(workers))
+        workers.append(self.worker())
+        if self.schedule:
+            self.schedule.worker_lost(lost, self.now)
+            self.schedule.suspicion.outside_fault()
+
+
+class ExactlyOnce(RuleBasedStateMachine):
+    def __init__(self) -> None:
+        super().__init__()
+        self.folder = Path(tempfile.mkdtemp())
+        self.catalog = DoubtfulCatalog(f"sqlite:///{self.folder}/catalog.sqlite")
+        self.store = open_store(str(self.folder / "store"))
+        self.runs = Runs(self.catalog, self.store)
+        observation = observe(self.catalog, self.store)
+        self.seen = self.runs.submit("run", "tester", "invert", observation, PLAN, 0.1)
+        self.epochs = [Epoch(self.runs)]
+        self.damaged: set[str] = set()
+
+    @rule(order=st.lists(picks, min_size=8, max_size=30))
+    def work(self, order: list[int]) -> None:
+        for pick in order:
+            self.epochs[-1].step(pick)
+
+    @precondition(lambda self: len(self.epochs) > 1)
+    @rule(which=picks, order=st.lists(picks, min_size=8, max_size=30))
+    def deposed_coordinator_works(self, which: int, order: list[int]) -> None:
+        before = self.runs.versioned("run")
+        for pick in order:
+            self.epochs[which % (len(self.epochs) - 1)].step(pick)
+        assert self.runs.versioned("run") == before
+
+    @precondition(lambda self: len(self.epochs) < 4 and self.epochs[-1].now > 1)
+    @rule()
+    def change_leader(self) -> None:
+        self.epochs.append(Epoch(self.runs))
+
+    @rule(pick=picks)
+    def lose_worker(self, pick: int) -> None:
+        self.epochs[-1].lose(pick)
+
+    @precondition(lambda self: self.epochs[-1].schedule)
+    @rule(pick=picks)
+    def move_facets(self, pick: int) -> None:
+        epoch = self.epochs[-1]
+        if not epoch.schedule.facets.away:
+            epoch.schedule.move(epoch.hosts[pick % 2], epoch.now)
+
+    @precondition(lambda self: self.epochs[-1].facets)
+    @rule(pick=picks)
+    def deliver_again(self, pick: int) -> None:
+        epoch = self.epochs[-1]
+        incarnation = list(epoch.facets)[pick % len(epoch.facets)]
+        for unit in np.flatnonzero(epoch.facets[incarnation].ledger.units).tolist():
+            epoch.apply(unit, incarnation)
+
+    @rule(fate=st.sampled_from(["landed", "delayed"]))
+    def lose_an_answer(self, fate: str) -> None:
+        self.catalog.doubts.append(fate)
+
+    @precondition(lambda self: self.catalog.delayed)
+    @rule()
+    def land_a_delayed_commit(self) -> None:
+        self.catalog.delayed.pop(0)()
+
+    @precondition(lambda self: self.seen.checkpoints)
+    @rule(pick=picks)
+    def damage_a_checkpoint(self, pick: int) -> None:
+        named = list(self.seen.checkpoints.values())
+        key = named[pick % len(named)].ref.key
+        self.damaged.add(key)
+        (self.folder / "store" / key).write_bytes(b"rot")
+
+    @precondition(lambda self: self.seen.state == "running" and self.seen.progress > 0.6)
+    @rule()
+    def cancel(self) -> None:
+        Runs(self.catalog.real, self.store).cancel("run")
+
+    @invariant()
+    def progress_is_durable_and_never_falls(self) -> None:
+        before, run = self.seen, self.runs.get("run")
+        self.seen = run
+        assert run.progress >= before.progress
+        assert (run.progress == 1) == (run.state == "complete")
+        if before.finished:
+            assert run == before
+        durable = 0.0
+        for facet, checkpoint in run.checkpoints.items():
+            if checkpoint.ref.key not in self.damaged:
+                ledger, pixels = read_checkpoint(self.store, checkpoint.ref)
+                units = tuple(np.flatnonzero(ledger.units).tolist())
+                assert_close(pixels, summed(facet, units).fold())
+                assert ledger.tally == sum((gridded(unit, facet)[0] for unit in units), Tally())
+                durable += len(units) / UNITS / FACETS
+        if not (self.damaged or run.finished):
+            assert run.progress <= durable + 1e-12
+        assert all(any(key in warning for key in self.damaged) for warning in run.warnings)
+
+    def teardown(self) -> None:
+        try:
+            self.completes_once_faults_stop()
+        finally:
+            shutil.rmtree(self.folder)
+
+    def completes_once_faults_stop(self) -> None:
+        for _ in range(5000):
+            if self.runs.get("run").finished:
+                break
+            self.epochs[-1].step(0)
+        self.catalog.doubts.clear()
+        self.progress_is_durable_and_never_falls()
+        self.runs.sweep("run")
+        assert not [key for key in self.store.keys("runs/") if "checkpoints" in key]
+        if self.seen.state != "cancelled":
+            assert self.runs.verify(self.seen) == []
+            manifest = self.runs.manifest(self.seen)
+            weight = float(manifest.counted[0].gridded_weight)
+            for facet, tile in enumerate(manifest.image.tiles):
+                expected = summed(facet, tuple(range(UNITS))).finish(weight)
+                assert_close(np.frombuffer(self.store.get(tile.key), "<f4"), expected.ravel())
+
+
+TestExactlyOnce = ExactlyOnce.TestCase
+TestExactlyOnce.settings = settings(
+    max_examples=60, stateful_step_count=50, deadline=None, suppress_health_check=list(HealthCheck)
+)

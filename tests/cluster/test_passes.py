@@ -1,0 +1,230 @@
+"""Whole passes on a real cluster, with faults, checked against the independent reference."""
+
+import signal
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import cache
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.planning import Plan
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.images import read_region, write_tile
+from skyfacet.storage.observations import Observations
+from skyfacet.storage.records import Observation, Recipe, Run, StoredImage
+from skyfacet.storage.runs import Runs
+from tests.support.clusters import LocalCluster, local_cluster, signal_all, tree, wait_for
+from tests.support.plans import TINY, observe, plan_of, simulation_of
+
+LONG = Recipe("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
+WHOLE = slice(None)
+_ids = count()
+
+
+class Service:
+    """Submits straight to the catalog, so that a test can choose the plan."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        self.store = open_store(str(cluster.home / "store"))
+        self.runs = Runs(cluster.catalog, self.store)
+
+    def submit(
+        self,
+        kind: str,
+        recipe: Recipe = LONG,
+        plan: Plan | None = None,
+        observation: Observation | None = None,
+    ) -> str:
+        observation = observation or observe(self.cluster.catalog, self.store, recipe)
+        model = None
+        if kind == "predict":
+            pixels = model_of(recipe)
+            tile = write_tile(self.store, "models", pixels, len(pixels), "float32")
+            geometry = simulation_of(recipe).image
+            model = StoredImage(geometry, observation.pointing, len(pixels), "float32", (tile,))
+        plan = plan or plan_of(recipe)
+        return self.runs.submit(f"r{next(_ids)}", "tester", kind, observation, plan, 0.2, model).id
+
+    def under_way(self, id: str) -> Run:
+        """Wait until some work is durable, in every facet if there are checkpoints."""
+
+        def begun() -> Run | None:
+            run = self.runs.get(id)
+            assert not run.finished, "The run ended before the fault."
+            saved = len(run.checkpoints) == 4 if run.kind == "invert" else run.progress
+            return run if saved else None
+
+        return wait_for(begun, "durable progress")
+
+    def ended(self, id: str) -> Run:
+        seen = [0.0]
+
+        def over() -> Run | None:
+            run = self.runs.get(id)
+            seen.append(run.progress)
+            return run if run.finished else None
+
+        run = wait_for(over, f"{id} to end", 400)
+        assert seen == sorted(seen)
+        return run
+
+    def checked(self, id: str, recipe: Recipe = LONG) -> Run:
+        run = self.ended(id)
+        assert (run.state, run.error, run.progress) == ("complete", None, 1)
+        assert self.runs.verify(run) == []
+        if run.kind == "invert":
+            out = read_region(self.store, self.runs.manifest(run).image, WHOLE, WHOLE)
+            assert reference.error(out, true_image(recipe.seed)) <= 1e-6
+        else:
+            chunks = [self.runs.predicted_chunk(run, i) for i in self.runs.predicted(run)]
+            out = np.frombuffer(b"".join(chunks), "<c8")
+            assert reference.error(out, true_visibilities(recipe.seed)) <= 1e-6
+        return run
+
+    def worker(self, role: str):
+        """Of a node that does not lead."""
+        name = next(name for name in self.cluster.nodes() if name != self.cluster.leader().node)
+        return self.cluster.process(name, role)
+
+
+def model_of(recipe: Recipe) -> np.ndarray:
+    size = simulation_of(recipe).image.size
+    return np.random.default_rng(0).normal(size=(size, size)).astype(np.float32)
+
+
+RECIPES = {recipe.seed: recipe for recipe in (TINY, LONG)}
+
+
+@cache
+def true_image(seed: int) -> np.ndarray:
+    simulation = simulation_of(RECIPES[seed])
+    chunks = map(simulation.chunk, range(simulation.chunk_count))
+    blocks = ((c.sampling.uvw, c.sampling.frequencies, c.visibilities, c.weights) for c in chunks)
+    return reference.invert_blocks(blocks, simulation.image.size, simulation.image.pixel, 2)
+
+
+@cache
+def true_visibilities(seed: int) -> np.ndarray:
+    simulation = simulation_of(RECIPES[seed])
+    samplings = map(simulation.sampling, range(simulation.chunk_count))
+    blocks = ((each.uvw, each.frequencies) for each in samplings)
+    chunks = reference.predict_blocks(blocks, model_of(RECIPES[seed]), simulation.image.pixel, 2)
+    return np.concatenate([chunk.ravel() for chunk in chunks])
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with local_cluster(tmp_path_factory.mktemp("passes")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def service(shared_cluster: LocalCluster) -> Service:
+    shared_cluster.await_engine(shared_cluster.nodes())
+    return Service(shared_cluster)
+
+
+def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None:
+    long = service.submit("invert")
+    service.under_way(long)
+    small = [service.submit(kind, TINY) for kind in ("invert", "predict")]
+    small_ends = [service.checked(id, TINY).finished for id in small]
+    run = service.checked(long)
+    assert max(small_ends) < run.finished
+    plan = service.runs.plan(run)
+    assert 0 < run.statistics["gridder_peak_bytes"] <= plan.gridder_bytes
+    assert 0 < run.statistics["facet_worker_peak_bytes"] <= plan.facet_worker_bytes
+    assert service.runs.live(long) is None
+    wait_for(lambda: long not in service.runs.unswept(), "the sweep")
+    tiles = service.runs.manifest(run).image.tiles
+    kept = {ref.key for ref in (run.plan, run.manifest, *tiles)}
+    assert set(service.store.keys(f"runs/{long}/")) == kept
+
+
+@pytest.mark.parametrize("kind", ["invert", "predict"])
+@pytest.mark.parametrize("role", ["gridder", "facet_worker"])
+def test_a_killed_worker_costs_only_time(service: Service, kind: str, role: str) -> None:
+    victim = service.worker(role)
+    id = service.submit(kind)
+    service.under_way(id)
+    victim.kill()
+    run = service.checked(id)
+    if kind == "invert":
+        assert run.statistics["facets_restored"] == (2 if role == "facet_worker" else 0)
+
+
+@pytest.mark.parametrize(("kind", "role"), [("invert", "facet_worker"), ("predict", "gridder")])
+def test_a_paused_worker_is_routed_around_and_replaced(
+    service: Service, kind: str, role: str
+) -> None:
+    victim = service.worker(role)
+    id = service.submit(kind)
+    service.under_way(id)
+    victim.suspend()
+    service.checked(id)
+    wait_for(lambda: service.worker(role).pid != victim.pid, "a replacement")
+
+
+def test_a_cancelled_run_stops_and_the_next_goes_on(service: Service) -> None:
+    id = service.submit("predict")
+    service.under_way(id)
+    cancelled = service.runs.cancel(id)
+    readable = service.runs.predicted(cancelled)
+    service.checked(service.submit("invert", TINY), TINY)
+    assert service.runs.get(id) == cancelled
+    assert service.runs.predicted(cancelled) == readable
+
+
+def test_a_damaged_chunk_fails_its_run_by_name(service: Service) -> None:
+    observations = Observations(service.cluster.catalog, service.store)
+    simulation = simulation_of(TINY)
+    opened = observations.open("rotten", "tester", simulation.pointing, "rotten")
+    for index in range(simulation.chunk_count):
+        observations.accept("rotten", index, b"".join(encode_chunk(simulation.chunk(index))))
+    key = next(key for key in service.store.keys("observations/") if opened.id in key)
+    observation = observations.seal("rotten", simulation.chunk_count)
+    (service.cluster.home / "store" / key).write_bytes(b"rot")
+    doomed = service.submit("invert", TINY, observation=observation)
+    service.checked(service.submit("invert", TINY), TINY)
+    run = service.ended(doomed)
+    assert (run.state, run.manifest) == ("failed", None)
+    assert key in run.error
+
+
+def test_a_run_that_does_not_fit_waits_and_says_so(service: Service) -> None:
+    vast = service.submit("invert", TINY, replace(plan_of(), facet_bytes=2**50))
+    service.checked(service.submit("invert", TINY), TINY)
+    assert "memory" in wait_for(lambda: service.runs.live(vast), "a report").waiting_for
+    assert service.runs.get(vast).state == "queued"
+    service.runs.cancel(vast)
+
+
+def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Path) -> None:
+    with local_cluster(tmp_path) as cluster:
+        service = Service(cluster)
+        ids = [service.submit(kind) for kind in ("invert", "predict")]
+        for id in ids:
+            service.under_way(id)
+        everything = tree(cluster.up)
+        signal_all(everything, signal.SIGKILL)
+    service.runs = Runs(open_catalog(f"sqlite:///{tmp_path}/catalog.sqlite"), service.store)
+    invert, predict = map(service.runs.get, ids)
+    assert invert.state == predict.state == "running"
+    first = service.runs.predicted(predict)[0]
+    readable = bytes(service.runs.predicted_chunk(predict, first))
+    rotten = invert.checkpoints[0].ref.key
+    (tmp_path / "store" / rotten).write_bytes(b"rot")
+
+    with local_cluster(tmp_path, nodes=1, cores_per_node=2) as cluster:
+        service = Service(cluster)
+        invert, predict = map(service.checked, ids)
+        assert invert.statistics["facets_restored"] == 3
+        assert [rotten in warning for warning in invert.warnings] == [True]
+        assert predict.statistics["gridded_visibilities"] < simulation_of(LONG).visibilities
+        assert bytes(service.runs.predicted_chunk(predict, first)) == readable

@@ -1,0 +1,65 @@
+from dataclasses import replace
+from fractions import Fraction
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from skyfacet.chunks import Tally
+from skyfacet.cluster.messages import Job
+from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.errors import BadInputError, DamagedError
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.transform import InvertUnit, cut_contributions
+from tests.support.plans import TINY, observe, plan_of, simulation_of
+
+
+@pytest.fixture
+def store(tmp_path: Path):
+    return open_store(str(tmp_path / "store"))
+
+
+@pytest.fixture
+def facet(tmp_path: Path, store) -> ResidentFacet:
+    observation = observe(open_catalog(f"sqlite:///{tmp_path}/catalog"), store)
+    plan = plan_of()
+    return ResidentFacet(store, Job("job", "run", observation, plan.layout, 1, 8, 0), 0, None)
+
+
+def unit() -> tuple[Tally, list, list]:
+    layout = plan_of().layout
+    made = InvertUnit(layout, [simulation_of(TINY).chunk(0)])
+    images = [(subgrid, made.grid(index)) for index, subgrid in enumerate(made.subgrids)]
+    return made.tally, made.subgrids, [cut_contributions(layout, *each, [0])[0] for each in images]
+
+
+def test_half_a_unit_poisons_the_facet(facet: ResidentFacet) -> None:
+    tally, subgrids, contributions = unit()
+    facet.apply(0, tally, subgrids, contributions)
+    with pytest.raises(IndexError):
+        facet.apply(1, tally, subgrids * 2, contributions)
+    for use in (facet.save, facet.finish, lambda: facet.apply(2, *unit())):
+        with pytest.raises(RuntimeError, match="half changed"):
+            use()
+
+
+def test_no_weight_on_the_grid_is_a_plain_error(facet: ResidentFacet) -> None:
+    facet.apply(0, replace(unit()[0], gridded_weight=Fraction(0)), [], [])
+    with pytest.raises(BadInputError, match="smaller pixel scale"):
+        facet.finish()
+
+
+def test_an_image_that_is_not_finite_is_not_written(facet: ResidentFacet, store) -> None:
+    tally, subgrids, contributions = unit()
+    facet.apply(0, tally, subgrids, [each * np.nan for each in contributions])
+    with pytest.raises(BadInputError, match="overflows"):
+        facet.finish()
+    assert not list(store.keys("runs/"))
+
+
+def test_a_tile_that_does_not_read_back_is_not_reported(facet, store, monkeypatch) -> None:
+    facet.apply(0, *unit())
+    put = store.put
+    monkeypatch.setattr(store, "put", lambda key, data: put(key, bytes(len(data))))
+    with pytest.raises(DamagedError):
+        facet.finish()

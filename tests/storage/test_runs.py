@@ -1,0 +1,130 @@
+"""Runs and the fenced commits on them. Checkpoints are covered by `cluster/test_exactly_once`."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from skyfacet.chunks import Tally
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError
+from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, StoredImage
+from skyfacet.storage.runs import Runs
+from skyfacet.storage.store import Ref, write
+from tests.support.plans import new_epoch, observe, plan_of
+
+PLAN = plan_of(units=2)
+LIVE = Live(0.5, 1.0, 1, "the gridders", 0.0)
+
+
+@pytest.fixture
+def runs(tmp_path: Path) -> Runs:
+    return Runs(open_catalog(f"sqlite:///{tmp_path}/catalog"), open_store(str(tmp_path / "store")))
+
+
+def submit(runs: Runs, id: str = "run", kind: str = "predict", owner: str = "tester") -> Run:
+    observation = observe(runs.catalog, runs.store)
+    model = StoredImage(PLAN.layout.image, observation.pointing, 64, "float32", (None,))
+    model = model if kind == "predict" else None
+    return runs.submit(id, owner, kind, observation, PLAN, 60.0, model)
+
+
+def started(runs: Runs, kind: str = "predict") -> FencedRun:
+    fenced = FencedRun(runs, submit(runs, kind=kind), new_epoch(runs.catalog))
+    fenced.start()
+    return fenced
+
+
+def receipt(runs: Runs, unit: int, content: str, tally: Tally | None = None) -> Receipt:
+    chunks = tuple(PLAN.unit(unit).tolist())
+    refs = [write(runs.store, f"runs/run/{content}-{i}", f"{content}{i}".encode()) for i in chunks]
+    return Receipt(chunks, tuple(refs), tally or Tally())
+
+
+def test_runs_queue_in_order_and_a_repeat_changes_nothing(runs: Runs) -> None:
+    first, _ = submit(runs, "z"), submit(runs, "a")
+    assert submit(runs, "z") == first
+    assert runs.waiting() == ["z", "a"]
+    runs.cancel("z")
+    assert submit(runs, "z").state == "cancelled"
+    assert runs.waiting() == ["a"]
+    with pytest.raises(ConflictError):
+        submit(runs, "a", owner="someone-else")
+    with pytest.raises(NotFoundError):
+        runs.get("other")
+
+
+def test_nothing_is_committed_after_a_cancellation(runs: Runs) -> None:
+    fenced = started(runs)
+    fenced.publish(LIVE)
+    assert runs.live("run") == LIVE
+    run = runs.cancel("run")
+    with pytest.raises(RunEndedError):
+        fenced.name_receipts({0: receipt(runs, 0, "late")}, 0.5)
+    fenced.publish(LIVE)
+    assert (runs.cancel("run"), runs.live("run"), runs.predicted(run)) == (run, None, [])
+
+
+def test_a_deposed_coordinator_commits_nothing(runs: Runs) -> None:
+    fenced = started(runs)
+    new_epoch(runs.catalog)
+    with pytest.raises(DeposedError):
+        fenced.fail("It says so.")
+    fenced.publish(LIVE)
+    assert (runs.get("run"), runs.live("run")) == (fenced.run, None)
+
+
+def test_a_chunk_is_absent_until_named_and_then_never_changes(runs: Runs) -> None:
+    fenced = started(runs)
+    first = receipt(runs, 0, "first")
+    chunk = first.chunks[1]
+    assert runs.predicted_chunk(fenced.run, chunk) is None
+    fenced.name_receipts({0: first}, 0.5)
+    assert runs.predicted(fenced.run) == sorted(first.chunks)
+    fenced.name_receipts({0: receipt(runs, 0, "second"), 1: receipt(runs, 1, "second")}, 1.0)
+    assert runs.predicted_chunk(fenced.run, chunk) == f"first{chunk}".encode()
+    assert runs.predicted(fenced.run) == list(range(len(PLAN.chunks)))
+    assert runs.get("run").progress < 1
+
+
+def test_a_checkpoint_is_replaced_only_by_a_better_one(runs: Runs) -> None:
+    fenced = started(runs, "invert")
+    poor, fair, good = (Checkpoint(Ref(str(n), 1, ""), n, n / 4) for n in (1, 2, 3))
+    assert fenced.name_checkpoint(0, fair, 2) == []
+    assert fenced.name_checkpoint(0, fair, 2) == []
+    assert fenced.name_checkpoint(0, poor, 2) == [poor.ref]
+    assert fenced.name_checkpoint(0, good, 2) == [fair.ref]
+    assert runs.get("run").progress == 3 / 8
+
+
+@pytest.mark.parametrize("count", ["chunks", "visibilities", "weight_sum"])
+def test_a_miscount_cannot_be_made_a_manifest(runs: Runs, count: str) -> None:
+    fenced = started(runs, "invert")
+    accepted = fenced.run.observation.accepted
+    wrong = replace(accepted, **{count: getattr(accepted, count) + 1})
+    with pytest.raises(ConflictError, match="Facet 1 counted"):
+        fenced.write_manifest(Manifest(accepted, (accepted, wrong)))
+
+
+def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Path) -> None:
+    fenced = started(runs)
+    accepted = fenced.run.observation.accepted
+    named = {0: receipt(runs, 0, "named", accepted), 1: receipt(runs, 1, "named")}
+    receipt(runs, 0, "orphan")
+    fenced.name_receipts(named, 1.0)
+    for refused in (lambda: runs.sweep("run"), lambda: runs.manifest(fenced.run)):
+        with pytest.raises(ConflictError):
+            refused()
+    fenced.complete(fenced.write_manifest(Manifest(accepted, (accepted,))), {})
+    assert (runs.waiting(), runs.unswept()) == ([], ["run"])
+    runs.sweep("run")
+    assert not runs.unswept()
+    assert not [key for key in runs.store.keys("runs/") if "orphan" in key]
+    assert runs.verify(fenced.run) == []
+
+    key = named[1].refs[0].key
+    (tmp_path / "store" / key).write_bytes(b"rot")
+    assert [key in problem for problem in runs.verify(fenced.run)] == [True]
+    with pytest.raises(DamagedError):
+        runs.predicted_chunk(fenced.run, named[1].chunks[0])
