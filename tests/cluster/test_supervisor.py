@@ -83,6 +83,12 @@ def test_a_killed_supervisor_takes_its_processes_with_it_and_is_restarted(cluste
     assert cluster.nodes()[old.node].url in cluster.urls
 
 
+def test_a_node_whose_scratch_folder_is_taken_away_starts_afresh(cluster):
+    old = cluster.leader()
+    (cluster.home / "nodes" / old.node).rename(cluster.home / "lost")
+    cluster.await_engine(NAMES, after_epoch=old.epoch)
+
+
 def test_a_paused_leader_is_deposed_and_then_follows(cluster):
     old, heir = cluster.leader(), follower(cluster)
     paused = cluster.processes(old.node)

@@ -86,6 +86,12 @@ class Folders:
         self.session.mkdir()
         (self.session / "logs").symlink_to(self.logs / "ray")
 
+    def are_intact(self) -> bool:
+        try:
+            return self.run.samefile(self.sockets) and self.session.is_dir()
+        except OSError:
+            return False
+
 
 def environment(host: str) -> dict[str, str]:
     """For every process that speaks to Ray. Workers inherit it from their raylet."""

@@ -132,8 +132,10 @@ class Membership:
         self._beat = view.lease.beat if view.lease else 0
         if view.leader is not None:
             term = Term(view.leader, view.fence, self._election.leads(view))
-            if term != self.term:
-                log.info("%s", term)
+            if self.term is None or term.fence != self.term.fence:
+                log.info(
+                    "%s leads epoch %d, fence %d", term.leader.node, term.leader.epoch, term.fence
+                )
             self.term = term
 
     def _report(self) -> None:

@@ -19,6 +19,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TextIO
 
+import psutil
+
 from skyfacet.cluster.pulses import Pulse
 from skyfacet.cluster.tether import tethered
 from skyfacet.errors import ConflictError
@@ -28,8 +30,9 @@ log = logging.getLogger(__name__)
 ONE_BLAS_THREAD = {f"{library}_NUM_THREADS": "1" for library in ("OMP", "OPENBLAS", "MKL")}
 
 _PR_SET_CHILD_SUBREAPER = 36
+_KERNEL_LISTS_CHILDREN = Path("/proc/thread-self/children").exists()
 _STARTUP_SECONDS = 60.0
-_STEADY_SECONDS = 30.0  # a process that has lasted this long is not in a crash loop
+_STEADY_SECONDS = 10.0  # a process that has lasted this long is not in a crash loop
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.5, 8.0
 _LONGEST_STEP = 1.0
 
@@ -150,12 +153,13 @@ def python_module(module: str, *arguments: object) -> list[str]:
 
 
 def children_of(pid: int) -> list[int]:
-    """Those started by the main thread, and adopted. (psutil would read every process.)"""
+    """At least those that its main thread started or adopted."""
     try:
-        listing = Path(f"/proc/{pid}/task/{pid}/children").read_text()
-    except (FileNotFoundError, ProcessLookupError):
+        if not _KERNEL_LISTS_CHILDREN:  # psutil reads every process on the machine
+            return [child.pid for child in psutil.Process(pid).children()]
+        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+    except (FileNotFoundError, ProcessLookupError, psutil.NoSuchProcess):
         return []
-    return [int(child) for child in listing.split()]
 
 
 def kill_strays(keepers: Iterable[Keeper] = ()) -> bool:

@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from threading import Event
 
 from skyfacet.cluster import engine
 from skyfacet.cluster.logs import log_to_stderr, trim_logs
@@ -119,22 +120,33 @@ def run_node(settings: NodeSettings) -> None:
     engine_token()
     for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
         reserve_port(settings.host, port).close()
-    membership = Membership(settings, open_catalog(settings.catalog), open_store(settings.store))
-    with _scratch(Path(settings.scratch)) as folders, guardianship() as stopping, membership:
-        log.info("node %s is starting; its logs are in %s", settings.name, folders.logs)
-        supervisor = Supervisor(settings, folders)
-        started = trimmed = time.monotonic()
+    catalog, store = open_catalog(settings.catalog), open_store(settings.store)
+    if not os.environ.get(ENGINE_SECRET):
+        log.warning("%s is not set, so whoever has the API's token can reach Ray", ENGINE_SECRET)
+    with guardianship() as stopping:
         while not stopping.is_set():
-            try:
-                membership.condition = supervisor.tend(membership.term)
-            except OSError as error:  # out of memory, processes or disk, perhaps not for long
-                log.error("cannot start a process: %s", error)
-            now = time.monotonic()
-            if now - trimmed > _TRIM_SECONDS:
-                trim_logs(folders.logs)
-                trimmed = now
-            stopping.wait(_STARTING_TICK_SECONDS if now - started < 5 else _TICK_SECONDS)
-        supervisor.stop()  # before the lease is released
+            membership = Membership(settings, catalog, store)
+            with _scratch(Path(settings.scratch)) as folders, membership:
+                log.info("node %s is starting; its logs are in %s", settings.name, folders.logs)
+                _supervise(Supervisor(settings, folders), membership, folders, stopping)
+
+
+def _supervise(
+    supervisor: Supervisor, membership: Membership, folders: engine.Folders, stopping: Event
+) -> None:
+    """Until asked to stop, or until the scratch folder is lost and the node must start afresh."""
+    started = trimmed = time.monotonic()
+    while not stopping.is_set() and folders.are_intact():
+        try:
+            membership.condition = supervisor.tend(membership.term)
+        except OSError as error:  # out of memory, processes or disk, perhaps not for long
+            log.error("cannot start a process: %s", error)
+        now = time.monotonic()
+        if now - trimmed > _TRIM_SECONDS:
+            trim_logs(folders.logs)
+            trimmed = now
+        stopping.wait(_STARTING_TICK_SECONDS if now - started < 5 else _TICK_SECONDS)
+    supervisor.stop()  # before the lease is released
 
 
 @contextmanager
