@@ -7,6 +7,7 @@ from skyfacet.errors import BadInputError
 
 SPEED_OF_LIGHT = 299_792_458.0
 SMALLEST_IMAGE = 32
+SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
 
 
 @dataclass(frozen=True)
@@ -27,7 +28,7 @@ class ImageGeometry:
                 f"The image size must be even and at least {SMALLEST_IMAGE}: "
                 f"use {nearest} instead of {self.size}."
             )
-        if not (math.isfinite(self.pixel) and self.pixel > 0):
+        if not (math.isfinite(self.pixel) and self.pixel >= SMALLEST_PIXEL):
             raise BadInputError("The pixel scale must be a positive angle, such as 2.5asec.")
         if self.size * self.pixel >= math.sqrt(2):
             limit = math.degrees(math.sqrt(2) / self.size) * 3600

@@ -21,6 +21,8 @@ from skyfacet.storage.store import Bytes, checksum
 CONNECT_SECONDS = 2.0
 SHUN_SECONDS = 30.0
 _PIECE = 2**20
+_TRIES_AT_A_FAULT = 8
+_MALFORMED = (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolError, UnicodeError)
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,10 @@ BULK = Manner(timeout=10, patience=120, spread=True)
 
 class NoAnswerError(UnavailableError):
     """This node gave no answer; another may."""
+
+
+class ServiceFaultError(NoAnswerError):
+    """The service met an error that it did not expect, and will probably meet it again."""
 
 
 class Connection:
@@ -92,7 +98,7 @@ class Connection:
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                 )
                 return _checked(response, trusted=url in address.urls)
-            except (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolError):
+            except _MALFORMED:
                 raise BadInputError(f"Check SKYFACET_URL ({url}) and SKYFACET_TOKEN.") from None
             except httpx.RequestError as error:
                 if isinstance(error, httpx.ReadTimeout | httpx.WriteTimeout):
@@ -106,7 +112,7 @@ class Connection:
                 raise
 
         return tenacity.Retrying(
-            retry=tenacity.retry_if_exception_type(UnavailableError),
+            retry=_worth_retrying,
             wait=self._pause,
             stop=tenacity.stop_after_delay(self.patience * manner.patience),
             reraise=True,
@@ -137,6 +143,13 @@ class Connection:
         return tenacity.wait_random_exponential(0.02, max=1)(state)
 
 
+def _worth_retrying(state: tenacity.RetryCallState) -> bool:
+    error = state.outcome.exception() if state.outcome else None
+    if isinstance(error, ServiceFaultError):
+        return state.attempt_number < _TRIES_AT_A_FAULT
+    return isinstance(error, UnavailableError)
+
+
 def _pieces(parts: list[memoryview]) -> Iterator[bytes]:
     """The HTTP library copies what is left of a piece after each partial write."""
     for part in parts:
@@ -155,7 +168,8 @@ def _checked(response: httpx.Response, trusted: bool) -> httpx.Response:
         problem = Problem.model_validate_json(response.content)
     except ValidationError:
         status = response.status_code
-        raise NoAnswerError(f"{url} answered with HTTP {status}: see that node's log.") from None
+        failure = ServiceFaultError if status == 500 else NoAnswerError
+        raise failure(f"{url} answered with HTTP {status}: see that node's log.") from None
     kind = ERRORS[problem.error][0] if problem.error in ERRORS else SkyfacetError
     if kind is UnauthorisedError and not trusted:
         raise NoAnswerError(f"{url} belongs to another cluster: check the nodes' addresses.")

@@ -50,7 +50,7 @@ class Dump:
 class Simulation:
     """An observation that exists only as a recipe. Threads may share one."""
 
-    def __init__(self, /, preset: str, seed: int, **options: float) -> None:
+    def __init__(self, preset: str, seed: int, /, **options: float) -> None:
         if seed < 0:
             raise BadInputError("Give a seed that is a whole number, 0 or more.")
         self.preset = figures = configure(preset, options)
