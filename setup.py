@@ -4,16 +4,23 @@ from pybind11.setup_helpers import Pybind11Extension
 from setuptools import setup
 
 NATIVE = "src/skyfacet/transform/native"
+HEADERS = ("data", "lanes", "loops", "spreader", "tower")
 
 setup(
     ext_modules=[
         Pybind11Extension(
             "skyfacet.transform._native",
             [f"{NATIVE}/module.cpp"],
-            depends=[f"{NATIVE}/loops.hpp"],
+            depends=[f"{NATIVE}/{name}.hpp" for name in HEADERS],
             cxx_std=17,
             # No -march: the module holds a version of each loop for each instruction set.
-            extra_compile_args=["-O3", "-fno-math-errno", "-fno-trapping-math", "-Wno-psabi"],
+            extra_compile_args=[
+                "-O3",
+                "-fopenmp-simd",
+                "-fno-math-errno",
+                "-fno-trapping-math",
+                "-Wno-psabi",
+            ],
         )
     ]
 )

@@ -7,8 +7,9 @@ import numpy as np
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes
 from skyfacet.planning.costs import Floats
-from skyfacet.transform._native import SUPPORT, TILE
-from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
+from skyfacet.transform._native import TILE
+from skyfacet.transform.layout import PADDED_QUANTA, Layout, Subgrid, fast_size
+from skyfacet.transform.towers import scratch_bytes
 
 MIB = 2**20
 
@@ -39,16 +40,15 @@ def track_bytes(units: Boxes) -> Floats:
 
 
 def tower_bytes(layout: Layout) -> int:
-    """The scratch of the largest tower: its live layers, and its image and screens."""
-    (u, v), orders = _largest_tower(layout)
-    x, y = orders * layout.covered_quanta
-    return int(16 * ((layout.storey_slabs + SUPPORT - 1) * u * v + x * v + 5 * x * y))
+    """The scratch of the largest tower, with its image and its w-screen."""
+    subgrid, u, v = _largest_tower(layout)
+    points = layout.covered_quanta**2 * subgrid.x.order * subgrid.y.order
+    return scratch_bytes(layout, subgrid, u, v, layout.plane_slabs) + 48 * points
 
 
-def credit_bytes(layout: Layout, unit_image_bytes: int) -> int:
-    """Contributions in flight at a worker: room for a whole subgrid's, or for a unit's to a facet."""
-    _, orders = _largest_tower(layout)
-    of_subgrid = 16 * PADDED_QUANTA**2 * int(orders.prod()) * layout.facet_count
+def credit_bytes(layout: Layout, unit_image_bytes: float) -> int:
+    """Contributions in flight at a worker: room for a subgrid's, or for a unit's to one facet."""
+    of_subgrid = layout.contribution_bytes(_largest_tower(layout)[0]) * layout.facet_count
     of_unit = unit_image_bytes * (PADDED_QUANTA / layout.covered_quanta) ** 2
     return max(16 * MIB, of_subgrid, math.ceil(of_unit))
 
@@ -67,8 +67,11 @@ def overhead_bytes(credit: int) -> int:
     return 3 * credit + _FOLD_SCRATCH
 
 
-def _largest_tower(layout: Layout) -> tuple[Floats, np.ndarray]:
-    low, high = (np.array(end[:2]) // TILE for end in (layout.low, layout.high))
-    tiles = np.minimum(high - low + 1, layout.subgrid_tiles)
-    orders = [layout.band(0, TILE * count, layout.plane_slabs / 2).order for count in tiles]
-    return TILE * tiles + SUPPORT - 1.0, np.array(orders)
+def _largest_tower(layout: Layout) -> tuple[Subgrid, int, int]:
+    """Its subgrid, and its tiles along u and v."""
+    u, v = (
+        min(layout.high[axis] // TILE - layout.low[axis] // TILE + 1, layout.subgrid_tiles)
+        for axis in range(2)
+    )
+    slabs = range(layout.low[2], layout.low[2] + layout.plane_slabs)
+    return layout.subgrid(0, range(u), range(v), slabs), u, v

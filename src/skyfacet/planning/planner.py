@@ -21,7 +21,7 @@ from skyfacet.transform.layout import Lattice, Layout
 
 _SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
 _PLANE_SLABS = (4, 8, 16, 32, 48, 64, 96, 128, 192, 256)
-_STOREY_SLABS = (24, 8, 2)
+_STOREY_SLABS = (73, 57, 41, 25, 9)  # with the kernel's 7 layers, multiples of 8
 _TRIAL_UNITS = 4000
 
 # Shares of what a gridder has to work in.

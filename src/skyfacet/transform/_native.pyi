@@ -59,11 +59,34 @@ class Tracks:
         """
 
     def grid(
-        self, runs: NDArray[np.uint64], layers: NDArray[np.complex128], tile_u: int, tile_v: int
+        self,
+        runs: NDArray[np.uint64],
+        keys: NDArray[np.uint64],
+        edges: NDArray[np.int64],
+        along_u: tuple[int, int, int],
+        along_v: tuple[int, int, int],
+        z: NDArray[np.float64],
+        height: float,
+        image: NDArray[np.complex128],
+        scratch: NDArray[np.uint8],
     ) -> None:
-        """Add the runs to layers[k modulo depth, v, u], whose corner holds the given tile."""
+        """image += sum over layers k of exp(2 pi i (height + k) z) * (the transform of layer k).
+
+        runs[edges[strip, slab] : edges[strip, slab + 1]] lie in one strip of tiles and one slab,
+        and those with equal keys in one tile. Each axis is (first tile, tiles, period of its
+        transform), and the image is centred on the transform's point 0.
+        """
 
     def degrid(
-        self, runs: NDArray[np.uint64], layers: NDArray[np.complex128], tile_u: int, tile_v: int
+        self,
+        runs: NDArray[np.uint64],
+        keys: NDArray[np.uint64],
+        edges: NDArray[np.int64],
+        along_u: tuple[int, int, int],
+        along_v: tuple[int, int, int],
+        z: NDArray[np.float64],
+        height: float,
+        image: NDArray[np.complex128],
+        scratch: NDArray[np.uint8],
     ) -> None:
-        """The adjoint of `grid`."""
+        """The adjoint of `grid`: sets the values of those runs from the image."""

@@ -25,13 +25,11 @@ class _Axis:
         self.bins = bins
         self._period = layout.padded_size
         margin = MARGIN_QUANTA * layout.quantum
-        self._kept = range(margin, margin + len(self.pixels))
-        window = layout.window(self._period)[margin : self._kept.stop]
-        self.unwindow = _native.phasors(self.transform().turns(bins.start)) / window
+        kept = slice(margin, margin + len(self.pixels))
+        self.transform = PrunedTransform(self._period, kept)
+        first_bin = bins.start * np.arange(kept.start, kept.stop) % self._period / self._period
+        self.unwindow = _native.phasors(first_bin) / layout.window(self._period)[kept]
         self.correction = layout.kernel.correction((self.pixels - layout.middle) / layout.cells)
-
-    def transform(self) -> PrunedTransform:
-        return PrunedTransform(self._period, self._kept)
 
     def overlaps(self, band: Band) -> Iterator[tuple[slice, slice]]:
         """Pairs of (bins of a contribution, bins of the spectrum). Bins wrap around the period.
@@ -132,11 +130,10 @@ class FacetAccumulator(_Facet):
         plane = next(iter(self._spectra))
         spectrum = self._spectra.pop(plane)
         half = spectrum[:, : self.shape[1]]
-        self._x.transform().to_image(spectrum[:, : len(self._x.bins)], half)
-        along_y = self._y.transform()
+        self._x.transform.to_image(spectrum[:, : len(self._x.bins)], half)
         for block, factors in self._screens(plane):
             values = np.empty_like(factors)
-            along_y.to_image(half[:, block].T, values)
+            self._y.transform.to_image(half[:, block].T, values)
             values *= factors
             self._pixels[:, block] += values.real.T
 
@@ -173,8 +170,7 @@ class FacetModel(_Facet):
     def _unfold(self, plane: int) -> Array:
         spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
         half = spectrum[:, : self.shape[1]]
-        along_y = self._y.transform()
         for block, factors in self._screens(plane):
-            along_y.to_grid(self._pixels[:, block].T * factors.conj(), half[:, block].T)
-        self._x.transform().to_grid(half, spectrum[:, : len(self._x.bins)])
+            self._y.transform.to_grid(self._pixels[:, block].T * factors.conj(), half[:, block].T)
+        self._x.transform.to_grid(half, spectrum[:, : len(self._x.bins)])
         return spectrum

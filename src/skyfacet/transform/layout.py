@@ -193,6 +193,12 @@ class Layout(Lattice):
         """How far a layer lies above a plane. Slab s is spread over layers s - 3 to s + 4."""
         return layer + BEFORE - (SUPPORT - 1) / 2 - self.plane_height(plane)
 
+    def subgrid(self, plane: int, tiles_u: range, tiles_v: range, slabs: range) -> Subgrid:
+        """The smallest that holds the contributions of samples in this box."""
+        reach = max(abs(slab - self.plane_height(plane)) for slab in (slabs[0], slabs[-1])) + 0.5
+        y, x = (self.band(t.start * TILE, t.stop * TILE, reach) for t in (tiles_v, tiles_u))
+        return Subgrid(plane, y, x)
+
     def spectrum_bins(self, axis: int) -> range:
         """The bins of a facet's spectrum, along u (0) or v (1), that the observation can reach."""
         bleed, scale = self.bleed(self.plane_slabs / 2), PADDED_QUANTA / self.period

@@ -1,13 +1,14 @@
 """W-towers: from the samples in one subgrid to its image, and back.
 
-The subgrid's image is the sum over its layers k of
+Samples are gridded onto layers of w. The subgrid's image is the sum over its layers k of
 
     exp(2 pi i height(k) z(X, Y)) * (the 2-D transform of layer k),
 
-at `order` points in each quantum of the padded facets. Only a few layers exist at a time: the
-samples are gridded a storey at a time, and finished layers join the sum by Horner's rule.
+at `order` points in each quantum of the padded facets, with heights measured from its w-plane.
 """
 
+import math
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,103 +16,127 @@ from numpy.typing import NDArray
 
 from skyfacet.transform import _native
 from skyfacet.transform._native import BEFORE, SUPPORT, TILE
-from skyfacet.transform.fourier import PrunedTransform
 from skyfacet.transform.layout import Band, Layout, Subgrid
 
 Image = NDArray[np.complex128]
 
 
 @dataclass(frozen=True)
-class Storey:
-    """The runs of a few neighbouring slabs, sorted by tile and then by slab."""
-
-    runs: NDArray[np.uint64]
-    first_layer: int
-    last_layer: int
-
-
-@dataclass(frozen=True)
 class Tower:
+    """The smallest box of tiles and slabs around one subgrid's samples."""
+
     subgrid: Subgrid
     tiles_u: range
     tiles_v: range
-    storeys: list[Storey]
-    layers: list[tuple[int, slice]]  # those with samples, ascending, and the rows that they fill
+    slabs: range
+    first_key: int  # of its first strip (a tile of u) and first slab
 
 
-def grid_tower(layout: Layout, tracks: _native.Tracks, tower: Tower) -> Image:
-    """The subgrid's image, [y, x]."""
-    site = _Site(layout, tower)
-    total = np.zeros(site.z.shape, np.complex128)
-    storeys = list(reversed(tower.storeys))
-    below = tower.layers[0][0] - 1
-    for layer, rows in tower.layers:
-        while storeys and storeys[-1].first_layer <= layer:
-            tracks.grid(storeys.pop().runs, site.ring, tower.tiles_u.start, tower.tiles_v.start)
-        cells = site.ring[layer % len(site.ring)]
-        site.along_u.to_image(cells[rows], site.half[:, rows].T)
-        cells[rows] = 0
-        step = site.step(layer - below)
-        for block, values in site.along_v.blocks_to_image(site.half[:, rows], rows.start):
-            total[block] *= step[block]
-            site.along_v.add_points(values, total[block])
-        below = layer
-    total *= site.phases(below)
-    return np.ascontiguousarray(total.T)
+def scratch_bytes(layout: Layout, subgrid: Subgrid, tiles_u: int, tiles_v: int, slabs: int) -> int:
+    """For one storey: its layers once transformed along v, two strips, and two lines."""
+    groups = math.ceil((min(slabs, layout.storey_slabs) + SUPPORT - 1) / SUPPORT)
+    u, v, span = (tiles * TILE + SUPPORT - 1 for tiles in (tiles_u, tiles_v, 1))
+    half = groups * u * layout.covered_quanta * subgrid.y.order
+    lines = 2 * layout.period * max(subgrid.x.order, subgrid.y.order)
+    return 16 * SUPPORT * (half + 2 * span * v + lines + 1)
 
 
-def degrid_tower(layout: Layout, tracks: _native.Tracks, tower: Tower, image: Image) -> None:
-    """Give the tower's samples their values from its image: the adjoint of `grid_tower`."""
-    site = _Site(layout, tower)
-    below = tower.layers[0][0] - 1
-    field = site.phases(below).conj()
-    field *= image.T
-    storeys = list(reversed(tower.storeys))
-    for layer, rows in tower.layers:
-        field *= site.step(layer - below)
-        site.along_v.to_grid(field, site.half[:, rows], rows.start)
-        site.along_u.to_grid(site.half[:, rows].T, site.ring[layer % len(site.ring), rows])
-        while storeys and storeys[-1].last_layer <= layer:
-            tracks.degrid(storeys.pop().runs, site.ring, tower.tiles_u.start, tower.tiles_v.start)
-        below = layer
+class Towers:
+    """Some tracks, sorted into towers: the box around them is cut evenly, and by plane."""
 
-
-class _Site:
-    """The scratch arrays, transforms and screens of one tower. Its images are [x, y]."""
-
-    def __init__(self, layout: Layout, tower: Tower) -> None:
-        self._layout, self._tower = layout, tower
-        subgrid = tower.subgrid
-        self._x, self._y = (_points(layout, band) for band in (subgrid.x, subgrid.y))
-        self.along_u = PrunedTransform(layout.period * subgrid.x.order, self._x)
-        self.along_v = PrunedTransform(layout.period * subgrid.y.order, self._y)
-        x, y = (
-            layout.middle + np.array(points) * (layout.quantum / band.order)
-            for points, band in ((self._x, subgrid.x), (self._y, subgrid.y))
+    def __init__(self, layout: Layout, tracks: _native.Tracks) -> None:
+        self._layout, self._tracks = layout, tracks
+        self._towers = list(self._sort()) if tracks.samples else []
+        self.subgrids = [tower.subgrid for tower in self._towers]
+        needs = (
+            scratch_bytes(layout, t.subgrid, len(t.tiles_u), len(t.tiles_v), len(t.slabs))
+            for t in self._towers
         )
-        self.z = layout.screen(x, y)
-        self._one_step = _native.phasors(self.z, -1)
+        self._scratch = np.empty(max(needs, default=0), np.uint8)
 
-        rows, columns = (
-            len(tiles) * TILE + SUPPORT - 1 for tiles in (tower.tiles_v, tower.tiles_u)
-        )
-        depth = max(storey.last_layer - storey.first_layer + 1 for storey in tower.storeys)
-        self.ring = np.zeros((depth, rows, columns), np.complex128)
-        self.half = np.empty((len(x), rows), np.complex128)  # [x, v]
+    def grid(self, index: int) -> Image:
+        subgrid = self.subgrids[index]
+        shape = [self._layout.covered_quanta * band.order for band in (subgrid.y, subgrid.x)]
+        image = np.zeros(shape, np.complex128)
+        self._each_storey(self._tracks.grid, self._towers[index], image)
+        return image
 
-    def step(self, layers: int) -> Image:
-        return self._one_step if layers == 1 else _native.phasors(self.z, -layers)
+    def degrid(self, index: int, image: Image) -> None:
+        """Give the tower's samples their values from its image: the adjoint of `grid`."""
+        self._each_storey(self._tracks.degrid, self._towers[index], image)
 
-    def phases(self, layer: int) -> Image:
-        """The layer's screen, times the phase of the subgrid's corner cell."""
-        tower = self._tower
-        turns = self.z * self._layout.layer_height(layer, tower.subgrid.plane)
-        turns += self.along_u.turns(tower.tiles_u.start * TILE - BEFORE)[:, None]
-        turns += self.along_v.turns(tower.tiles_v.start * TILE - BEFORE)
-        return _native.phasors(turns)
+    def _each_storey(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
+        """A tall tower is done a few slabs at a time, to bound the scratch."""
+        layout, subgrid = self._layout, tower.subgrid
+        z = layout.screen(self._points(subgrid.y), self._points(subgrid.x))
+        along_u = tower.tiles_u.start, len(tower.tiles_u), layout.period * subgrid.x.order
+        along_v = tower.tiles_v.start, len(tower.tiles_v), layout.period * subgrid.y.order
+        strips = np.arange(len(tower.tiles_u))[:, None] * self._keys_per_strip + tower.first_key
+        for first in range(0, len(tower.slabs), layout.storey_slabs):
+            slabs = np.arange(first, min(first + layout.storey_slabs, len(tower.slabs)) + 1)
+            edges = np.searchsorted(self._keys, (strips + slabs * self._keys_per_slab).view("u8"))
+            height = layout.layer_height(tower.slabs[first] - BEFORE, subgrid.plane)
+            step(self._runs, self._keys, edges, along_u, along_v, z, height, image, self._scratch)
+
+    def _points(self, band: Band) -> NDArray[np.float64]:
+        """The pixel positions at which a subgrid's image is sampled."""
+        half = self._layout.covered_quanta * band.order // 2
+        return self._layout.middle + np.arange(-half, half) * (self._layout.quantum / band.order)
+
+    def _sort(self) -> Iterator[Tower]:
+        layout, tracks = self._layout, self._tracks
+        _check_within(layout, tracks)
+        u, v, slab = map(np.arange, tracks.low, np.add(tracks.high, 1))
+        subgrid_u, tile_u = _share_out(len(u), layout.subgrid_tiles)
+        subgrid_v, tile_v = _share_out(len(v), layout.subgrid_tiles)
+        plane, in_plane = np.divmod(slab - layout.low[2], layout.plane_slabs)
+        digits = [plane - plane[0], subgrid_v, subgrid_u, tile_u, in_plane, tile_v]
+        bases = self._sort_runs(digits, axes=[2, 1, 0, 0, 2, 1])
+        self._keys_per_slab, self._keys_per_strip = bases[5], math.prod(bases[4:])
+
+        start, keys_per_tower = 0, math.prod(bases[3:])
+        while start < len(self._keys):
+            beyond = (self._keys[start] // keys_per_tower + 1) * keys_per_tower
+            keys = self._keys[start : np.searchsorted(self._keys, beyond)]
+            start += len(keys)
+            distinct = keys[np.r_[True, keys[1:] != keys[:-1]]].view(np.int64)
+            at = np.unravel_index(distinct, bases)
+            index = int(plane[0] + at[0][0])
+            tiles_u = _around(u[0] + at[2] * bases[3] + at[3])
+            tiles_v = _around(v[0] + at[1] * bases[5] + at[5])
+            slabs = _around(layout.low[2] + index * layout.plane_slabs + at[4])
+            first_key = np.ravel_multi_index([*(digit.min() for digit in at[:5]), 0], bases)
+            subgrid = layout.subgrid(index, tiles_u, tiles_v, slabs)
+            yield Tower(subgrid, tiles_u, tiles_v, slabs, int(first_key))
+
+    def _sort_runs(self, digits: list[NDArray[np.int64]], axes: list[int]) -> list[int]:
+        """Sort by a key with these digits, each a table along one axis. Returns their bases."""
+        bases = [int(digit.max()) + 1 for digit in digits]
+        index_bits = self._tracks.samples.bit_length()
+        if math.prod(bases) << index_bits >= 2**64:
+            raise OverflowError("a unit is too large to sort")
+        tables = [np.zeros(len(digits[axes.index(axis)]), np.uint64) for axis in range(3)]
+        for place, (digit, axis) in enumerate(zip(digits, axes, strict=True)):
+            tables[axis] += digit.astype(np.uint64) * (math.prod(bases[place + 1 :]) << index_bits)
+        # A run's index rides in its key's low bits, because sort is much faster than argsort.
+        self._keys, runs = self._tracks.cut(*tables)
+        self._keys.sort()
+        self._runs = runs.take((self._keys & (2**index_bits - 1)).view(np.int64))
+        self._keys >>= index_bits
+        return bases
 
 
-def _points(layout: Layout, band: Band) -> range:
-    """Where a subgrid's image is sampled, in steps of quantum/order pixels from X = 0."""
-    half = layout.covered_quanta * band.order // 2
-    return range(-half, half)
+def _check_within(layout: Layout, tracks: _native.Tracks) -> None:
+    """Facets keep only the bins that the plan foresaw, and would silently drop any others."""
+    scale = np.array([TILE, TILE, 1])
+    if (tracks.low < layout.low // scale).any() or (tracks.high > layout.high // scale).any():
+        raise ValueError("the chunks lie outside the footprints that the plan was made from")
+
+
+def _share_out(tiles: int, most: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Each tile's subgrid, and its place in it."""
+    return np.divmod(np.arange(tiles), math.ceil(tiles / math.ceil(tiles / most)))
+
+
+def _around(values: NDArray[np.int64]) -> range:
+    return range(values.min(), values.max() + 1)

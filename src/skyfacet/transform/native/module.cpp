@@ -7,70 +7,72 @@
 
 #include <array>
 #include <climits>
-#include <cstdlib>
+#include <memory>
 #include <string>
-#include <type_traits>
 #include <vector>
 
-#include "loops.hpp"
+#include "data.hpp"
 
 namespace py = pybind11;
-using namespace skyfacet;
 
 namespace {
+
+namespace portable {
+constexpr auto NAME = "portable";
+constexpr int WIDTH = 2;
+#include "loops.hpp"
+}  // namespace portable
+
+#if defined(__x86_64__) && !defined(__clang__)
+#pragma GCC push_options
+#pragma GCC target("avx2,fma")
+namespace avx2 {
+constexpr auto NAME = "avx2";
+constexpr int WIDTH = 4;
+#include "loops.hpp"
+}  // namespace avx2
+#pragma GCC target("avx512f,avx512dq,avx512vl,prefer-vector-width=512")
+namespace avx512 {
+constexpr auto NAME = "avx512";
+constexpr int WIDTH = 8;
+#include "loops.hpp"
+}  // namespace avx512
+#pragma GCC pop_options
+
+std::vector<const Loops*> usable() {
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return {&portable::LOOPS};
+  if (!__builtin_cpu_supports("avx512dq") || !__builtin_cpu_supports("avx512vl"))
+    return {&portable::LOOPS, &avx2::LOOPS};
+  return {&portable::LOOPS, &avx2::LOOPS, &avx512::LOOPS};
+}
+#else
+std::vector<const Loops*> usable() { return {&portable::LOOPS}; }
+#endif
+
+const Loops* loops = nullptr;
 
 template <typename T>
 using Packed = py::array_t<T, py::array::c_style>;
 template <typename T>
 using Strided = py::array_t<T, 0>;
-template <int N>
-using Width = std::integral_constant<int, N>;
 
 void require(bool condition, const char* what) {
   if (!condition) throw std::invalid_argument(what);
 }
 
-// `flatten` inlines the whole loop, so that all of it is compiled for the wrapper's target.
-template <typename Loop>
-__attribute__((flatten)) void with_portable(Loop& loop) { loop(Width<2>()); }
-#if defined(__x86_64__)
-template <typename Loop>
-__attribute__((flatten, target("avx2,fma"))) void with_avx2(Loop& loop) { loop(Width<4>()); }
-template <typename Loop>
-__attribute__((flatten, target("avx512f,avx512dq,avx512vl,fma"))) void with_avx512(Loop& loop) {
-  loop(Width<8>());
-}
-#endif
-
 std::vector<std::string> instruction_sets() {
-  std::vector<std::string> names{"portable"};
-#if defined(__x86_64__)
-  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return names;
-  names.push_back("avx2");
-  if (__builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
-    names.push_back("avx512");
-#endif
+  std::vector<std::string> names;
+  for (const Loops* option : usable()) names.push_back(option->name);
   return names;
 }
 
-size_t chosen = 0;  // an index into instruction_sets()
-
 void use_instruction_set(const std::string& name) {
-  const auto names = instruction_sets();
-  const auto found = std::find(names.begin(), names.end(), name);
-  require(found != names.end(), "this processor lacks that instruction set");
-  chosen = found - names.begin();
+  for (const Loops* option : usable())
+    if (name == option->name) return void(loops = option);
+  throw std::invalid_argument("this processor lacks that instruction set");
 }
 
-template <typename Loop>
-void run(Loop loop) {
-  py::gil_scoped_release release;
-#if defined(__x86_64__)
-  if (chosen == 2) return with_avx512(loop);
-  if (chosen == 1) return with_avx2(loop);
-#endif
-  with_portable(loop);
-}
+using Span = std::array<int, 3>;  // first tile, tiles, period
 
 class Tracks {
  public:
@@ -91,18 +93,17 @@ class Tracks {
     require(tracks.size() + rows <= UINT32_MAX, "too many rows");
     owners.push_back(nodes), owners.push_back(values);
     double* first_value = values.mutable_data();
-    run([&](auto) {
-      for (py::ssize_t row = 0; row < rows; ++row) {
-        const double* rate = rates.data() + 3 * row;
-        const int64_t count = counts.data()[row];
-        require(0 < count && count <= stride, "a count is out of range");
-        const Track track{{rate[0], rate[1], rate[2]}, nodes.data(), first_value + 2 * row * stride,
-                          uint16_t(count), uint16_t(stride), float(signs.data()[row])};
-        include(track, 0), include(track, count - 1);
-        tracks.push_back(track);
-        samples += count;
-      }
-    });
+    py::gil_scoped_release release;
+    for (py::ssize_t row = 0; row < rows; ++row) {
+      const double* rate = rates.data() + 3 * row;
+      const int64_t count = counts.data()[row];
+      require(0 < count && count <= stride, "a count is out of range");
+      const Track track{{rate[0], rate[1], rate[2]}, nodes.data(), first_value + 2 * row * stride,
+                        uint16_t(count), uint16_t(stride), float(signs.data()[row])};
+      include(track, 0), include(track, count - 1);
+      tracks.push_back(track);
+      samples += count;
+    }
   }
 
   py::tuple cut(Packed<uint64_t> by_u, Packed<uint64_t> by_v, Packed<uint64_t> by_slab) const {
@@ -110,30 +111,35 @@ class Tracks {
                 by_slab.size() > high[2] - low[2], "the tables must cover the bounds");
     static_assert(sizeof(Run) == sizeof(uint64_t));
     Packed<uint64_t> keys(samples), runs(samples);  // pages that stay untouched cost nothing
-    uint64_t* key = keys.mutable_data();
-    Run* out = reinterpret_cast<Run*>(runs.mutable_data());
-    const uint64_t *u = by_u.data(), *v = by_v.data(), *w = by_slab.data();
-    py::ssize_t count = 0;
-    run([&](auto) {
-      for_each_run(tracks.data(), tracks.size(), [&](const Run& found, const Place& place) {
-        key[count] = u[place.tile_u - low[0]] + v[place.tile_v - low[1]] + w[place.slab - low[2]] +
-                     uint64_t(count);
-        out[count++] = found;
-      });
-    });
+    const uint64_t* tables[3] = {by_u.data(), by_v.data(), by_slab.data()};
+    py::ssize_t count;
+    {
+      py::gil_scoped_release release;
+      count = loops->cut(tracks, tables, low.data(), keys.mutable_data(), (Run*)runs.mutable_data());
+    }
     return py::make_tuple(keys[py::slice(0, count, 1)], runs[py::slice(0, count, 1)]);
   }
 
   template <bool Grid>
-  void sweep(Packed<uint64_t> runs, Packed<Complex> cells, int tile_u, int tile_v) {
-    require(cells.ndim() == 3 && cells.shape(0) >= SUPPORT, "layers are [layer, v, u]");
-    const Layers layers{cells.mutable_data(), cells.shape(0), cells.shape(1), cells.shape(2),
-                        tile_u, tile_v};
-    const Run* first = reinterpret_cast<const Run*>(runs.data());
-    const size_t count = runs.size();
-    run([&](auto width) {
-      Sweep<decltype(width)::value, Grid>(kernel, layers).over(tracks.data(), first, count);
-    });
+  void storey(Packed<uint64_t> runs, Packed<uint64_t> keys, Packed<int64_t> edges, Span along_u,
+              Span along_v, Packed<double> z, double height, Packed<Complex> image,
+              Packed<uint8_t> scratch) {
+    require(image.ndim() == 2 && z.size() == image.size(), "z and image are [y, x]");
+    const Axis u(along_u[0], along_u[1], along_u[2], image.shape(1));
+    const Axis v(along_v[0], along_v[1], along_v[2], image.shape(0));
+    const int64_t *edge = edges.data(), *end = edge + edges.size();
+    require(edges.ndim() == 2 && edges.shape(0) == u.tiles && edge < end, "edges are [strip, slab]");
+    require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size() &&
+                keys.size() == runs.size(), "edges must ascend within the runs");
+    const Storey storey{u, v, int(edges.shape(1) - 1), edge,
+                        reinterpret_cast<const Run*>(runs.data()), keys.data(), z.data(), height,
+                        Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
+    void* cells = scratch.mutable_data();
+    size_t bytes = scratch.size();
+    require(std::align(alignof(Cell), storey.scratch_cells() * sizeof(Cell), cells, bytes),
+            "the scratch array is too small");
+    py::gil_scoped_release release;
+    (Grid ? loops->grid : loops->degrid)(kernel, tracks.data(), storey, (Cell*)cells);
   }
 
   std::array<int, 3> low{INT_MAX, INT_MAX, INT_MAX}, high{INT_MIN, INT_MIN, INT_MIN};
@@ -178,35 +184,27 @@ void widen(Strided<std::complex<float>> visibilities, Strided<float> weights, Pa
   const py::ssize_t channels = samples.channels, count = rows.size();
   require(weight.channels == 1 || weight.channels == channels, "weights do not match");
   require(out.size() == 2 * count * channels, "out is [row, 2, channel]");
-  double* values = out.mutable_data();
-  run([&](auto) {
-    for (py::ssize_t i = 0; i < count; ++i, values += 2 * channels) {
-      const int64_t row = rows.data()[i];
-      if (weight.channels == 1) widen_row<true>(samples[row], weight[row], channels, values);
-      else widen_row<false>(samples[row], weight[row], channels, values);
-    }
-  });
+  py::gil_scoped_release release;
+  for (py::ssize_t i = 0; i < count; ++i)
+    loops->widen(samples[rows.data()[i]], weight[rows.data()[i]], weight.channels == 1, channels,
+                 out.mutable_data() + 2 * i * channels);
 }
 
 void narrow(Packed<double> values, Packed<int64_t> rows, Strided<std::complex<float>> out) {
   const Rows samples(out);
   const py::ssize_t channels = samples.channels, count = rows.size();
   require(out.writeable() && values.size() == 2 * count * channels, "values are [row, 2, channel]");
-  run([&](auto) {
-    for (py::ssize_t i = 0; i < count; ++i)
-      narrow_row(values.data() + 2 * i * channels, channels, samples[rows.data()[i]]);
-  });
+  py::gil_scoped_release release;
+  for (py::ssize_t i = 0; i < count; ++i)
+    loops->narrow(values.data() + 2 * i * channels, channels, samples[rows.data()[i]]);
 }
 
 Packed<Complex> phasors(Packed<double> turns, double scale) {
   Packed<Complex> out(std::vector<py::ssize_t>(turns.shape(), turns.shape() + turns.ndim()));
-  double* parts = reinterpret_cast<double*>(out.mutable_data());
-  const double* in = turns.data();
-  const py::ssize_t count = turns.size();
-  run([=](auto) {
-    const double factor = scale;
-    for (py::ssize_t i = 0; i < count; ++i) phasor(in[i] * factor, parts[2 * i], parts[2 * i + 1]);
-  });
+  {
+    py::gil_scoped_release release;
+    loops->phasors(turns.data(), scale, turns.size(), (double*)out.mutable_data());
+  }
   return out;
 }
 
@@ -214,7 +212,7 @@ Packed<Complex> phasors(Packed<double> turns, double scale) {
 
 PYBIND11_MODULE(_native, module) {
   using namespace pybind11::literals;
-  chosen = instruction_sets().size() - 1;
+  loops = usable().back();
   module.attr("SUPPORT") = SUPPORT;
   module.attr("BEFORE") = BEFORE;
   module.attr("TERMS") = TERMS;
@@ -232,6 +230,7 @@ PYBIND11_MODULE(_native, module) {
       .def_readonly("samples", &Tracks::samples)
       .def("add", &Tracks::add, "rates"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)
-      .def("grid", &Tracks::sweep<true>, "runs"_a, "layers"_a.noconvert(), "tile_u"_a, "tile_v"_a)
-      .def("degrid", &Tracks::sweep<false>, "runs"_a, "layers"_a, "tile_u"_a, "tile_v"_a);
+      .def("grid", &Tracks::storey<true>, "runs"_a, "keys"_a, "edges"_a, "along_u"_a, "along_v"_a,
+           "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
+      .def("degrid", &Tracks::storey<false>);
 }

@@ -1,0 +1,147 @@
+// What the loops work on. Nothing here depends on the instruction set.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <complex>
+#include <cstdint>
+#include <stdexcept>
+#include <vector>
+
+constexpr int LANES = 8;  // w-layers side by side in a cell
+constexpr int SUPPORT = LANES;  // taps of the kernel along each of u, v and w
+constexpr int BEFORE = 3;       // taps before the cell that holds a sample
+constexpr int TERMS = 8;        // of the polynomial that gives a tap's weight
+constexpr int TILE_SHIFT = 4;
+constexpr int TILE = 1 << TILE_SHIFT;  // cells across a tile
+constexpr int SPAN = TILE + SUPPORT - 1;  // cells that a tile's samples can touch
+
+using Complex = std::complex<double>;
+
+struct alignas(64) Cell {
+  double real[LANES], imaginary[LANES];
+};
+
+// exp(2 pi i turns), from the Taylor series of half the angle.
+inline void phasor(double turns, double& real, double& imaginary) {
+  const double half = M_PI * (turns - std::rint(turns)), square = half * half;
+  double term = 1.0 / 2432902008176640000.0, cosine = term, sine = 0;  // 1 / 20!
+#pragma GCC unroll 10
+  for (int n = 20; n > 0; n -= 2) {
+    term *= -n, sine = sine * square + term;
+    term *= n - 1, cosine = cosine * square + term;
+  }
+  sine *= half;
+  real = cosine * cosine - sine * sine;
+  imaginary = 2 * sine * cosine;
+}
+
+struct Kernel {
+  double terms[TERMS][2 * SUPPORT];  // highest power first; taps repeat, to be read rotated
+  double turns[3];                   // a sample's phase is the product of these and its position
+};
+
+// One row's samples. Sample k lies at rate * nodes[k], in cells of u and v and layers of w.
+struct Track {
+  double rate[3];
+  const double* nodes;
+  double* values;  // `stride` real parts, then as many imaginary parts
+  uint16_t count, stride;
+  float sign;  // -1 if the row was folded, so that its values are to be conjugated
+};
+
+// Neighbouring samples of one track that share a tile and a slab.
+struct Run {
+  uint32_t track;
+  uint16_t first, count;
+};
+
+// A slab is the space between two layers. Slab s is centred on w = s, so that layer k lies at
+// k - 1/2, and data with hardly any w fill one slab instead of straddling two.
+inline int cell_at(double position) { return int(std::floor(position)); }
+inline int slab_at(double position) { return int(std::rint(position)); }
+
+struct Place {
+  int tile_u, tile_v, slab;
+  bool operator==(const Place& other) const {
+    return ((tile_u ^ other.tile_u) | (tile_v ^ other.tile_v) | (slab ^ other.slab)) == 0;
+  }
+};
+
+inline Place place_of(const Track& track, int k) {
+  const double node = track.nodes[k];
+  return {cell_at(track.rate[0] * node) >> TILE_SHIFT, cell_at(track.rate[1] * node) >> TILE_SHIFT,
+          slab_at(track.rate[2] * node)};
+}
+
+// The plan of an in-place FFT, whose output is in digit-reversed order.
+struct Fft {
+  explicit Fft(int size) : size(size), roots(size), positions(size) {
+    for (int j = 0; j < size; ++j) phasor(double(j) / size, roots[j].cosine, roots[j].sine);
+    int left = size;
+    for (int radix : {7, 5, 3, 4, 2})
+      for (; left % radix == 0; left /= radix) radices.push_back(radix);
+    if (left != 1) throw std::invalid_argument("an FFT's size has a prime factor above 7");
+    for (int s = 0; s < size; ++s) {
+      int digits = s, span = size;
+      for (int radix : radices) span /= radix, positions[s] += digits % radix * span, digits /= radix;
+    }
+  }
+
+  int wrap(int index) const { return (index % size + size) % size; }
+  int position(int s) const { return positions[wrap(s)]; }
+
+  struct Root {
+    double cosine, sine;
+  };
+  const int size;
+  std::vector<Root> roots;
+  std::vector<int> radices, positions;
+};
+
+// One axis of a subgrid: its cells, and the points at which its image is wanted.
+struct Axis {
+  Axis(int first_tile, int tiles, int period, int points)
+      : first_tile(first_tile), tiles(tiles), cells(tiles * TILE + SUPPORT - 1), points(points),
+        fft(period), cell_in(cells), cell_out(cells), point_in(points), point_out(points) {
+    if (cells > period || points > period) throw std::invalid_argument("the period is too short");
+    for (int c = 0; c < cells; ++c) {
+      const int cell = first_tile * TILE - BEFORE + c;
+      cell_in[c] = fft.wrap(cell), cell_out[c] = fft.position(cell);
+    }
+    for (int p = 0; p < points; ++p)
+      point_in[p] = fft.wrap(p - points / 2), point_out[p] = fft.position(p - points / 2);
+  }
+  const int first_tile, tiles, cells, points;
+  const Fft fft;
+  std::vector<int> cell_in, cell_out, point_in, point_out;  // places in the FFT's line
+};
+
+struct Storey {
+  const Axis &u, &v;
+  int slabs;
+  const int64_t* edges;  // [strip][slabs + 1]: where each slab's runs start
+  const Run* runs;
+  const uint64_t* keys;
+  const double* z;  // [y][x]: turns of phase for each layer
+  double height;    // of the first layer
+  Complex* image;
+
+  int groups() const { return (slabs + 2 * (SUPPORT - 1)) / LANES; }
+  size_t scratch_cells() const {
+    return size_t(groups()) * u.cells * v.points + 2 * SPAN * v.cells +
+           std::max(u.fft.size, v.fft.size) + u.points;
+  }
+};
+
+// The entrances to one instruction set's loops.
+struct Loops {
+  const char* name;
+  void (*grid)(const Kernel&, const Track*, const Storey&, Cell* scratch);
+  void (*degrid)(const Kernel&, const Track*, const Storey&, Cell* scratch);
+  size_t (*cut)(const std::vector<Track>&, const uint64_t* const tables[3], const int low[3],
+                uint64_t* keys, Run* runs);
+  void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
+  void (*narrow)(const double* values, int count, float* out);
+  void (*phasors)(const double* turns, double scale, size_t count, double* out);
+};

@@ -1,0 +1,139 @@
+// One storey of a w-tower: from its samples to its share of the subgrid's image, or back.
+//
+//   samples  <->  a strip, eight layers at a time  <-(FFT along v)->  half[group][u][y]
+//            <-(FFT along u, w-screens)->  image[y][x]
+//
+// The subgrid's cells never exist all at once: a strip is transformed while it is in cache.
+
+template <bool Grid>
+class Builder {
+ public:
+  Builder(const Kernel& kernel, const Track* tracks, const Storey& storey, Cell* scratch)
+      : spreader(kernel, tracks), storey(storey), u(storey.u), v(storey.v), sums(scratch),
+        line(sums + u.points), lower(line + std::max(u.fft.size, v.fft.size)),
+        upper(lower + SPAN * v.cells), half(upper + SPAN * v.cells), columns(storey.groups()) {
+    clear(lower, 2 * SPAN * v.cells);
+    for (int group = 0; group < storey.groups(); ++group)
+      for (int strip = 0; strip < u.tiles; ++strip)
+        for (int c = strip * TILE; filled(strip, group) && c < strip * TILE + SPAN; ++c)
+          if (columns[group].empty() || columns[group].back() < c) columns[group].push_back(c);
+  }
+
+  void run() {
+    for (int y = 0; !Grid && y < v.points; ++y) row_from_image(y);
+    for (int strip = 0; strip < u.tiles; ++strip) {
+      if (!Grid) strip_from_half(strip, 0, lower);
+      for (int group = 0; group < storey.groups(); ++group) {
+        if (!Grid) strip_from_half(strip, group + 1, upper);
+        visit_samples(strip, group);
+        if (Grid) strip_to_half(strip, group);
+        std::swap(lower, upper);
+      }
+    }
+    for (int y = 0; Grid && y < v.points; ++y) row_to_image(y);
+  }
+
+ private:
+  int64_t edge(int strip, int slab) const {
+    return storey.edges[strip * (storey.slabs + 1) + std::clamp(slab, 0, storey.slabs)];
+  }
+
+  bool filled(int strip, int group) const {
+    return strip >= 0 && edge(strip, group * LANES - (SUPPORT - 1)) < edge(strip, (group + 1) * LANES);
+  }
+
+  Cell* half_column(int group, int column) const {
+    return half + (size_t(group) * u.cells + column) * v.points;
+  }
+
+  void visit_samples(int strip, int group) {
+    for (int lane = 0; lane < LANES; ++lane) {
+      const int64_t first = edge(strip, group * LANES + lane);
+      spreader.over({lower, upper, v.cells, v.first_tile}, lane, storey.runs + first,
+                    storey.keys + first, edge(strip, group * LANES + lane + 1) - first);
+    }
+  }
+
+  void strip_to_half(int strip, int group) {
+    if (!filled(strip, group)) return;
+    for (int c = 0; c < SPAN; ++c) {
+      Cell *cells = lower + c * v.cells, *out = half_column(group, strip * TILE + c);
+      pad(v.fft, v.cell_in);
+      for (int r = 0; r < v.cells; ++r) assign(line[v.cell_in[r]], cells[r], false), clear(cells + r, 1);
+      transform(v.fft, line, v.fft.size);
+      const bool overlaps = c < SUPPORT - 1 && filled(strip - 1, group);
+      for (int y = 0; y < v.points; ++y) assign(out[y], line[v.point_out[y]], overlaps);
+    }
+  }
+
+  void strip_from_half(int strip, int group, Cell* cells) {
+    if (!filled(strip, group)) return;
+    for (int c = 0; c < SPAN; ++c, cells += v.cells) {
+      const Cell* in = half_column(group, strip * TILE + c);
+      pad(v.fft, v.point_in);
+      for (int y = 0; y < v.points; ++y) assign(line[v.point_in[y]], in[y], false);
+      transform(v.fft, line, v.fft.size);
+      for (int r = 0; r < v.cells; ++r) assign(cells[r], line[v.cell_out[r]], false);
+    }
+  }
+
+  void row_to_image(int y) {
+    clear(sums, u.points);
+    for (int group = 0; group < storey.groups(); ++group) {
+      if (columns[group].empty()) continue;
+      clear(line, u.fft.size);
+      for (int c : columns[group]) assign(line[u.cell_in[c]], half_column(group, c)[y], false);
+      transform(u.fft, line, u.fft.size);
+      for (int x = 0; x < u.points; ++x) {
+        const Cell phases = screen(y, x, group);
+        for (int lane = 0; lane < LANES; lane += WIDTH) {
+          const Part phase = Part::load(phases, lane), value = Part::load(line[u.point_out[x]], lane);
+          (Part::load(sums[x], lane) + value.times(phase.real, phase.imaginary)).store(sums[x], lane);
+        }
+      }
+    }
+    for (int x = 0; x < u.points; ++x) {
+      Part total{};
+      for (int lane = 0; lane < LANES; lane += WIDTH) total = total + Part::load(sums[x], lane);
+      storey.image[size_t(y) * u.points + x] +=
+          Complex(sum_lanes(total.real), sum_lanes(total.imaginary));
+    }
+  }
+
+  void row_from_image(int y) {
+    for (int group = 0; group < storey.groups(); ++group) {
+      if (columns[group].empty()) continue;
+      pad(u.fft, u.point_in);
+      for (int x = 0; x < u.points; ++x) {
+        const Cell phases = screen(y, x, group);
+        const Complex value = storey.image[size_t(y) * u.points + x];
+        for (int lane = 0; lane < LANES; lane += WIDTH)
+          Part::load(phases, lane).times(value.real(), -value.imag()).store(line[u.point_in[x]], lane);
+      }
+      transform(u.fft, line, u.fft.size);
+      for (int c : columns[group]) assign(half_column(group, c)[y], line[u.cell_out[c]], false);
+    }
+  }
+
+  // Clears the places in the line that are not among these consecutive ones.
+  void pad(const Fft& fft, const std::vector<int>& places) {
+    const int first = places.front(), stop = places.back() + 1;
+    if (first < stop) clear(line, first), clear(line + stop, fft.size - stop);
+    else clear(line + stop, first - stop);
+  }
+
+  Cell screen(int y, int x, int group) const {
+    const double z = storey.z[size_t(y) * u.points + x], height = storey.height + group * LANES;
+    Cell phases;
+#pragma omp simd
+    for (int lane = 0; lane < LANES; ++lane)
+      phasor(z * (height + lane), phases.real[lane], phases.imaginary[lane]);
+    return phases;
+  }
+
+  Spreader<Grid> spreader;
+  const Storey storey;
+  const Axis &u, &v;
+  Cell *const sums, *const line, *lower, *upper, *const half;
+  std::vector<std::vector<int>> columns;  // that hold samples, in each group
+};
