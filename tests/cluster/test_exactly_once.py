@@ -5,10 +5,12 @@ Ray and the event loop, each activity is a generator that stops at every message
 Hypothesis chooses which goes next and what goes wrong in between.
 """
 
+import random
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import replace
 from functools import cache, partial
 from itertools import count
 from pathlib import Path
@@ -16,7 +18,7 @@ from pathlib import Path
 import numpy as np
 from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
-from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
+from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
 
 from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.dispatch import choose
@@ -34,15 +36,17 @@ from skyfacet.storage.runs import Runs
 from skyfacet.transform import FacetAccumulator, InvertUnit, cut_contributions
 from tests.support.plans import GIB, TINY, new_epoch, observe, plan_of, simulation_of
 
-FACETS, UNITS = 4, 6
-PLAN = plan_of(TINY, UNITS, FACETS)
+FACETS, UNITS = 4, 20
+RECIPE = replace(TINY, options=TINY.options | {"channels": 96})
+PLAN = plan_of(RECIPE, UNITS, FACETS)
+PLAN = replace(PLAN, outbox_bytes=2 * PLAN.unit_image_bytes)
 Activity = Iterator[None]
 picks = st.integers(0, 10_000)
 
 
 @cache
 def gridded(unit: int, facet: int) -> tuple[Tally, list, list]:
-    made = InvertUnit(PLAN.layout, map(simulation_of(TINY).chunk, PLAN.unit(unit).tolist()))
+    made = InvertUnit(PLAN.layout, map(simulation_of(RECIPE).chunk, PLAN.unit(unit).tolist()))
     cuts = [
         cut_contributions(PLAN.layout, subgrid, made.grid(index), [facet])[0]
         for index, subgrid in enumerate(made.subgrids)
@@ -103,6 +107,11 @@ class Epoch:
         name = str(next(self.names))
         return Worker(name, name, 4 * GIB)
 
+    def work(self, seed: int, most_steps: int) -> None:
+        order = random.Random(seed)
+        for _ in range(order.randrange(most_steps)):
+            self.step(order.randrange(10_000))
+
     def step(self, pick: int) -> None:
         self.now += 0.05
         if self.activities:
@@ -151,7 +160,7 @@ class Epoch:
         yield from self.commit(self.fenced.start)
         run = self.fenced.run
         self.job = Job("job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0)
-        self.schedule = InvertSchedule(PLAN, run.checkpoints, 0.1, self.now)
+        self.schedule = InvertSchedule(PLAN, run.checkpoints, 1.5, self.now)
 
     def grid(self, attempt: Attempt) -> Activity:
         self.outbox.add(attempt.id)
@@ -232,22 +241,24 @@ class ExactlyOnce(RuleBasedStateMachine):
         self.catalog = DoubtfulCatalog(f"sqlite:///{self.folder}/catalog.sqlite")
         self.store = open_store(str(self.folder / "store"))
         self.runs = Runs(self.catalog, self.store)
-        observation = observe(self.catalog, self.store)
+        observation = observe(self.catalog, self.store, RECIPE)
         self.seen = self.runs.submit("run", "tester", "invert", observation, PLAN, 0.1)
         self.epochs = [Epoch(self.runs)]
         self.damaged: set[str] = set()
 
-    @rule(order=st.lists(picks, min_size=8, max_size=30))
-    def work(self, order: list[int]) -> None:
-        for pick in order:
-            self.epochs[-1].step(pick)
+    @initialize(seed=picks)
+    def get_under_way(self, seed: int) -> None:
+        self.epochs[-1].work(seed, 150)
+
+    @rule(seed=picks)
+    def work(self, seed: int) -> None:
+        self.epochs[-1].work(seed, 60)
 
     @precondition(lambda self: len(self.epochs) > 1)
-    @rule(which=picks, order=st.lists(picks, min_size=8, max_size=30))
-    def deposed_coordinator_works(self, which: int, order: list[int]) -> None:
+    @rule(which=picks, seed=picks)
+    def deposed_coordinator_works(self, which: int, seed: int) -> None:
         before = self.runs.versioned("run")
-        for pick in order:
-            self.epochs[which % (len(self.epochs) - 1)].step(pick)
+        self.epochs[which % (len(self.epochs) - 1)].work(seed, 60)
         assert self.runs.versioned("run") == before
 
     @precondition(lambda self: len(self.epochs) < 4 and self.epochs[-1].now > 1)
@@ -258,6 +269,7 @@ class ExactlyOnce(RuleBasedStateMachine):
     @rule(pick=picks)
     def lose_worker(self, pick: int) -> None:
         self.epochs[-1].lose(pick)
+        self.epochs[-1].work(pick, 30)
 
     @precondition(lambda self: self.epochs[-1].schedule)
     @rule(pick=picks)
@@ -342,5 +354,5 @@ class ExactlyOnce(RuleBasedStateMachine):
 
 TestExactlyOnce = ExactlyOnce.TestCase
 TestExactlyOnce.settings = settings(
-    max_examples=60, stateful_step_count=50, deadline=None, suppress_health_check=list(HealthCheck)
+    max_examples=40, stateful_step_count=50, deadline=None, suppress_health_check=list(HealthCheck)
 )

@@ -40,6 +40,7 @@ class Service:
         recipe: Recipe = LONG,
         plan: Plan | None = None,
         observation: Observation | None = None,
+        id: str | None = None,
     ) -> str:
         observation = observation or observe(self.cluster.catalog, self.store, recipe)
         model = None
@@ -49,7 +50,8 @@ class Service:
             geometry = simulation_of(recipe).image
             model = StoredImage(geometry, observation.pointing, len(pixels), "float32", (tile,))
         plan = plan or plan_of(recipe)
-        return self.runs.submit(f"r{next(_ids)}", "tester", kind, observation, plan, 0.2, model).id
+        id = id or f"r{next(_ids)}"
+        return self.runs.submit(id, "tester", kind, observation, plan, 0.2, model).id
 
     def under_way(self, id: str) -> Run:
         """Wait until some work is durable, in every facet if there are checkpoints."""
@@ -195,6 +197,21 @@ def test_a_damaged_chunk_fails_its_run_by_name(service: Service) -> None:
     run = service.ended(doomed)
     assert (run.state, run.manifest) == ("failed", None)
     assert key in run.error
+
+
+@pytest.mark.parametrize(("kind", "results"), [("invert", "tiles"), ("predict", "predicted")])
+def test_a_run_waits_for_a_store_that_refuses_writes(
+    service: Service, kind: str, results: str
+) -> None:
+    id = f"refused-{kind}"
+    obstacle = service.cluster.home / "store" / "runs" / id / results
+    obstacle.parent.mkdir(parents=True)
+    obstacle.touch()
+    service.submit(kind, TINY, id=id)
+    wait_for(lambda: getattr(service.runs.live(id), "waiting_for", "") == "the store", "a report")
+    assert service.runs.get(id).state == "running"
+    obstacle.unlink()
+    service.checked(id, TINY)
 
 
 def test_a_run_that_does_not_fit_waits_and_says_so(service: Service) -> None:
