@@ -45,7 +45,7 @@ class Actor(ABC, Generic[State]):
             self._ended.append(job)
             if self._jobs.pop(job, None) is None:
                 return 0
-        threading.Timer(TIDY_AFTER, self._tidy).start()
+        self._tidy_soon()
         return allocator.peak_memory()
 
     @abstractmethod
@@ -65,6 +65,9 @@ class Actor(ABC, Generic[State]):
         if (state := self._jobs.get(job)) is None:
             raise GoneError
         return state
+
+    def _tidy_soon(self) -> None:
+        threading.Timer(TIDY_AFTER, self._tidy).start()
 
     def _tidy(self) -> None:
         if not self._jobs:

@@ -170,6 +170,9 @@ class Gridder(Actor[_State]):
         state.running.add(attempt)
         try:
             yield state, check
+        except Exception:
+            self._tidy_soon()  # the traceback holds the unit
+            raise
         finally:
             state.running.discard(attempt)
 

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import Future, wait
+from copy import copy
 from functools import cache
 from typing import Any
 
@@ -38,24 +39,25 @@ class PeerCall:
     def __init__(self, peer: Worker, method: str, *arguments: object, size: int) -> None:
         self.peer = peer
         self.size = size
-        self._sent = self._answered = time.monotonic()
+        self._times = times = [time.monotonic()]
         self._reply = self._send(method, *arguments)
-        self._reply.add_done_callback(self._note_time)
+        # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
+        self._reply.add_done_callback(lambda _: times.append(time.monotonic()))
 
     @property
     def seconds(self) -> float:
-        return self._answered - self._sent
+        return self._times[-1] - self._times[0]
 
     def result(self) -> Any:
         """The reply, or the peer's own exception. We wait only while the peer answers pings."""
         for _ in range(MOST_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
             if _arrives(self._reply, QUIET_SECONDS):
-                try:
+                error = self._reply.exception()
+                if error is None:
                     return self._reply.result()
-                except RayTaskError as error:
-                    raise error.cause from error
-                except RayError:
-                    break
+                if isinstance(error, RayTaskError):
+                    raise copy(error.cause)  # the original would tie our caller's frame in a cycle
+                break
             ping = self._send("ping")
             if not (_arrives(ping, PING_SECONDS) and not ping.exception()):
                 break
@@ -66,9 +68,6 @@ class PeerCall:
             return getattr(_handle(self.peer.name), method).remote(*arguments).future()
         except (ValueError, RayError):  # Ray no longer knows the name
             raise UnreachableError(self.peer) from None
-
-    def _note_time(self, _: Future[Any]) -> None:
-        self._answered = time.monotonic()
 
 
 def _arrives(reply: Future[Any], seconds: int) -> bool:
