@@ -1,0 +1,268 @@
+"""Real clusters to apply faults to. Each is a context manager, and leaves nothing running."""
+
+import os
+import secrets
+import subprocess
+import sys
+from abc import ABC, abstractmethod
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, Self
+
+import httpx
+import psutil
+
+import skyfacet
+from deploy.etcd import Member
+from skyfacet.client.address import Address, LocalCluster, Locator
+from skyfacet.storage.backends import open_store
+from skyfacet.storage.store import Store
+from tests.faults import sandbox
+from tests.faults.inside import hooks
+from tests.faults.network import Network
+from tests.faults.servers import Server, family, kill
+from tests.support.clusters import ROLES
+from tests.support.servers import CREDENTIALS, REPOSITORY, wait_until
+
+Kind = Literal["up", "directory", "seaweed"]
+
+PORT = 7400
+WORKER_PORTS = f"{PORT + 4}-{PORT + 99}"
+STORE_SIZE = "32g"
+
+
+@dataclass(frozen=True)
+class Setup:
+    kind: Kind = "directory"
+    nodes: int = 3
+    cores: int = 1  # of each node
+    gridder_memory: str = "900MiB"
+    facet_memory: str = "3GiB"
+    chunk_delay: float = 0.0  # seconds added to a gridder's every read: long runs at little cost
+    bug: str = ""  # one of `inside.bugs`
+
+
+class Cluster(ABC):
+    locate: Locator
+    store: Store
+    """The harness's own way in, which the hooks do not slow."""
+    launchers: list[Server]
+    """What must be started for every node to run."""
+
+    def __init__(self, root: Path, setup: Setup) -> None:
+        self.root, self.setup = root, setup
+        self.names = [f"node{index}" for index in range(setup.nodes)]
+        self.control = root / "control"
+        self.control.mkdir(parents=True)
+        (self.control / "chunk-delay").write_text(str(setup.chunk_delay))
+        self.backends: list[Server] = []
+
+    def __enter__(self) -> Self:
+        try:
+            self._start_backends()
+            self.start_nodes()
+            wait_until(self._is_formed)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        kill([each for server in self.launchers + self.backends for each in server.processes()])
+
+    @abstractmethod
+    def _start_backends(self) -> None: ...
+
+    @abstractmethod
+    def node_processes(self, node: str) -> list[psutil.Process]:
+        """With the supervisor first."""
+
+    def processes(self, role: str) -> list[tuple[str, psutil.Process]]:
+        """Each process of a role, with its node's name."""
+        nodes = {name: self.node_processes(name) for name in self.names}
+        if role == "supervisor":
+            return [(name, processes[0]) for name, processes in nodes.items() if processes]
+        return [(name, each) for name in nodes for each in nodes[name] if _runs(each, ROLES[role])]
+
+    def leader(self) -> str | None:
+        """A node that believes that it leads."""
+        return next((name for name, _ in self.processes("head")), None)
+
+    def kill_nodes(self) -> None:
+        kill([each for launcher in self.launchers for each in launcher.processes()])
+
+    def start_nodes(self) -> None:
+        for launcher in self.launchers:
+            launcher.start()
+
+    def _is_formed(self) -> bool:
+        answering = all(httpx.get(f"{url}/health", trust_env=False) for url in self.locate().urls)
+        return answering and len(self.processes("facet_worker")) == self.setup.nodes
+
+    def _skyfacet(self, *arguments: object) -> list[object]:
+        setup = self.setup
+        caps = f"--gridder-memory={setup.gridder_memory}", f"--facet-memory={setup.facet_memory}"
+        return [sys.executable, "-m", "skyfacet", *arguments, *caps]
+
+    def _environment(self, store: str, catalog: str) -> dict[str, str]:
+        """The nodes run the same code as the harness, with the hooks inside."""
+        path = Path(hooks.__file__).parent, Path(skyfacet.__file__).parents[1], REPOSITORY
+        return {
+            "PYTHONPATH": os.pathsep.join(map(str, path)),
+            "OPENBLAS_NUM_THREADS": "1",
+            hooks.CONTROL: str(self.control),
+            hooks.BACKENDS: f"{store} {catalog}",
+            hooks.BUG: self.setup.bug,
+        }
+
+
+class UpCluster(Cluster):
+    """Plain `skyfacet up`: SQLite and a folder, on loopback. It needs no sandbox."""
+
+    def __init__(self, root: Path, setup: Setup) -> None:
+        super().__init__(root, setup)
+        self.home = root / "home"
+        self.locate = LocalCluster(self.home)
+        self.store = open_store(self.home / "store")
+        command = self._skyfacet("up", f"--nodes={setup.nodes}", f"--cores-per-node={setup.cores}")
+        environment = self._environment(
+            "directory_store.DirectoryStore", "catalog_socket.SocketCatalog"
+        )
+        environment["SKYFACET_HOME"] = str(self.home)
+        self.launchers = [Server(self.home, command, environment=environment)]
+
+    def node_processes(self, node: str) -> list[psutil.Process]:
+        everything = self.launchers[0].processes()
+        found = [each for each in everything if _runs(each, f'"name":"{node}"')]
+        return family(found[0].pid) if found else []
+
+    def _start_backends(self) -> None:
+        """`up` is its own."""
+
+
+class NetworkCluster(Cluster):
+    """`skyfacet node` and three etcd members, each on its own host. Call `sandbox.enter` first.
+
+    The store's disk is a tmpfs, so that it can be filled. Nodes see a directory store through a
+    mount of their own, so that it can be taken from them.
+    """
+
+    def __init__(self, root: Path, setup: Setup) -> None:
+        super().__init__(root, setup)
+        self.network = Network()
+        self.store_disk, self.mount_point = root / "disk", root / "store"
+        self.store_disk.mkdir()
+        sandbox.run("mount", "-t", "tmpfs", "-o", f"size={STORE_SIZE}", "store", self.store_disk)
+        self._lay_out_etcd()
+        self.volumes: list[Server] = []
+        self.gateways: list[Server] = []
+        self.seaweed: list[Server] = []
+        self.store_url = self._lay_out_seaweed() if setup.kind == "seaweed" else self._mount_store()
+        self.store = open_store(self.store_url if self.seaweed else self.store_disk)
+        self.backends = self.etcd + self.seaweed
+        token = secrets.token_hex(16)
+        self.nodes = {name: self._node(name, token) for name in self.names}
+        self.launchers = list(self.nodes.values())
+        urls = tuple(f"http://{node.host.address}:{PORT}" for node in self.launchers)
+        self.locate = Address(urls, token)
+
+    def node_processes(self, node: str) -> list[psutil.Process]:
+        return self.nodes[node].processes()
+
+    def etcd_leader(self) -> Server:
+        for server, member in zip(self.etcd, self._members, strict=True):
+            with suppress(httpx.HTTPError):
+                status = member.call("maintenance/status")
+                if status.get("leader") == status["header"]["member_id"]:
+                    return server
+        return self.etcd[0]
+
+    def await_etcd(self) -> None:
+        """Until all three vote again."""
+
+        def votes(member: Member) -> bool:
+            return member.has_quorum() and not member.call("maintenance/status").get("isLearner")
+
+        wait_until(lambda: all(map(votes, self._members)))
+
+    def await_seaweed(self) -> None:
+        topology = f"http://{self._master}/dir/status"
+        wait_until(lambda: httpx.get(topology, trust_env=False).text.count('"PublicUrl"') == 3)
+        wait_until(lambda: all(httpx.get(url, trust_env=False) for url in self._endpoints))
+
+    def administer_seaweed(self, *arguments: str) -> None:
+        command = [sys.executable, "-m", "deploy.seaweed", *arguments, f"--masters={self._master}"]
+        with (self.root / "seaweed-shell.log").open("ab") as log:
+            subprocess.run(command, cwd=REPOSITORY, stdout=log, stderr=log, check=True, timeout=300)
+
+    def _start_backends(self) -> None:
+        for server in self.etcd:
+            server.start("--bootstrap")
+        self.await_etcd()
+        if self.seaweed:
+            for server in self.seaweed:
+                server.start()
+            self.await_seaweed()
+            filers = (f"{gateway.host.address}:8888" for gateway in self.gateways)
+            self.administer_seaweed("prepare", "skyfacet", *filers)
+            wait_until(lambda: self.store.put("ready", b"yes") is None)
+
+    def _lay_out_etcd(self) -> None:
+        hosts = [self.network.add(f"etcd{index}") for index in range(3)]
+        specs = [f"{host.address}:2379:2380" for host in hosts]
+        self._members = list(map(Member.parse, specs))
+        self._etcd_addresses = ",".join(member.client for member in self._members)
+        self.catalog_url = f"etcd://{self._etcd_addresses}"
+        self.etcd = []
+        for index, host in enumerate(hosts):
+            disk = self.root / host.name
+            command = [sys.executable, "-m", "deploy.etcd", disk, index, *specs]
+            self.etcd.append(Server(disk, command, host))
+
+    def _lay_out_seaweed(self) -> str:
+        os.environ.update(CREDENTIALS)
+        master = self.network.add("master")
+        self._master = f"{master.address}:9333"
+
+        def server(role: str, name: str, folder: Path, port: int, *options: str) -> Server:
+            host = master if role == "master" else self.network.add(name)
+            command = [sys.executable, "-m", "deploy.seaweed", role, folder / name]
+            command += [f"{host.address}:{port}", f"--masters={self._master}", *options]
+            return Server(folder / name, command, host, log=self.root / f"{name}.log")
+
+        flags = "--s3-port=8333", f"--etcd={self._etcd_addresses}"
+        self.gateways = [server("gateway", f"gateway{i}", self.root, 8888, *flags) for i in (0, 1)]
+        self.volumes = [
+            server("volume", f"volume{i}", self.store_disk, 8080, "--most-volumes=64")
+            for i in range(3)
+        ]
+        self.seaweed = [server("master", "master", self.root, 9333, "--volume-mb=256")]
+        self.seaweed += self.volumes + self.gateways
+        self._endpoints = [f"http://{each.host.address}:8333" for each in self.gateways]
+        return f"s3://skyfacet?endpoint={','.join(self._endpoints)}"
+
+    def _mount_store(self) -> str:
+        self.mount_point.mkdir()
+        sandbox.run("mount", "--bind", self.store_disk, self.mount_point)
+        return str(self.mount_point)
+
+    def _node(self, name: str, token: str) -> Server:
+        host, disk = self.network.add(name), self.root / name
+        command = self._skyfacet("node", f"--catalog={self.catalog_url}", f"--name={name}")
+        command += [f"--store={self.store_url}", f"--host={host.address}", f"--scratch={disk}"]
+        command += [f"--port-base={PORT}", f"--cores={self.setup.cores}"]
+        store = "s3_store.S3Store" if self.seaweed else "directory_store.DirectoryStore"
+        environment = self._environment(store, "etcd_catalog.EtcdCatalog")
+        environment |= {"SKYFACET_TOKEN": token, "SKYFACET_ENGINE_SECRET": token[::-1]}
+        return Server(disk, command, host, environment | {hooks.NODE: name})
+
+
+def make_cluster(root: Path, setup: Setup) -> Cluster:
+    return (UpCluster if setup.kind == "up" else NetworkCluster)(root.absolute(), setup)
+
+
+def _runs(process: psutil.Process, text: str) -> bool:
+    with suppress(psutil.Error):
+        return text in " ".join(process.cmdline())
+    return False

@@ -1,0 +1,51 @@
+"""Small, uneven observations in which every chunk matters.
+
+The visibilities are noise, so no chunk resembles another. Sizes and weights vary widely, but the
+slightest chunk still changes the image by far more than the tolerance.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from skyfacet.chunks import Chunk, Sampling
+from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
+
+FIELD = 0.2  # radians
+FREQUENCIES = np.linspace(1.0e9, 1.05e9, 16)
+POINTING = Pointing(1.0, -0.5, float(FREQUENCIES.mean()), float(np.ptp(FREQUENCIES)))
+
+
+@dataclass(frozen=True)
+class Shape:
+    """The size of a user's jobs."""
+
+    pixels: int = 512
+    chunks: int = 60
+    rows: int = 60  # of a typical chunk
+    facets: tuple[int, ...] = (4, 9)
+    subgrids: int = 256
+    checkpoint_seconds: tuple[float, ...] = (0.2, 0.5, 1.5)
+
+    @property
+    def image(self) -> ImageGeometry:
+        return ImageGeometry(self.pixels, FIELD / self.pixels)
+
+
+def observe(shape: Shape, random: np.random.Generator) -> list[Chunk]:
+    """Chunks crowd the centre of the grid, and the outermost reach beyond its edge."""
+    edge = SPEED_OF_LIGHT / FREQUENCIES[-1] / (2 * shape.image.pixel)
+    chunks, first_row = [], 0
+    for radius in random.permutation(np.linspace(0.1, 1, shape.chunks) ** 2):
+        rows = round(shape.rows * 4 ** random.uniform(-1, 1))
+        angle = random.uniform(0, np.pi)
+        centre = radius * np.array([np.cos(angle), np.sin(angle), random.normal(0, 0.3)])
+        uvw = edge * (centre + random.uniform(-0.08, 0.08, (rows, 3)))
+        samples = rows, len(FREQUENCIES)
+        noise = random.normal(size=samples) + 1j * random.normal(size=samples)
+        # Whole numbers, so that their sum is exact in any order. 0 is a flag.
+        weights = random.integers(0, 8, samples) * random.integers(1, 5)
+        sampling = Sampling(uvw, FREQUENCIES, first_row + np.arange(rows))
+        chunks.append(Chunk(sampling, noise.astype(np.complex64), weights.astype(np.float32)))
+        first_row += rows
+    return chunks

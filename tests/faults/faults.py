@@ -1,0 +1,436 @@
+"""Every kind of fault. Each strikes, lasts a while, heals, and returns the name of its target."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+from skyfacet.errors import NotFoundError, UnavailableError
+from tests.faults import sandbox
+from tests.faults.clusters import STORE_SIZE, WORKER_PORTS, Kind, NetworkCluster
+from tests.faults.history import Blackout, Damage
+from tests.faults.inside.hooks import STEPS
+from tests.faults.network import CLIENTS
+from tests.faults.servers import Server, back_up, empty, family, kill, paused
+from tests.faults.workload import Workload
+from tests.support.clusters import ROLES, signal_all
+
+T = TypeVar("T")
+
+HOLDS = (1, 3, 6, 12, 18, 25)
+"""Seconds that a fault may last: on both sides of every timeout in the cluster."""
+
+TARGET_SECONDS = 45.0
+"""How long a fault waits for something to strike."""
+
+
+class MissedError(Exception):
+    """There was nothing to strike, so this does not count as a fault."""
+
+
+@dataclass(frozen=True)
+class Scene:
+    cluster: Any  # of a kind that the fault applies to
+    workload: Workload
+    random: random.Random
+
+    def hold(self, longest: float = max(HOLDS)) -> None:
+        time.sleep(self.random.choice([each for each in HOLDS if each <= longest]))
+
+    def find(self, candidates: Callable[[], Sequence[T]]) -> T:
+        deadline = time.monotonic() + TARGET_SECONDS
+        while time.monotonic() < deadline:
+            with suppress(UnavailableError):
+                if found := candidates():
+                    return self.random.choice(found)
+            time.sleep(0.1)
+        raise MissedError
+
+    def node(self) -> str:
+        """The leader, at least half of the time."""
+        leader, other = self.cluster.leader(), self.random.choice(self.cluster.names)
+        return leader if self.random.random() < 0.5 and leader else other
+
+    @contextmanager
+    def setting(self, name: str, value: float) -> Iterator[None]:
+        """One of those that the hooks read."""
+        (self.cluster.control / name).write_text(str(value))
+        yield
+        (self.cluster.control / name).unlink(missing_ok=True)
+
+
+# Processes
+
+
+def kill_role(role: str, scene: Scene) -> str:
+    node, process = scene.find(partial(scene.cluster.processes, role))
+    signal_all([process], signal.SIGKILL)
+    if role == "supervisor":
+        scene.hold(12)
+        scene.cluster.start_nodes()
+    return node
+
+
+def pause_role(role: str, scene: Scene) -> str:
+    node, process = scene.find(partial(scene.cluster.processes, role))
+    with paused([process]):
+        scene.hold()
+    return node
+
+
+def kill_node(scene: Scene) -> str:
+    kill(scene.cluster.node_processes(node := scene.node()))
+    scene.hold()
+    scene.cluster.start_nodes()
+    return node
+
+
+def pause_node(scene: Scene) -> str:
+    with paused(scene.cluster.node_processes(node := scene.node())):
+        scene.hold()
+    return node
+
+
+def restart_cluster(scene: Scene) -> str:
+    start = time.monotonic()
+    with ExitStack() as down:
+        for launcher in scene.cluster.launchers:
+            down.enter_context(launcher.lock)
+        scene.cluster.kill_nodes()
+        scene.workload.history.add(Blackout(start, time.monotonic()))
+        scene.hold(3)
+        scene.cluster.start_nodes()
+    return "every node"
+
+
+def restart_everything(scene: Scene) -> str:
+    cluster = scene.cluster
+    kill([each for server in cluster.backends for each in server.processes()])
+    restart_cluster(scene)
+    for server in cluster.backends:
+        server.start()
+    cluster.await_etcd()
+    if cluster.seaweed:
+        cluster.await_seaweed()
+    return "every node and server"
+
+
+def stop_at(trap_name: str, outcomes: Sequence[str], scene: Scene) -> str:
+    """Catch a process at one step of a commit. Kill it, kill every node, or let it wake late."""
+    control, outcome = scene.cluster.control, scene.random.choice(outcomes)
+    (control / trap_name).touch()
+    with suppress(MissedError):
+        scene.find(lambda: list(control.glob(f"{trap_name}.*")))
+    (control / trap_name).unlink(missing_ok=True)
+    if not (sprung := next(control.glob(f"{trap_name}.*"), None)):
+        raise MissedError
+    sprung.unlink()
+    caught = family(int(sprung.suffix[1:]))[:1]
+    time.sleep(0.1)  # it stops itself just after claiming the trap
+    if outcome == "pause":
+        with paused(caught):
+            scene.hold()
+    elif outcome == "blackout":
+        restart_cluster(scene)
+    else:
+        kill(caught)
+    return outcome
+
+
+# Disks
+
+
+def lose_node_disk(spoil: Callable[[Scene, Path], Callable[[], None]], scene: Scene) -> str:
+    cluster, node = scene.cluster, scene.node()
+    if isinstance(cluster, NetworkCluster):
+        return _replace_disk(spoil, scene, cluster.nodes[node])
+    finish = spoil(scene, cluster.home / "nodes" / node)
+    with paused(processes := cluster.node_processes(node)):
+        finish()
+        kill(processes)
+    return node
+
+
+def emptied(_: Scene, disk: Path) -> Callable[[], None]:
+    return partial(empty, disk)
+
+
+def rolled_back(scene: Scene, disk: Path) -> Callable[[], None]:
+    roll_back = back_up(disk)
+    scene.hold(12)
+    return roll_back
+
+
+def _replace_disk(
+    spoil: Callable[[Scene, Path], Callable[[], None]], scene: Scene, server: Server
+) -> str:
+    finish = spoil(scene, server.disk)
+    with server.lock:
+        server.kill()
+        finish()
+        server.start()
+    return server.name
+
+
+# The network
+
+
+def isolate_node(scene: Scene) -> str:
+    """From every other node and server. Clients may still reach it, and be told stale things."""
+    host = scene.cluster.nodes[scene.node()].host
+    others = [each for each in scene.cluster.network.hosts if each != host]
+    with scene.cluster.network.parted([host], others):
+        scene.hold()
+    return host.name
+
+
+def split_nodes(scene: Scene) -> str:
+    """From each other only, so both sides still reach the catalog and the store."""
+    host = scene.cluster.nodes[scene.node()].host
+    others = [each.host for each in scene.cluster.launchers if each.host != host]
+    with scene.cluster.network.parted([host], others):
+        scene.hold()
+    return host.name
+
+
+def cut_one_way(scene: Scene) -> str:
+    host = scene.cluster.nodes[scene.node()].host
+    others = [each for each in (*scene.cluster.network.hosts, CLIENTS) if each != host]
+    sides = [[host], scene.random.sample(others, scene.random.randint(2, len(others)))]
+    scene.random.shuffle(sides)
+    with scene.cluster.network.dropping(*sides):
+        scene.hold()
+    return " -> ".join(",".join(each.name for each in side) for side in sides)
+
+
+def cut_workers(scene: Scene) -> str:
+    """Two nodes' workers cannot reach each other, though Ray thinks that all is well."""
+    leader = scene.cluster.leader()
+    nodes = scene.random.sample(scene.cluster.launchers, len(scene.cluster.launchers))
+    one, other = sorted(nodes, key=lambda node: node.name == leader)[:2]
+    with scene.cluster.network.parted([one.host], [other.host], WORKER_PORTS):
+        scene.hold()
+        scene.hold()
+    return f"{one.name}, {other.name}"
+
+
+def cut_from(servers: str, scene: Scene) -> str:
+    host = scene.cluster.nodes[scene.node()].host
+    others = [server.host for server in getattr(scene.cluster, servers)]
+    with scene.cluster.network.parted([host], others):
+        scene.hold()
+    return host.name
+
+
+# Clocks
+
+
+def jump_clock(scene: Scene) -> str:
+    """The time of day jumps in a running node's Python processes, and later jumps back."""
+    node, seconds = scene.node(), scene.random.choice([-86400, -45, 45, 86400])
+    with scene.setting(f"clock-{node}", seconds):
+        scene.hold()
+    return f"{node} by {seconds} s"
+
+
+def skew_clock(scene: Scene) -> str:
+    """A node runs for a while with a wrong clock in all its processes, Ray's among them."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if library is None:
+        raise MissedError
+    node, seconds = scene.cluster.nodes[scene.node()], scene.random.choice(["-3600", "+3600"])
+    with node.lock:
+        node.kill()
+        node.start(LD_PRELOAD=str(library), FAKETIME=seconds, FAKETIME_DONT_FAKE_MONOTONIC="1")
+    time.sleep(max(HOLDS))
+    with node.lock:
+        node.kill()
+        node.start()
+    return f"{node.name} by {seconds} s"
+
+
+# The catalog
+
+
+def lose_etcd(members: int, how: str, scene: Scene) -> str:
+    """The leader, and with two members the quorum."""
+    cluster = scene.cluster
+    leader = cluster.etcd_leader()
+    lost = sorted(cluster.etcd, key=lambda each: each is not leader)[:members]
+    _lose_servers(lost, how, scene)
+    cluster.await_etcd()
+    return ", ".join(server.name for server in lost)
+
+
+def lose_etcd_disk(spoil: Callable[[Scene, Path], Callable[[], None]], scene: Scene) -> str:
+    name = _replace_disk(spoil, scene, scene.random.choice(scene.cluster.etcd))
+    scene.cluster.await_etcd()
+    return name
+
+
+def _lose_servers(lost: list[Server], how: str, scene: Scene) -> None:
+    network = scene.cluster.network
+    processes = [each for server in lost for each in server.processes()]
+    with ExitStack() as healing:
+        if how == "pause":
+            healing.enter_context(paused(processes))
+        for server in lost:
+            if how == "kill":
+                server.kill()
+                healing.callback(server.start)
+            elif how == "isolate":
+                others = [host for host in network.hosts if host != server.host]
+                healing.enter_context(network.parted([server.host], others))
+        scene.hold()
+
+
+# The store
+
+
+def slow_store(scene: Scene) -> str:
+    with scene.setting("store-delay", seconds := scene.random.choice([0.3, 2, 12])):
+        scene.hold()
+    return f"{seconds} s for each call"
+
+
+def fill_store(scene: Scene) -> str:
+    disk = scene.cluster.store_disk
+    sandbox.run("mount", "-o", f"remount,size={shutil.disk_usage(disk).used + 2**23}", disk)
+    with suppress(OSError):
+        (disk / ".ballast").write_bytes(bytes(2**24))
+    scene.hold()
+    sandbox.run("mount", "-o", f"remount,size={STORE_SIZE}", disk)
+    (disk / ".ballast").unlink(missing_ok=True)
+    return "its disk"
+
+
+def unmount_store(scene: Scene) -> str:
+    """An empty mount point is left, and a node restarts to find it so."""
+    cluster = scene.cluster
+    sandbox.run("umount", "--lazy", cluster.mount_point)
+    kill(cluster.node_processes(node := scene.node()))
+    cluster.start_nodes()
+    time.sleep(6)
+    scene.hold(12)
+    sandbox.run("mount", "--bind", cluster.store_disk, cluster.mount_point)
+    return f"while {node} restarts"
+
+
+def lose_store_server(how: str, scene: Scene) -> str:
+    server = scene.random.choice(scene.cluster.seaweed)
+    _lose_servers([server], how, scene)
+    scene.cluster.await_seaweed()
+    return server.name
+
+
+def lose_gateways(scene: Scene) -> str:
+    _lose_servers(scene.cluster.gateways, "isolate", scene)
+    return "every gateway"
+
+
+def lose_volume_disk(scene: Scene) -> str:
+    name = _replace_disk(emptied, scene, scene.random.choice(scene.cluster.volumes))
+    time.sleep(3)
+    scene.cluster.await_seaweed()
+    scene.cluster.administer_seaweed("repair")
+    return name
+
+
+def damage_checkpoints(scene: Scene) -> str:
+    """All that one run has. The coordinator is then killed, so that they are wanted."""
+    cluster = scene.cluster
+
+    def checkpoints() -> list[list[str]]:
+        runs = sorted(scene.workload.awaited)
+        found = (list(cluster.store.keys(f"runs/{run}/checkpoints/")) for run in runs)
+        return list(filter(None, found))
+
+    keys = scene.find(checkpoints)
+    with paused(coordinators := [each for _, each in cluster.processes("coordinator")]):
+        damaged = [key for key in keys if _damage(scene, key, position=-1)]
+        kill(coordinators)
+    if not damaged:
+        raise MissedError
+    return ", ".join(damaged)
+
+
+def damage_chunk(scene: Scene) -> str:
+    """Of an observation that is in use, in the part that both kinds of run read."""
+    identity = scene.find(lambda: sorted(scene.workload.in_use))
+    key = scene.find(lambda: sorted(scene.cluster.store.keys(f"observations/{identity}/chunks/")))
+    if not _damage(scene, key, position=40):
+        raise MissedError
+    return key
+
+
+def _damage(scene: Scene, key: str, position: int) -> bool:
+    store, start = scene.cluster.store, time.monotonic()
+    try:
+        data = bytearray(store.get(key))
+    except (NotFoundError, UnavailableError):
+        return False
+    data[position] ^= 0x10
+    with suppress(UnavailableError):  # it may have happened even so
+        store.delete(key) if scene.random.random() < 0.3 else store.put(key, data)
+    scene.workload.history.add(Damage(start, time.monotonic(), key))
+    return True
+
+
+@dataclass(frozen=True)
+class FaultKind:
+    strike: Callable[[Scene], str]
+    clusters: tuple[Kind, ...] = ("up", "directory", "seaweed")
+    holds: tuple[str, ...] = ()
+    """Faults that hold the same thing never overlap: together they could destroy every copy."""
+
+
+def _catalogue() -> dict[str, FaultKind]:
+    networked = partial(FaultKind, clusters=("directory", "seaweed"))
+    of_etcd = partial(networked, holds=("etcd",))
+    of_seaweed = partial(FaultKind, clusters=("seaweed",), holds=("store",))
+    kinds = {
+        "kill-node": FaultKind(kill_node),
+        "pause-node": FaultKind(pause_node),
+        "restart-cluster": FaultKind(restart_cluster),
+        "restart-everything": networked(restart_everything, holds=("etcd", "store")),
+        "isolate-node": networked(isolate_node),
+        "split-nodes": networked(split_nodes),
+        "cut-one-way": networked(cut_one_way),
+        "cut-workers": networked(cut_workers),
+        "cut-from-etcd": networked(partial(cut_from, "etcd")),
+        "cut-from-store": FaultKind(partial(cut_from, "gateways"), ("seaweed",)),
+        "jump-clock": networked(jump_clock),
+        "skew-clock": networked(skew_clock),
+        "slow-store": FaultKind(slow_store),
+        "fill-store": networked(fill_store, holds=("store",)),
+        "unmount-store": FaultKind(unmount_store, ("directory",), ("store",)),
+        "isolate-gateways": of_seaweed(lose_gateways),
+        "empty-volume-disk": of_seaweed(lose_volume_disk, holds=("etcd", "store")),
+        "damage-checkpoints": FaultKind(damage_checkpoints),
+        "damage-chunk": FaultKind(damage_chunk),
+    }
+    for role in ("supervisor", *ROLES):
+        kinds[f"kill-{role}".replace("_", "-")] = FaultKind(partial(kill_role, role))
+        kinds[f"pause-{role}".replace("_", "-")] = FaultKind(partial(pause_role, role))
+    for verb, spoil in (("empty", emptied), ("roll-back", rolled_back)):
+        kinds[f"{verb}-node-disk"] = FaultKind(partial(lose_node_disk, spoil))
+        kinds[f"{verb}-etcd-disk"] = of_etcd(partial(lose_etcd_disk, spoil))
+    for how in ("kill", "pause", "isolate"):
+        kinds[f"{how}-etcd-leader"] = of_etcd(partial(lose_etcd, 1, how))
+        kinds[f"{how}-etcd-quorum"] = of_etcd(partial(lose_etcd, 2, how))
+        kinds[f"{how}-store-server"] = of_seaweed(partial(lose_store_server, how))
+    for trap in (f"{moment}-{step}" for step in STEPS for moment in ("before", "after")):
+        crash = partial(stop_at, trap, ("kill", "kill", "blackout"))
+        kinds[f"crash-{trap}"] = FaultKind(crash, holds=(trap,))
+        if trap.startswith("before"):
+            kinds[f"pause-{trap}"] = FaultKind(partial(stop_at, trap, ("pause",)), holds=(trap,))
+    return kinds
+
+
+FAULTS = _catalogue()

@@ -1,0 +1,91 @@
+"""One bug for each promise, to show that the checker can fail. Each is given the store's class."""
+
+import threading
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from skyfacet.cluster.decisions.invert import InvertSchedule
+from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.service import views
+from skyfacet.storage import runs
+from skyfacet.storage.store import Bytes
+
+LATE_SECONDS = 4.0
+
+
+def no_ledger_check(_: Any) -> None:
+    """A restored facet is given every unit again and adds it, though its counts stay right."""
+    loaded, apply = InvertSchedule.loaded, ResidentFacet.apply
+
+    def forgetful(self: InvertSchedule, incarnation: Any, ledger: Any) -> None:
+        loaded(self, incarnation, np.zeros_like(ledger))
+
+    def unchecked(self: ResidentFacet, unit: int, tally: Any, *rest: Any) -> None:
+        repeated, self.ledger.units[unit] = unit in self.ledger, False
+        apply(self, unit, type(tally)() if repeated else tally, *rest)
+
+    InvertSchedule.loaded, ResidentFacet.apply = forgetful, unchecked
+
+
+def publish_before_durable(store: Any) -> None:
+    _write_behind(store, "/tiles/")
+
+
+def acknowledge_before_durable(store: Any) -> None:
+    _write_behind(store, "/chunks/")
+
+
+def non_atomic_chunk(store: Any) -> None:
+    """A predicted chunk is filled in place, and readers check no checksum."""
+    put = store.put
+
+    def in_halves(self: Any, key: str, *parts: Bytes) -> None:
+        data = b"".join(parts)
+        if "/predicted/" in key:
+            threading.Timer(LATE_SECONDS, put, (self, key, data)).start()
+            data = data[: len(data) // 2].ljust(len(data), b"\0")
+        put(self, key, data)
+
+    store.put = in_halves
+    runs.read = lambda source, ref: source.get(ref.key)
+
+
+def progress_from_memory(_: Any) -> None:
+    """Progress is what has been streamed. It never falls, so only the store can expose it."""
+    status = views.run_status
+
+    def hopeful(run: Any, live: Any = None, manifest: Any = None) -> Any:
+        progress = max(run.progress, min(live.streamed, 0.999) if live else 0)
+        return status(replace(run, progress=progress), live, manifest)
+
+    views.run_status = hopeful
+
+
+def _write_behind(store: Any, part_of_key: str) -> None:
+    """Such objects wait in the writer's memory, where only the writer can read them."""
+    put, get, cache = store.put, store.get, {}
+
+    def put_later(self: Any, key: str, *parts: Bytes) -> None:
+        if part_of_key not in key:
+            return put(self, key, *parts)
+        cache[key] = memoryview(b"".join(parts))
+        return threading.Timer(LATE_SECONDS, put, (self, key, cache[key])).start()
+
+    def get_cached(self: Any, key: str, length: int | None = None) -> memoryview:
+        return cache[key][:length] if key in cache else get(self, key, length)
+
+    store.put, store.get = put_later, get_cached
+
+
+BUGS = {
+    bug.__name__.replace("_", "-"): bug
+    for bug in (
+        no_ledger_check,
+        publish_before_durable,
+        non_atomic_chunk,
+        acknowledge_before_durable,
+        progress_from_memory,
+    )
+}

@@ -1,0 +1,123 @@
+"""Faults that must strike inside a node's processes. The product has no hooks: we wrap its calls.
+
+Every call to a store or a catalog is described by a line of text. A trap is a file in the control
+folder, named after a step. The first process to reach that step claims the file and stops itself,
+and the harness then decides what becomes of it.
+"""
+
+import importlib
+import os
+import re
+import signal
+import time
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+CONTROL = "SKYFACET_FAULTS_CONTROL"
+NODE = "SKYFACET_FAULTS_NODE"
+BUG = "SKYFACET_FAULTS_BUG"
+BACKENDS = "SKYFACET_FAULTS_BACKENDS"
+
+STEPS = {
+    "ingest-put": r"put observations/.*/chunks/",
+    "ingest-commit": r"commit .*\+chunks/",
+    "seal-put": r"put observations/.*/table/",
+    "seal-commit": r"commit \+observations/\S+:sealed",
+    "seal-clear": r"commit -chunks/",
+    "submit-put": r"put runs/.*/plan-",
+    "submit-commit": r"commit .*\+queue/",
+    "cancel-commit": r"commit \+runs/\S+:cancelled",
+    "checkpoint-put": r"put runs/.*/checkpoints/",
+    "checkpoint-commit": r"commit \+runs/\S+:checkpointed$",
+    "checkpoint-delete": r"delete runs/.*/checkpoints/",
+    "predicted-put": r"put runs/.*/predicted/",
+    "receipt-commit": r"commit .*\+predicted/",
+    "tile-put": r"put runs/.*/tiles/",
+    "manifest-put": r"put runs/.*/manifest-",
+    "complete-commit": r"commit \+runs/\S+:complete",
+    "sweep-commit": r"commit -sweep/",
+}
+"""The steps of every commit. A trap is set just before one, or just after."""
+
+_MARKS = {
+    "cancelled": b'"state":"cancelled"',
+    "complete": b'"state":"complete"',
+    "checkpointed": b'"checkpoints":{"',
+    "sealed": b'"state":"sealed"',
+}
+
+
+def install() -> None:
+    control = Path(os.environ[CONTROL])
+    store, catalog = map(_backend, os.environ[BACKENDS].split())
+    for verb in ("put", "get", "delete"):
+        _wrap(store, verb, control, lambda key, *_, verb=verb, **__: f"{verb} {key}")
+    _wrap(catalog, "commit", control, _describe_commit)
+    if _setting(control / "chunk-delay"):
+        _plan_many_units()
+    if node := os.environ.get(NODE):
+        true_time = time.time
+        time.time = lambda: true_time() + _setting(control / f"clock-{node}")
+    if bug := os.environ.get(BUG):
+        from tests.faults.inside.bugs import BUGS
+
+        BUGS[bug](store)
+
+
+def _plan_many_units() -> None:
+    """As a large run has. The planner does not know that our reads are slow."""
+    from skyfacet.planning import units
+
+    units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.01, 5
+
+
+def _backend(name: str) -> type:
+    module = importlib.import_module(f"skyfacet.storage.{name.partition('.')[0]}")
+    return getattr(module, name.partition(".")[2])
+
+
+def _wrap(backend: type, method: str, control: Path, describe: Callable[..., str]) -> None:
+    original = getattr(backend, method)
+
+    def wrapped(self: object, *arguments: Any, **keywords: Any) -> Any:
+        line = describe(*arguments, **keywords)
+        steps = [step for step, pattern in STEPS.items() if re.match(pattern, line)]
+        if method != "commit":
+            time.sleep(_setting(control / "store-delay"))
+        if line.startswith("get observations/") and "/chunks/" in line and _is_worker():
+            time.sleep(_setting(control / "chunk-delay"))
+        _spring(control, "before", steps)
+        outcome = original(self, *arguments, **keywords)
+        _spring(control, "after", steps)
+        return outcome
+
+    setattr(backend, method, wrapped)
+
+
+def _describe_commit(expect: object, put: Mapping[str, bytes], delete: Iterable[str] = ()) -> str:
+    def mark(value: bytes) -> str:
+        return next((name for name, text in _MARKS.items() if text in value), "")
+
+    changes = [f"+{key}:{mark(value)}" for key, value in put.items()]
+    return " ".join(["commit", *changes, *(f"-{key}" for key in delete)])
+
+
+def _spring(control: Path, moment: str, steps: list[str]) -> None:
+    for step in steps:
+        with suppress(FileNotFoundError):
+            trap = control / f"{moment}-{step}"
+            trap.rename(f"{trap}.{os.getpid()}")
+            signal.raise_signal(signal.SIGSTOP)
+
+
+def _is_worker() -> bool:
+    return Path("/proc/self/cmdline").read_bytes().startswith(b"ray::")
+
+
+def _setting(path: Path) -> float:
+    try:
+        return float(path.read_text())
+    except (FileNotFoundError, ValueError):
+        return 0.0

@@ -1,0 +1,69 @@
+"""Hosts, each a network namespace, on one bridge inside the sandbox."""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+
+from tests.faults.sandbox import run
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str
+    address: str
+
+    @property
+    def prefix(self) -> list[str]:
+        """Put before a command, to run it on this host."""
+        return [] if self == CLIENTS else ["nsenter", f"--net=/run/netns/{self.name}"]
+
+
+CLIENTS = Host("clients", "10.0.0.1")
+"""The harness itself."""
+
+
+class Network:
+    def __init__(self) -> None:
+        self.hosts: list[Host] = []
+        self._tables = itertools.count()
+        run("ip", "link", "add", "hub", "type", "bridge")
+        _bring_up(CLIENTS, "hub")
+
+    def add(self, name: str) -> Host:
+        host = Host(name, f"10.0.0.{len(self.hosts) + 2}")
+        run("ip", "netns", "add", name)
+        run("ip", "link", "add", "name", name, "type", "veth", "peer", "eth0", "netns", name)
+        run("ip", "link", "set", "dev", name, "master", "hub", "up")
+        _bring_up(host, "eth0")
+        self.hosts.append(host)
+        return host
+
+    @contextmanager
+    def dropping(
+        self, senders: Iterable[Host], receivers: Iterable[Host], ports: str = "1-65535"
+    ) -> Iterator[None]:
+        """Silently lose what these hosts send to those. Each cut has its own table of rules."""
+        table = f"cut{next(self._tables)}"
+        addresses = ", ".join(host.address for host in senders)
+        rules = f"""table ip {table} {{
+            chain input {{
+                type filter hook input priority 0
+                ip saddr {{ {addresses} }} tcp dport {ports} drop
+            }}
+        }}"""
+        with ExitStack() as healing:
+            for host in receivers:
+                run(*host.prefix, "nft", "-f", "-", script=rules)
+                healing.callback(run, *host.prefix, "nft", "delete", "table", table)
+            yield
+
+    @contextmanager
+    def parted(self, one: list[Host], other: list[Host], ports: str = "1-65535") -> Iterator[None]:
+        with self.dropping(one, other, ports), self.dropping(other, one, ports):
+            yield
+
+
+def _bring_up(host: Host, device: str) -> None:
+    script = f"address add {host.address}/24 dev {device}\nlink set {device} up\nlink set lo up\n"
+    run(*host.prefix, "ip", "-batch", "-", script=script)

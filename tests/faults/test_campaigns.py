@@ -1,0 +1,49 @@
+"""The share of the campaigns that every test run includes. `make chaos` runs far more."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.faults import sandbox
+from tests.faults.checker import Verdict
+from tests.support.servers import REPOSITORY
+
+SMALL_MACHINE = len(os.sched_getaffinity(0)) < 8
+
+
+def campaign(folder: Path, cluster: str, seed: int, kinds: list[str]) -> Verdict:
+    """Each kind once, by the command itself, which makes its own sandbox."""
+    options = {"cluster": cluster, "seed": seed, "only": ",".join(kinds), "faults": len(kinds)}
+    options |= {"users": 2 if SMALL_MACHINE else 3, "rest": 1, "out": folder}
+    command = [sys.executable, "-m", "tests.faults", "campaign"]
+    command += [f"--{name}={value}" for name, value in options.items()]
+    outcome = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE)
+    assert outcome.stdout, "The campaign broke down before its verdict."
+    return Verdict(**json.loads(outcome.stdout))
+
+
+def assert_promises_kept(verdict: Verdict, kinds: list[str]) -> None:
+    assert verdict.violations == {}
+    assert len(verdict.faults) > len(kinds) / 2  # a trap may wait in vain
+    for evidence in ("inverts complete", "predicts complete", "progress held against the store"):
+        assert verdict.evidence[evidence] > 0
+
+
+def test_a_local_cluster_keeps_the_promises(tmp_path: Path) -> None:
+    kinds = ["kill-facet-worker", "kill-gridder", "restart-cluster", "damage-checkpoints"]
+    if not SMALL_MACHINE:
+        kinds += ["kill-head", "pause-api", "crash-after-ingest-put", "crash-after-tile-put"]
+    assert_promises_kept(campaign(tmp_path, "up", 1, kinds), kinds)
+
+
+def test_a_cluster_of_separate_hosts_keeps_the_promises(tmp_path: Path) -> None:
+    if reason := sandbox.obstacle():
+        pytest.skip(reason)
+    kinds = ["isolate-node", "kill-etcd-quorum", "unmount-store", "crash-after-checkpoint-commit"]
+    if not SMALL_MACHINE:
+        kinds += ["cut-workers", "fill-store", "damage-chunk", "pause-before-receipt-commit"]
+    assert_promises_kept(campaign(tmp_path, "directory", 2, kinds), kinds)

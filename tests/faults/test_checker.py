@@ -1,0 +1,47 @@
+"""The checker can fail: it catches a real cluster with a bug against each promise."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from tests.faults.campaign import Campaign
+from tests.faults.checker import TOLERANCE
+from tests.faults.clusters import Setup
+from tests.faults.data import Shape, observe
+
+SEEDED = [
+    ("no-ledger-check", "right image", "is wrong by"),
+    ("publish-before-durable", "complete is durable", "was complete while the store lacked"),
+    ("non-atomic-chunk", "whole chunks", "is partial or wrong"),
+    ("acknowledge-before-durable", "nothing dropped", "acknowledged before the store held it"),
+    ("progress-from-memory", "honest progress", "in the store"),
+]
+
+
+@pytest.mark.parametrize(("bug", "promise", "finding"), SEEDED, ids=[row[0] for row in SEEDED])
+def test_a_seeded_bug_is_caught(tmp_path: Path, bug: str, promise: str, finding: str) -> None:
+    """Only the first needs a crash. The rest are caught before they have done any harm."""
+    crashes = int(bug == "no-ledger-check")
+    interval = 600 if bug == "progress-from-memory" else 0.1
+    lengthy = bug in ("no-ledger-check", "progress-from-memory")
+    setup = Setup("up", nodes=1, cores=2, chunk_delay=0.6 * lengthy, bug=bug)
+    shape = Shape(64, chunks=8, facets=(4,), subgrids=4, checkpoint_seconds=(interval,))
+    kinds = ["crash-after-checkpoint-commit"]
+    verdict = Campaign(1, setup, shape, crashes, kinds, users=1, rest=0).run(tmp_path)
+    assert any(finding in line for line in verdict.violations.get(promise, [])), verdict
+
+
+def test_the_slightest_chunk_is_far_above_the_tolerance() -> None:
+    shape = Shape()
+    blocks = [
+        (chunk.sampling.uvw, chunk.sampling.frequencies, chunk.visibilities, chunk.weights)
+        for chunk in observe(shape, np.random.default_rng(1))
+    ]
+    blocks.sort(key=lambda block: np.linalg.norm(block[3]))
+    right, lacking = (
+        reference.invert_blocks(each, shape.pixels, shape.image.pixel)
+        for each in (blocks, blocks[1:])
+    )
+    assert reference.error(lacking, right) > 1000 * TOLERANCE

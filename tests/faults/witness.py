@@ -1,0 +1,102 @@
+"""Looks in the store as soon as the API has claimed that something is durable.
+
+It records what it finds and judges nothing. While the store is out of reach it records nothing.
+"""
+
+import time
+from contextlib import suppress
+from functools import lru_cache
+
+import numpy as np
+
+from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
+from skyfacet.planning import Plan
+from skyfacet.schemas import ObservationInfo, RunStatus
+from skyfacet.storage import chunk_table
+from skyfacet.storage.checkpoints import read_checkpoint
+from skyfacet.storage.runs import folder
+from skyfacet.storage.store import Ref, Store, checksum
+from tests.faults.history import History, Objects, SavedWork
+
+ROUNDING = 1e-9
+LOOKS = 5
+
+
+class Witness:
+    def __init__(self, store: Store, history: History) -> None:
+        self._store, self._history = store, history
+        self._plan = lru_cache(64)(self._read_plan)
+        self._ledger_share = lru_cache(4096)(self._read_ledger_share)
+
+    def chunk_accepted(self, observation: ObservationInfo, index: int, data: bytes) -> None:
+        start = time.monotonic()
+        key = chunk_table.chunk_ref(observation.id, index, chunk_table.describe(data)).key
+        with suppress(UnavailableError):
+            self._note(start, f"/observations/{observation.name}/chunks/{index}", [key])
+
+    def image_complete(self, run: str) -> None:
+        start = time.monotonic()
+        with suppress(UnavailableError):
+            self._note(start, f"/runs/{run}", self._keys(run, "tiles"))
+
+    def progress_reported(self, run: RunStatus) -> None:
+        """Saved work only grows, so what is here now must be at least what was reported before.
+
+        A checkpoint may be replaced while we look, so a shortfall counts only if none was.
+        """
+        start = time.monotonic()
+        name, measure = _EVIDENCE[run.kind]
+        with suppress(UnavailableError):
+            for _ in range(LOOKS):
+                keys = self._keys(run.id, name)
+                saved = measure(self, run.id, keys)
+                if saved + ROUNDING >= run.progress or keys == self._keys(run.id, name):
+                    end = time.monotonic()
+                    return self._history.add(SavedWork(start, end, run.id, run.progress, saved))
+        return None
+
+    def _checkpointed_share(self, run: str, keys: list[str]) -> float:
+        best = np.zeros(self._plan(run).layout.facet_count)
+        for key in keys:
+            with suppress(NotFoundError, DamagedError):
+                facet = _number(key)
+                best[facet] = max(best[facet], self._ledger_share(run, key))
+        return float(best.mean())
+
+    def _predicted_share(self, run: str, keys: list[str]) -> float:
+        plan, written = self._plan(run), set(map(_number, keys))
+        whole = [written.issuperset(plan.unit(unit).tolist()) for unit in range(plan.unit_count)]
+        return float(plan.costs[whole].sum() / plan.costs.sum())
+
+    def _read_ledger_share(self, run: str, key: str) -> float:
+        data, costs = self._store.get(key), self._plan(run).costs
+        ledger, _ = read_checkpoint(self._store, Ref(key, len(data), checksum(data)))
+        return float(costs[ledger.units].sum() / costs.sum())
+
+    def _read_plan(self, run: str) -> Plan:
+        """A submission that was repeated may have left a second plan; only the catalog knows."""
+        keys = [key for key in self._store.keys(folder(run)) if "/plan-" in key]
+        if len(keys) != 1:
+            raise UnavailableError(f"Run {run} has {len(keys)} plans.")
+        return Plan.decode(bytes(self._store.get(keys[0])))
+
+    def _keys(self, run: str, name: str) -> list[str]:
+        return sorted(self._store.keys(f"{folder(run)}{name}/"))
+
+    def _note(self, start: float, path: str, keys: list[str]) -> None:
+        checksums = []
+        for key in keys:
+            with suppress(NotFoundError):
+                checksums.append(checksum(self._store.get(key)))
+        self._history.add(Objects(start, time.monotonic(), path, checksums))
+
+
+_EVIDENCE = {
+    "invert": ("checkpoints", Witness._checkpointed_share),
+    "predict": ("predicted", Witness._predicted_share),
+}
+
+
+def _number(key: str) -> int:
+    """The facet or chunk that an object belongs to."""
+    return int(key.rpartition("/")[2].partition("-")[0])

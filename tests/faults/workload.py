@@ -1,0 +1,214 @@
+"""Users who ingest, invert, predict, cancel and read, and who record all of it.
+
+They judge nothing, and know nothing of the faults. A user never repeats what was acknowledged,
+so nothing that the service loses is made good by accident.
+"""
+
+import itertools
+import secrets
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from skyfacet.client.address import Address, Locator
+from skyfacet.client.api import Api
+from skyfacet.client.connection import Connection
+from skyfacet.client.models import Model, upload_model
+from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.schemas import (
+    NewInvert,
+    NewObservation,
+    NewPredict,
+    ObservationInfo,
+    RunOptions,
+    RunStatus,
+)
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.store import Store
+from tests.faults.data import POINTING, Shape, observe
+from tests.faults.history import ClosedError, History, Recorder, Trouble
+from tests.faults.witness import Witness
+
+POLL_SECONDS = 0.3
+CANCELLED_SHARE = 0.2
+FOR_EVER = 1e6  # seconds of patience: only the end of the history stops a user
+
+
+class Workload:
+    """`start`, apply faults, stop applying them, `settle`."""
+
+    def __init__(
+        self, locate: Locator, store: Store, history: History, shape: Shape, users: int, seed: int
+    ) -> None:
+        self.locate, self.history, self.shape = locate, history, shape
+        self.witness = Witness(store, history)
+        self.awaited: set[str] = set()
+        """The runs that were accepted, and that their users have not yet seen end."""
+        self.in_use: set[str] = set()
+        """The ids of sealed observations that still have runs to come."""
+        self.stopping = threading.Event()
+        tag = secrets.token_hex(3)  # so that a cluster can serve several workloads
+        self._users = [
+            User(self, f"{tag}-user{index}", np.random.default_rng([seed, index]))
+            for index in range(users)
+        ]
+        self._threads: list[threading.Thread] = []
+
+    def start(self) -> None:
+        self._threads = [self._spawn(user.name, user.work) for user in self._users]
+        for node in range(len(self.locate().urls)):
+            self._spawn(f"watcher{node}", partial(self._watch, node))
+
+    def settle(self, seconds: float) -> None:
+        """Let each user finish their round and read everything once more, and end the history."""
+        self.stopping.set()
+        deadline = time.monotonic() + seconds
+        for thread in self._threads:
+            thread.join(max(deadline - time.monotonic(), 0))
+            if thread.is_alive():
+                self._complain(thread.name, f"Still waiting {seconds:.0f} s after the last fault.")
+        self.history.close()
+
+    @contextmanager
+    def reporting(self, user: str) -> Iterator[None]:
+        try:
+            yield
+        except ClosedError:
+            raise
+        except Exception as error:
+            self._complain(user, repr(error))
+
+    def _complain(self, user: str, problem: str) -> None:
+        self.history.add(Trouble(time.monotonic(), time.monotonic(), user, problem))
+
+    def _spawn(self, name: str, work: Callable[[], None]) -> threading.Thread:
+        def guarded() -> None:
+            with suppress(ClosedError), self.reporting(name):
+                work()
+
+        thread = threading.Thread(target=guarded, name=name, daemon=True)
+        thread.start()
+        return thread
+
+    def _watch(self, node: int) -> None:
+        """Ask one node alone about every run, so that a stale node cannot hide behind others."""
+
+        def locate() -> Address:
+            address = self.locate()
+            return replace(address, urls=(address.urls[node],))
+
+        api = Api(Connection(locate, 0, Recorder(self.history, f"watcher{node}")))
+        witnessed: dict[str, float] = {}
+        while not self.history.closed:
+            time.sleep(POLL_SECONDS)
+            for run in self.awaited.copy():
+                with suppress(SkyfacetError):
+                    status = api.status(run)
+                    if not status.ended and status.progress > witnessed.get(run, 0):
+                        witnessed[run] = status.progress
+                        self.witness.progress_reported(status)
+                        api.status(run)  # shows that its checkpoints had not been swept
+
+
+class User:
+    def __init__(self, workload: Workload, name: str, random: np.random.Generator) -> None:
+        self.name = name
+        self._workload, self._random, self._shape = workload, random, workload.shape
+        # Waiting takes an unknown number of draws, which must not change the jobs.
+        self._whim = random.spawn(1)[0]
+        self._api = Api(Connection(workload.locate, FOR_EVER, Recorder(workload.history, name)))
+        self._names = (f"{name}-{number}" for number in itertools.count())
+        self._observations: list[str] = []
+        self._runs: list[str] = []
+
+    def work(self) -> None:
+        for number in itertools.count():
+            with self._workload.reporting(self.name):
+                observation = self._ingest()
+                self._workload.in_use.add(observation.id)
+                self._round(observation.name, may_cancel=number > 0)
+                self._workload.in_use.remove(observation.id)
+            if self._workload.stopping.wait(POLL_SECONDS):
+                break
+        for run in self._runs:
+            self._read_results(self._api.status(run))
+        for name, index in itertools.product(self._observations, range(self._shape.chunks)):
+            with suppress(DamagedError):
+                self._api.chunk(name, index)
+
+    def _round(self, observation: str, may_cancel: bool) -> None:
+        common = {"owner": self.name, "observation": observation}
+        image = self._shape.image
+        inverted = self._run(NewInvert(image=image, options=self._options(), **common), may_cancel)
+        pixels = self._random.normal(size=(image.size, image.size)).astype(np.float32)
+        if self._random.random() < 0.5 and inverted.state == "complete":
+            model = inverted.id
+        else:
+            model = upload_model(self._api, Model.from_array(pixels, image.pixel), POINTING, None)
+        self._run(NewPredict(model=model, options=self._options(), **common), may_cancel)
+        self._run(NewInvert(image=image, options=self._options(), **common), may_cancel)
+
+    def _ingest(self) -> ObservationInfo:
+        name, chunks = next(self._names), observe(self._shape, self._random)
+        new = NewObservation(owner=self.name, pointing=POINTING, fingerprint=name)
+        observation = self._api.open(name, new)
+        for count, index in enumerate(self._random.permutation(len(chunks)).tolist()):
+            self._api.put_chunk(observation, index, chunks[index])
+            data = b"".join(encode_chunk(chunks[index]))
+            self._workload.witness.chunk_accepted(observation, index, data)
+            if count % 10 == 9:
+                self._api.received(name)
+        self._api.seal(observation, len(chunks))
+        self._observations.append(name)
+        return observation
+
+    def _options(self) -> RunOptions:
+        return RunOptions(
+            facets=self._random.choice(self._shape.facets).item(),
+            subgrids=self._shape.subgrids,
+            checkpoint_seconds=self._random.choice(self._shape.checkpoint_seconds).item(),
+        )
+
+    def _run(self, new: NewInvert | NewPredict, may_cancel: bool) -> RunStatus:
+        doomed, patience = self._random.random() < CANCELLED_SHARE, self._random.uniform(0, 6)
+        status = self._api.submit(next(self._names), new)
+        self._runs.append(status.id)
+        self._workload.awaited.add(status.id)
+        cancel_at = time.monotonic() + patience if doomed and may_cancel else np.inf
+        while not (status := self._api.status(status.id)).ended:
+            if time.monotonic() > cancel_at:
+                with suppress(ConflictError):
+                    self._api.cancel(status.id)
+            self._peek(status)
+            time.sleep(POLL_SECONDS)
+        self._workload.awaited.remove(status.id)
+        self._read_results(status)
+        return status
+
+    def _peek(self, run: RunStatus) -> None:
+        """Try to read what is not finished."""
+        with suppress(ConflictError, DamagedError, UnavailableError):
+            if run.kind == "invert":
+                self._api.tile(run.id, 0)
+                return
+            listed = self._api.predicted(run.id)
+            for choices in filter(None, (listed, range(run.chunks))):
+                self._api.predicted_chunk(run.id, self._whim.choice(choices).item())
+
+    def _read_results(self, run: RunStatus) -> None:
+        if run.state == "complete" and run.kind == "invert":
+            self._workload.witness.image_complete(run.id)
+        if run.kind == "predict":
+            for index in self._api.predicted(run.id):
+                with suppress(DamagedError):
+                    self._api.predicted_chunk(run.id, index)
+        with suppress(ConflictError, DamagedError):
+            if image := self._api.manifest(run.id).image:
+                for index in range(len(image.tiles)):
+                    self._api.tile(run.id, index)
+            self._api.verify(run.id)
