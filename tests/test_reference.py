@@ -95,3 +95,16 @@ def test_the_error_is_the_worse_of_two_norms():
     assert error(flat * np.nan, flat) == error(flat, 0 * flat) == np.inf
     with pytest.raises(ValueError, match="shape"):
         error(flat[:, None], flat)
+
+
+@pytest.mark.parametrize("channels", [1, 16, 37])
+def test_sums_over_even_channels_equal_the_direct_sum(channels):
+    rng = np.random.default_rng(channels)
+    uvw, frequencies = rng.normal(0, 600, (300, 3)), np.linspace(1.4e9, 1e9, channels)
+    visibilities = rng.normal(size=(300, channels)) + 1j * rng.normal(size=(300, channels))
+    block = uvw, frequencies, visibilities, rng.integers(0, 3, (300, channels))
+    where = 1000, 1e-4, [0, 999, 500, 17], [999, 999, 500, 640]
+
+    sums, weight = reference.even_channel_sums([block, block], *where)
+
+    assert reference.error(sums / weight, reference.direct_invert(*block, *where)) < 1e-11

@@ -133,6 +133,37 @@ def direct_invert(
     return total.reshape(np.broadcast(y, x).shape) / weight_sum
 
 
+def even_channel_sums(
+    blocks: Iterable[Block], size: int, pixel: float, y: ArrayLike, x: ArrayLike
+) -> tuple[Array, float]:
+    """`direct_invert`'s numerators and sum W, many times sooner, if channels are evenly spaced.
+
+    With z a row's phasor from one channel to the next, the sum over channels is a polynomial in
+    z. Channel number 16 a + b has z^b (z^16)^a, so most of the work is a product of matrices.
+    """
+    directions = _directions(size, pixel, y, x) * (-2 * np.pi / SPEED_OF_LIGHT)
+    total, weight_sum = np.zeros(directions.shape[1]), 0.0
+    for block in blocks:
+        values, weight = _weigh(block, pixel)
+        weight_sum += weight
+        uvw, frequencies = block[0], np.sort(block[1])
+        values = np.pad(values, [(0, 0), (0, -len(frequencies) % 16)]).reshape(len(uvw), -1, 16)
+        step = _even_step(frequencies)
+        for part in _slices(len(uvw), 64 * directions.shape[1]):
+            slopes = uvw[part] @ directions
+            z = np.exp(1j * step * slopes)
+            powers = np.ones((16, *z.shape), np.complex128)
+            for b in range(1, 16):
+                np.multiply(powers[b - 1], z, out=powers[b])
+            z *= powers[-1]
+            sums = np.zeros_like(z)
+            for term in (values[part] @ powers.swapaxes(0, 1)).swapaxes(0, 1)[::-1]:
+                sums *= z
+                sums += term
+            total += (sums * np.exp(1j * frequencies[0] * slopes)).real.sum(axis=0)
+    return total.reshape(np.broadcast(y, x).shape), weight_sum
+
+
 def direct_predict(
     uvw: Array,
     frequencies: Array,
@@ -170,10 +201,7 @@ def closed_form_invert(
     where top and bottom are the band's edges. To share the work among processes, split the rows
     and average the results, weighted by the number of rows.
     """
-    count = len(frequencies)
-    step = (frequencies[-1] - frequencies[0]) / (count - 1) if count > 1 else frequencies[0]
-    if not np.allclose(frequencies, frequencies[0] + step * np.arange(count), rtol=1e-14, atol=0):
-        raise ValueError("The closed form needs evenly spaced channels.")
+    count, step = len(frequencies), _even_step(frequencies)
     if not _on_grid(uvw, frequencies.max(keepdims=True), pixel).all():
         raise ValueError("The closed form needs every sample to be on the grid.")
     to_radians = 2 * np.pi / SPEED_OF_LIGHT
@@ -184,6 +212,14 @@ def closed_form_invert(
         slopes = uvw[part] @ at_sources, uvw[part] @ at_pixels
         total += _band_sums(*slopes, frequencies[0], step, count).sum(axis=0)
     return (np.ravel(sources[2]) @ total).reshape(np.broadcast(y, x).shape) / (len(uvw) * count)
+
+
+def _even_step(frequencies: Array) -> float:
+    count = len(frequencies)
+    step = (frequencies[-1] - frequencies[0]) / (count - 1) if count > 1 else frequencies[0]
+    if not np.allclose(frequencies, frequencies[0] + step * np.arange(count), rtol=1e-14, atol=0):
+        raise ValueError("This sum needs evenly spaced channels.")
+    return step
 
 
 def _band_sums(sources: Array, pixels: Array, first: float, step: float, count: int) -> Array:

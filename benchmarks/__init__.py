@@ -1,0 +1,1 @@
+"""Measurements of the whole service. docs/benchmarks.md says how to run and read them."""

@@ -1,0 +1,127 @@
+"""Errors of a benchmark's answers, against data that are generated again and never read back."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import product
+
+import numpy as np
+import psutil
+from threadpoolctl import threadpool_limits
+
+from skyfacet import reference
+from skyfacet.chunks import Chunk
+from skyfacet.client.ingest import simulation_of
+from skyfacet.client.parallel import in_processes, in_threads
+from skyfacet.cluster.machine import usable_cores
+from skyfacet.schemas import SimulationRecipe
+from skyfacet.simulate import Simulation
+
+PROMISED_ERROR = 1e-6
+
+Pieces = Iterable[tuple[int, int, np.ndarray]]
+"""An image as (y, x, pixels), so that nobody need hold all of it."""
+
+_RANDOM_PIXELS = 32
+_QUICK_CHUNKS = 96
+_QUICK_SAMPLES, _FULL_SAMPLES = 2**22, 2**26
+_REFERENCE_BYTES_PER_SAMPLE = 45
+
+
+class SpotCheck:
+    """The direct sum over all visibilities, at the seams and inside of every facet."""
+
+    def __init__(self, recipe: SimulationRecipe, facet_pixels: int) -> None:
+        size = simulation_of(recipe).image.size
+        spans = [(first, min(first + facet_pixels, size)) for first in range(0, size, facet_pixels)]
+        facets = list(product(spans, spans))
+        seams = {(0, size - 1), (size - 1, 0)}
+        for (top, bottom), (left, right) in facets:
+            seams |= {(top, left), (bottom - 1, right - 1)}
+        rng = np.random.default_rng(recipe.seed)
+        repeats = math.ceil(_RANDOM_PIXELS / len(facets))
+        inside = [(rng.integers(*y), rng.integers(*x)) for y, x in facets * repeats]
+        self._seams = len(seams)
+        self._y, self._x = np.transpose([*seams, *inside])
+
+        count, cores = simulation_of(recipe).chunk_count, usable_cores()
+        shares = [range(first, count, cores) for first in range(min(cores, count))]
+        work = partial(_sums, recipe, self._y, self._x)
+        sums, weights = zip(*in_processes(work, shares, len(shares)), strict=True)
+        self._truth = sum(sums) / sum(weights)
+
+    def error(self, pieces: Pieces) -> float:
+        found = np.full(len(self._truth), np.nan)
+        for top, left, pixels in pieces:
+            y, x = self._y - top, self._x - left
+            here = (y >= 0) & (y < pixels.shape[0]) & (x >= 0) & (x < pixels.shape[1])
+            found[here] = pixels[y[here], x[here]]
+        # Bright sources lie on the seams, and would hide errors in the faint pixels inside.
+        parts = slice(None), slice(self._seams, None)
+        return max(reference.error(found[part], self._truth[part]) for part in parts)
+
+
+class WholeCheck:
+    """Every pixel, by ducc0 at 1e-10."""
+
+    def __init__(self, recipe: SimulationRecipe) -> None:
+        simulation, cores = simulation_of(recipe), usable_cores()
+        image = simulation.image
+        batch = psutil.virtual_memory().available // 2 // _REFERENCE_BYTES_PER_SAMPLE
+        blocks = map(_block, generated(simulation))
+        self._truth = reference.invert_blocks(blocks, image.size, image.pixel, cores, batch)
+
+    def error(self, pieces: Pieces) -> float:
+        found = np.full_like(self._truth, np.nan)
+        for top, left, pixels in pieces:
+            found[top : top + pixels.shape[0], left : left + pixels.shape[1]] = pixels
+        return reference.error(found, self._truth)
+
+
+class PredictCheck:
+    """Rows of a dense model's visibilities, by ducc0 at 1e-10: from some chunks, or from all."""
+
+    def __init__(self, recipe: SimulationRecipe, model: np.ndarray, every_chunk: bool) -> None:
+        simulation = simulation_of(recipe)
+        count, rng = simulation.chunk_count, np.random.default_rng(recipe.seed)
+        chosen = range(count) if every_chunk else {0, count - 1, *rng.choice(count, _QUICK_CHUNKS)}
+        samples = simulation.visibilities * len(chosen) / count
+        stride = math.ceil(samples / (_FULL_SAMPLES if every_chunk else _QUICK_SAMPLES))
+        self._rows, where = {}, []
+        for index in map(int, chosen):
+            sampling = simulation.sampling(index)
+            self._rows[index] = slice(rng.integers(min(stride, len(sampling.uvw))), None, stride)
+            where.append((sampling.uvw[self._rows[index]], sampling.frequencies))
+        pixel, batch = simulation.image.pixel, 2 * _FULL_SAMPLES
+        blocks = reference.predict_blocks(where, model, pixel, usable_cores(), batch)
+        self._truth = np.concatenate([block.ravel() for block in blocks])
+
+    def error(self, predicted: Callable[[int], np.ndarray]) -> float:
+        """`predicted` gives the [row, channel] visibilities of a chunk."""
+        rows = self._rows
+        found = in_threads(lambda index: predicted(index)[rows[index]].flatten(), rows, 8)
+        return reference.error(np.concatenate(list(found)), self._truth)
+
+
+def dense_model(recipe: SimulationRecipe) -> np.ndarray:
+    """White noise: no tile is empty, and the longest baselines weigh as much as the shortest."""
+    size = simulation_of(recipe).image.size
+    return np.random.default_rng(recipe.seed).standard_normal((size, size), np.float32)
+
+
+def generated(simulation: Simulation) -> Iterator[Chunk]:
+    with threadpool_limits(1):
+        yield from in_threads(simulation.chunk, range(simulation.chunk_count), usable_cores())
+
+
+def _sums(
+    recipe: SimulationRecipe, y: np.ndarray, x: np.ndarray, indices: range
+) -> tuple[np.ndarray, float]:
+    simulation = simulation_of(recipe)
+    image, blocks = simulation.image, (_block(simulation.chunk(index)) for index in indices)
+    with threadpool_limits(1):
+        return reference.even_channel_sums(blocks, image.size, image.pixel, y, x)
+
+
+def _block(chunk: Chunk) -> reference.Block:
+    return chunk.sampling.uvw, chunk.sampling.frequencies, chunk.visibilities, chunk.weights

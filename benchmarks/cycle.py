@@ -1,0 +1,126 @@
+"""The steps of a major cycle on a running service, each timed and reported."""
+
+import time
+from dataclasses import dataclass
+from fractions import Fraction
+
+import numpy as np
+
+from benchmarks.checks import PROMISED_ERROR, Pieces
+from skyfacet.client import Client, RunOptions, RunStatus, new_id
+from skyfacet.client.ingest import simulation_of
+from skyfacet.client.models import Model, upload_model
+from skyfacet.client.results import RemoteImage
+from skyfacet.schemas import SimulationRecipe
+
+MIB = 2**20
+
+
+@dataclass(frozen=True)
+class Timing:
+    step: str
+    visibilities: int
+    seconds: float
+    cores: int
+    error: float | None = None
+
+    @property
+    def rate(self) -> float:
+        return self.visibilities / self.seconds
+
+    @property
+    def right(self) -> bool:
+        return self.error is None or self.error <= PROMISED_ERROR
+
+    def __str__(self) -> str:
+        verdict = "" if self.error is None else f", error {self.error:.1e}"
+        return (
+            f"{self.step}: {self.seconds:.2f} s, {self.rate:.3g} visibilities/s = "
+            f"{8 * self.rate / 1e6:,.0f} MB/s, {self.rate / self.cores:.3g} for each of "
+            f"{self.cores} cores{verdict}{'' if self.right else ' WRONG'}"
+        )
+
+
+class Cycle:
+    """One simulated observation on one cluster."""
+
+    def __init__(
+        self, client: Client, recipe: SimulationRecipe, options: RunOptions, name: str | None = None
+    ) -> None:
+        self.client, self.recipe, self.options = client, recipe, options
+        self.name = name or f"{recipe.preset}-{new_id()}"
+        self.simulation = simulation_of(recipe)
+        self.nodes = [node for node in client.nodes() if node.cores]
+        self.cores = sum(node.cores for node in self.nodes)
+
+    def ingest(self, processes: int | None = None) -> Timing:
+        """This includes generating the data."""
+        recipe, began = self.recipe, time.monotonic()
+        self.client.simulate(
+            recipe.preset, self.name, seed=recipe.seed, options=recipe.options, processes=processes
+        )
+        return self.timing("ingest", time.monotonic() - began)
+
+    def plan(self) -> dict[str, float]:
+        return self.client.plan(self.name, self.simulation.image, self.options)
+
+    def invert(self) -> tuple[RunStatus, float]:
+        """The complete run, and the seconds from sending it to hearing so."""
+        began = time.monotonic()
+        run = self.client.invert(self.name, self.simulation.image, self.options)
+        return self.client.wait(run.id), time.monotonic() - began
+
+    def predict(self, pixels: np.ndarray) -> tuple[RunStatus, float]:
+        """As `invert`. The clock starts once the model has been uploaded."""
+        model = Model.from_array(pixels, self.simulation.image.pixel)
+        stored = upload_model(self.client, model, self.simulation.pointing, None)
+        began = time.monotonic()
+        run = self.client.predict(self.name, stored, self.options)
+        return self.client.wait(run.id), time.monotonic() - began
+
+    def image(self, run: RunStatus) -> Pieces:
+        return RemoteImage(self.client, run.id).pieces()
+
+    def predicted(self, run: RunStatus, index: int) -> np.ndarray:
+        chunk = self.client.predicted_chunk(run.id, index)
+        if chunk is None:
+            raise SystemExit(f"WRONG: run {run.id} is complete but lacks chunk {index}.")
+        return chunk.visibilities
+
+    def timing(self, step: str, seconds: float, error: float | None = None) -> Timing:
+        return Timing(step, self.simulation.visibilities, seconds, self.cores, error)
+
+    def require_exact_counts(self, run: RunStatus, facets: int) -> None:
+        """An error of 1e-6 cannot show one lost chunk among millions, but the manifest can."""
+        manifest, sent = self.client.manifest(run.id), self.simulation.tally()
+        inverted = run.kind == "invert"
+        if len(manifest.counted) != (facets if inverted else 1):
+            raise SystemExit(f"WRONG: run {run.id} has {len(manifest.counted)} sets of counts.")
+        for counts in (manifest.accepted, *manifest.counted):
+            if (counts.chunks, counts.visibilities) != (sent.chunks, sent.visibilities) or (
+                inverted and Fraction(counts.exact_weight_sum) != sent.weight_sum
+            ):
+                raise SystemExit(f"WRONG: run {run.id} counted {counts}, but {sent} was sent.")
+
+    def anatomy(self, run: RunStatus, seconds: float, plan: dict[str, float]) -> str:
+        """Where a pass's time and memory went."""
+        found = run.statistics
+        marginal = run.visibilities / found["stream_seconds"] / self.cores
+        lines = [
+            f"{seconds - found['stream_seconds']:.2f} s fixed (loading {found['load_seconds']:.2f},"
+            f" finishing {found['finish_seconds']:.2f}) + {marginal:.3g} visibilities/s/core;"
+            f" gridders busy {found['gridder_busy_fraction']:.0%}"
+        ]
+        caps = {
+            "gridder": min(node.gridder_memory for node in self.nodes),
+            "facet_worker": min(node.facet_memory for node in self.nodes),
+        }
+        for kind, cap in caps.items():
+            peak, planned = found[f"{kind}_peak_bytes"], plan[f"{kind}_bytes"]
+            lines.append(
+                f"{kind.replace('_', ' ')} peak {peak / MIB:.0f} MiB, plan {planned / MIB:.0f},"
+                f" cap {cap / MIB:.0f}{' OVER THE PLAN' if peak > planned else ''}"
+            )
+        mishaps = ("units_replayed", "units_speculated", "facets_moved", "facets_restored")
+        lines += [f"{name.replace('_', ' ')}: {found[name]:g}" for name in mishaps if found[name]]
+        return "\n".join(f"  {line}" for line in [*lines, *run.warnings])

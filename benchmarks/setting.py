@@ -1,0 +1,90 @@
+"""What every benchmark takes on its command line: the data, and the cluster to run on."""
+
+import argparse
+import os
+import secrets
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from pydantic import ByteSize, TypeAdapter
+
+from skyfacet.cli.parsing import settings
+from skyfacet.client import Client
+from skyfacet.cluster.local import temporary_cluster
+from skyfacet.cluster.machine import usable_cores
+from skyfacet.schemas import SimulationRecipe
+from skyfacet.simulate import PRESETS
+
+
+def parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    add, size = parser.add_argument, TypeAdapter(ByteSize).validate_python
+    add("preset", choices=PRESETS)
+    add("--seed", type=int, help="of the first repeat (default: a new one)")
+    add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the preset")
+    add("--repeats", type=int, default=1)
+    add("--nodes", type=int, default=min(4, usable_cores()), help="of a local cluster")
+    add("--cores-per-node", type=int, help="(default: share out the machine)")
+    add("--gridder-memory", type=size, metavar="SIZE", help="the cap on each, such as 900MiB")
+    add("--facet-memory", type=size, metavar="SIZE", help="the cap on each facet worker")
+    add("--scratch", type=Path, help="a folder on the disk to use (default: the temporary one)")
+    return parser
+
+
+def recipes(arguments: argparse.Namespace) -> Iterator[SimulationRecipe]:
+    """New data for each repeat."""
+    first = secrets.randbelow(10**9) if arguments.seed is None else arguments.seed
+    for seed in range(first, first + arguments.repeats):
+        yield SimulationRecipe(preset=arguments.preset, seed=seed, options=settings(arguments.set))
+
+
+def local_cores(arguments: argparse.Namespace) -> int:
+    return arguments.nodes * (arguments.cores_per_node or max(usable_cores() // arguments.nodes, 1))
+
+
+@contextmanager
+def scratch(arguments: argparse.Namespace) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="skyfacet-", dir=arguments.scratch) as folder:
+        yield Path(folder)
+
+
+@contextmanager
+def confined(cores: int) -> Iterator[None]:
+    """Processes that are started meanwhile may use only the first `cores` cores, for good."""
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(allowed)[:cores])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, allowed)
+
+
+@contextmanager
+def local_service(arguments: argparse.Namespace, home: Path) -> Iterator[Client]:
+    """Facet workers, APIs and the coordinator get no cores beyond the gridders', so that a figure
+    per core counts all the work."""
+    cores = local_cores(arguments)
+    cluster = temporary_cluster(
+        home,
+        nodes=arguments.nodes,
+        cores_per_node=cores // arguments.nodes,
+        gridder_memory=arguments.gridder_memory and int(arguments.gridder_memory),
+        facet_memory=arguments.facet_memory and int(arguments.facet_memory),
+    )
+    with ExitStack() as stack:
+        with confined(cores):
+            stack.enter_context(cluster)
+        yield stack.enter_context(Client(home=home))
+
+
+@contextmanager
+def service(arguments: argparse.Namespace) -> Iterator[Client]:
+    """The cluster at SKYFACET_URL, or else a new one here that leaves nothing behind."""
+    if os.environ.get("SKYFACET_URL"):
+        with Client() as client:
+            yield client
+    else:
+        with scratch(arguments) as home, local_service(arguments, home) as client:
+            yield client
