@@ -1,0 +1,60 @@
+# `make demo`, `make test` and `make chaos` set up all they need on Debian or Ubuntu.
+
+BIN := .venv/bin
+PIP := $(BIN)/python -m pip install --disable-pip-version-check --quiet --constraint constraints.txt
+# Every node starts several interpreters, which may be forbidden to cache bytecode themselves.
+COMPILE := @$(BIN)/python -m compileall -q src
+NATIVE := $(wildcard src/skyfacet/transform/native/*)
+
+export OPENBLAS_NUM_THREADS := 1
+export OMP_NUM_THREADS := 1
+
+# A test worker may run a cluster of a dozen processes, so it gets two cores and 6 GiB.
+WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.cluster.machine import *; \
+	print(max(1, min(usable_cores() // 2, usable_memory() // (6 << 30), 12)))')
+CHAOS ?= --faults 40 --seed $(shell date +%s)
+
+.PHONY: install demo lint test chaos pins clean build-tools test-tools
+.NOTPARALLEL:
+
+install: .venv/plain.stamp
+	$(COMPILE)
+
+demo: build-tools .venv/check.stamp
+	$(COMPILE)
+	$(BIN)/python examples/demo.py
+
+lint: build-tools .venv/dev.stamp
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+test: test-tools lint
+	$(COMPILE)
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10
+
+chaos: test-tools .venv/dev.stamp
+	$(COMPILE)
+	$(BIN)/python -m tests.faults campaign $(CHAOS)
+
+# Take the newest versions that pyproject.toml allows. Run the tests before committing them.
+pins: build-tools
+	scripts/pin.sh
+
+clean:
+	rm -rf .venv build demo-output src/*.egg-info src/skyfacet/transform/*.so
+
+build-tools test-tools:
+	@scripts/system-packages.sh $@
+
+$(BIN)/pip:
+	@python=$$(scripts/find-python.sh) && echo "Making .venv with $$python" && "$$python" -m venv .venv
+
+# A stamp records that the package is installed with an extra, and its native module built.
+.venv/dev.stamp: EXTRA := [dev]
+.venv/check.stamp: EXTRA := [check]
+.venv/%.stamp: pyproject.toml constraints.txt setup.py $(NATIVE) | $(BIN)/pip
+	$(PIP) setuptools pybind11
+	$(PIP) --no-build-isolation --editable '.$(EXTRA)'
+	@touch $@ .venv/plain.stamp

@@ -1,0 +1,11 @@
+#!/bin/sh
+# Rewrite constraints.txt from a new environment. Use Python 3.11, the oldest that is supported.
+set -eu
+venv=$(mktemp -d)
+trap 'rm -rf "$venv"' EXIT
+"$(scripts/find-python.sh)" -m venv "$venv"
+"$venv/bin/pip" install --quiet --upgrade setuptools pybind11 '.[dev]'
+{
+    echo "# The versions that the tests pass with. \`make pins\` rewrites this file."
+    "$venv/bin/pip" list --format freeze --exclude pip --exclude skyfacet
+} >constraints.txt
