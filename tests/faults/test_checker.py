@@ -26,8 +26,8 @@ def test_a_seeded_bug_is_caught(tmp_path: Path, bug: str, promise: str, finding:
     crashes = int(bug == "no-ledger-check")
     interval = 600 if bug == "progress-from-memory" else 0.1
     lengthy = bug in ("no-ledger-check", "progress-from-memory")
-    setup = Setup("up", nodes=1, cores=2, chunk_delay=0.6 * lengthy, bug=bug)
-    shape = Shape(64, chunks=8, facets=(4,), subgrids=4, checkpoint_seconds=(interval,))
+    setup = Setup("up", nodes=1, cores=2, chunk_delay=0.8 * lengthy, bug=bug)
+    shape = Shape(64, chunks=16, facets=(4,), subgrids=4, checkpoint_seconds=(interval,))
     kinds = ["crash-after-checkpoint-commit"]
     verdict = Campaign(1, setup, shape, crashes, kinds, users=1, rest=0).run(tmp_path)
     assert any(finding in line for line in verdict.violations.get(promise, [])), verdict

@@ -8,6 +8,7 @@ import itertools
 import secrets
 import threading
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -35,7 +36,8 @@ from tests.faults.history import ClosedError, History, Recorder, Trouble
 from tests.faults.witness import Witness
 
 POLL_SECONDS = 0.3
-CANCELLED_SHARE = 0.2
+CANCELLED_SHARE = 0.15
+ARCHIVE_SECONDS = 8.0  # for each observation
 FOR_EVER = 1e6  # seconds of patience: only the end of the history stops a user
 
 
@@ -53,10 +55,11 @@ class Workload:
         """The ids of sealed observations that still have runs to come."""
         self.stopping = threading.Event()
         tag = secrets.token_hex(3)  # so that a cluster can serve several workloads
-        self._users = [
-            User(self, f"{tag}-user{index}", np.random.default_rng([seed, index]))
+        self._users: list[User] = [
+            Imager(self, f"{tag}-user{index}", np.random.default_rng([seed, index]))
             for index in range(users)
         ]
+        self._users.append(Archivist(self, f"{tag}-archive", np.random.default_rng([seed, users])))
         self._threads: list[threading.Thread] = []
 
     def start(self) -> None:
@@ -115,7 +118,7 @@ class Workload:
                         api.status(run)  # shows that its checkpoints had not been swept
 
 
-class User:
+class User(ABC):
     def __init__(self, workload: Workload, name: str, random: np.random.Generator) -> None:
         self.name = name
         self._workload, self._random, self._shape = workload, random, workload.shape
@@ -126,13 +129,13 @@ class User:
         self._observations: list[str] = []
         self._runs: list[str] = []
 
+    @abstractmethod
+    def _round(self) -> None: ...
+
     def work(self) -> None:
-        for number in itertools.count():
+        while True:
             with self._workload.reporting(self.name):
-                observation = self._ingest()
-                self._workload.in_use.add(observation.id)
-                self._round(observation.name, may_cancel=number > 0)
-                self._workload.in_use.remove(observation.id)
+                self._round()
             if self._workload.stopping.wait(POLL_SECONDS):
                 break
         for run in self._runs:
@@ -141,19 +144,7 @@ class User:
             with suppress(DamagedError):
                 self._api.chunk(name, index)
 
-    def _round(self, observation: str, may_cancel: bool) -> None:
-        common = {"owner": self.name, "observation": observation}
-        image = self._shape.image
-        inverted = self._run(NewInvert(image=image, options=self._options(), **common), may_cancel)
-        pixels = self._random.normal(size=(image.size, image.size)).astype(np.float32)
-        if self._random.random() < 0.5 and inverted.state == "complete":
-            model = inverted.id
-        else:
-            model = upload_model(self._api, Model.from_array(pixels, image.pixel), POINTING, None)
-        self._run(NewPredict(model=model, options=self._options(), **common), may_cancel)
-        self._run(NewInvert(image=image, options=self._options(), **common), may_cancel)
-
-    def _ingest(self) -> ObservationInfo:
+    def _ingest(self, seconds: float = 0.0) -> ObservationInfo:
         name, chunks = next(self._names), observe(self._shape, self._random)
         new = NewObservation(owner=self.name, pointing=POINTING, fingerprint=name)
         observation = self._api.open(name, new)
@@ -163,23 +154,28 @@ class User:
             self._workload.witness.chunk_accepted(observation, index, data)
             if count % 10 == 9:
                 self._api.received(name)
+            self._workload.stopping.wait(seconds / len(chunks))
         self._api.seal(observation, len(chunks))
         self._observations.append(name)
         return observation
 
-    def _options(self) -> RunOptions:
-        return RunOptions(
+    def _request(self, observation: ObservationInfo, model: str = "") -> NewInvert | NewPredict:
+        options = RunOptions(
             facets=self._random.choice(self._shape.facets).item(),
             subgrids=self._shape.subgrids,
             checkpoint_seconds=self._random.choice(self._shape.checkpoint_seconds).item(),
         )
+        common = {"owner": self.name, "observation": observation.name, "options": options}
+        if model:
+            return NewPredict(model=model, **common)
+        return NewInvert(image=self._shape.image, **common)
 
-    def _run(self, new: NewInvert | NewPredict, may_cancel: bool) -> RunStatus:
-        doomed, patience = self._random.random() < CANCELLED_SHARE, self._random.uniform(0, 6)
-        status = self._api.submit(next(self._names), new)
+    def _run(self, request: NewInvert | NewPredict, patience: float = np.inf) -> RunStatus:
+        """Submit it, and cancel it if it takes more than `patience` seconds."""
+        status = self._api.submit(next(self._names), request)
         self._runs.append(status.id)
         self._workload.awaited.add(status.id)
-        cancel_at = time.monotonic() + patience if doomed and may_cancel else np.inf
+        cancel_at = time.monotonic() + patience
         while not (status := self._api.status(status.id)).ended:
             if time.monotonic() > cancel_at:
                 with suppress(ConflictError):
@@ -212,3 +208,33 @@ class User:
                 for index in range(len(image.tiles)):
                     self._api.tile(run.id, index)
             self._api.verify(run.id)
+
+
+class Imager(User):
+    """Ingests an observation, and takes it through a major cycle and a half."""
+
+    def _round(self) -> None:
+        observation, image = self._ingest(), self._shape.image
+        self._workload.in_use.add(observation.id)
+        inverted = self._run(self._request(observation), self._patience())
+        pixels = self._random.normal(size=(image.size, image.size)).astype(np.float32)
+        if self._random.random() < 0.5 and inverted.state == "complete":
+            model = inverted.id
+        else:
+            model = upload_model(self._api, Model.from_array(pixels, image.pixel), POINTING, None)
+        self._run(self._request(observation, model), self._patience())
+        self._run(self._request(observation), self._patience())
+        self._workload.in_use.remove(observation.id)
+
+    def _patience(self) -> float:
+        """The first round is seen through, so that every history has results to check."""
+        impatient = self._random.random() < CANCELLED_SHARE and len(self._observations) > 1
+        return self._random.uniform(0, 15) if impatient else np.inf
+
+
+class Archivist(User):
+    """Is nearly always ingesting, sealing, submitting or cancelling, so that faults meet those."""
+
+    def _round(self) -> None:
+        observation = self._ingest(ARCHIVE_SECONDS)
+        self._run(self._request(observation), patience=self._random.uniform(0, 2))

@@ -53,12 +53,12 @@ def non_atomic_chunk(store: Any) -> None:
 
 
 def progress_from_memory(_: Any) -> None:
-    """Progress is what has been streamed. It never falls, so only the store can expose it."""
+    """Progress is what has been streamed, which only a crash or a look in the store exposes."""
     status = views.run_status
 
-    def hopeful(run: Any, live: Any = None, manifest: Any = None) -> Any:
+    def hopeful(run: Any, live: Any = None) -> Any:
         progress = max(run.progress, min(live.streamed, 0.999) if live else 0)
-        return status(replace(run, progress=progress), live, manifest)
+        return status(replace(run, progress=progress), live)
 
     views.run_status = hopeful
 

@@ -70,7 +70,7 @@ def _plan_many_units() -> None:
     """As a large run has. The planner does not know that our reads are slow."""
     from skyfacet.planning import units
 
-    units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.01, 5
+    units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.001, 5
 
 
 def _backend(name: str) -> type:
