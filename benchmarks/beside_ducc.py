@@ -36,9 +36,9 @@ def main(arguments: argparse.Namespace) -> None:
             cycle = Cycle(client, recipe, RunOptions())
             print(cycle.ingest(), flush=True)
             for contest in (invert, predict):
-                ours, *theirs = contest(cycle, arguments)
-                print(ours)
-                for each in theirs:
+                timings = contest(cycle, arguments)
+                print(ours := next(timings), flush=True)
+                for each in timings:
                     print(f"{each}; {each.seconds / ours.seconds:.2f} times ours", flush=True)
                 right &= ours.right
     if not right:
