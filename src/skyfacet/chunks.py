@@ -169,8 +169,8 @@ def partition_rows(uvw: NDArray[np.float64], most_rows: int) -> Iterator[NDArray
     because the area that a chunk covers sets the memory that gridding it needs.
     """
     points = (uvw.T * np.where(uvw[:, 1] < 0, -1.0, 1.0)).astype(np.float32)
-    points[2] *= 0.5  # depth in w costs less than breadth in u and v
-    widest = np.abs(points[:2]).max() / 4
+    points[2] *= 0.25  # depth in w costs less than breadth in u and v
+    widest = np.abs(points[:2]).max() / 16
     stack = [(np.arange(len(uvw)), points)]
     while stack:
         rows, points = stack.pop()
@@ -183,7 +183,7 @@ def partition_rows(uvw: NDArray[np.float64], most_rows: int) -> Iterator[NDArray
             pivot = np.partition(along, cut)[cut]
             lower = along < pivot
             lower[np.flatnonzero(along == pivot)[: cut - np.count_nonzero(lower)]] = True
-        elif sides.max() > widest > 0 and len(rows) > max(1, most_rows // 16):
+        elif sides.max() > widest > 0 and len(rows) > max(1, most_rows // 8):
             lower = along < (float(along.min()) + float(along.max())) / np.float64(2)
         else:
             yield rows

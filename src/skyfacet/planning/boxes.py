@@ -38,6 +38,12 @@ class Boxes:
     def take(self, indices: NDArray[np.integer]) -> Self:
         return type(self)(*(getattr(self, f.name).take(indices, axis=-1) for f in fields(self)))
 
+    def thinned(self, most: int) -> Self:
+        """Evenly spaced boxes, each with the contents of those that it stands for."""
+        sample = self.take(np.linspace(0, len(self) - 1, min(most, len(self))).astype(int))
+        counts = (getattr(sample, f.name) * (len(self) / len(sample)) for f in fields(self)[2:])
+        return type(self)(sample.low, sample.high, *counts)
+
     def merged(self, order: NDArray[np.integer], starts: NDArray[np.integer]) -> Self:
         """One box around each group, the groups being those of `order` from each start on."""
         reducers = [np.minimum, np.maximum] + [np.add] * 4
@@ -81,7 +87,7 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     up = high[2] - low[2] + 1
     nodes = channels
     if lattice.condensing_error:
-        lengths = (across + 2 * up) / lattice.kernel.oversampling / blocks
+        lengths = (across / lattice.kernel.oversampling + 2 * up / lattice.w_oversampling) / blocks
         bound = blocks * condense.most_nodes(lengths, lattice.condensing_error)
         plain = crosses_edge | (rows < condense.FEWEST_ROWS)
         nodes = np.where(plain, channels, np.minimum(channels, bound / condense.WORTHWHILE))

@@ -9,15 +9,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning.boxes import Boxes
-from skyfacet.transform._native import SUPPORT, TILE
+from skyfacet.transform._native import LANES, TILE
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
 
 VISIBILITY = 6e-9  # read, checksum and condense
-SAMPLE = 55e-9  # for each that the planner's bound allows, which is about 1.3 for each real one
+SAMPLE = 20e-9  # for each that the planner's bound allows, which is about 1.3 for each real one
+TAP = 0.7e-9  # for each cell of u and v that a sample touches
 RUN = 25e-9
-FFT_POINT = 6e-9  # along one axis, with the copies on either side
-LAYER_CELL = 7e-9
-LAYER = 60e-6
+FFT_POINT = 4e-9  # of a layer along one axis, with the copies on either side
+FOLD_POINT = 12e-9  # of a facet, likewise
+LAYER_CELL = 14e-9
+LAYER = 10e-6
 SCREEN_POINT = 20e-9
 EXCHANGED_BIN = 40e-9  # two FFTs, the wire and the sum
 CONTRIBUTION = 80e-6
@@ -58,12 +60,13 @@ def towers(layout: Layout, boxes: Boxes) -> Towers:
     reach = np.minimum(reach, layout.plane_slabs / 2)
     orders = (cells + 2 * layout.bleed(reach) + 2) / layout.period
     planes = last - first + 1.0
-    layers = boxes.sides[2] + (SUPPORT - 1) * planes
-    return Towers(subgrids.prod(axis=0), planes, layers, cells + SUPPORT - 1, orders)
+    layers = boxes.sides[2] + (1.5 * LANES - 1) * planes
+    return Towers(subgrids.prod(axis=0), planes, layers, cells + layout.support - 1, orders)
 
 
-def sample_seconds(boxes: Boxes) -> Floats:
-    return (boxes.visibilities * VISIBILITY + boxes.samples * SAMPLE + boxes.runs * RUN).astype(
+def sample_seconds(layout: Layout, boxes: Boxes) -> Floats:
+    sample = SAMPLE + TAP * layout.support**2
+    return (boxes.visibilities * VISIBILITY + boxes.samples * sample + boxes.runs * RUN).astype(
         float
     )
 
@@ -72,8 +75,9 @@ def tower_seconds(layout: Layout, boxes: Boxes) -> Floats:
     found = towers(layout, boxes)
     orders = found.orders + 0.5
     lengths, points = orders * layout.period, orders * layout.covered_quanta
+    overlap = (TILE + layout.support - 1) / TILE  # of neighbouring strips
     layer = (
-        (found.cells[1] * lengths[0] + points[0] * lengths[1]) * FFT_POINT
+        (found.cells[0] * overlap * lengths[1] + points[1] * lengths[0]) * FFT_POINT
         + found.cells.prod(axis=0) * LAYER_CELL
         + LAYER
     )
@@ -84,14 +88,14 @@ def tower_seconds(layout: Layout, boxes: Boxes) -> Floats:
 
 
 def unit_seconds(layout: Layout, units: Boxes) -> Floats:
-    return sample_seconds(units) + tower_seconds(layout, units)
+    return sample_seconds(layout, units) + tower_seconds(layout, units)
 
 
 def fold_seconds(layout: Layout) -> float:
     """Of one plane, on all the facets."""
     rows, _ = layout.spectrum_shape
     points = (rows + layout.facet_size) * layout.padded_size
-    return layout.facet_count * (points * 2 * FFT_POINT + layout.facet_size**2 * SCREEN_POINT)
+    return layout.facet_count * (points * FOLD_POINT + layout.facet_size**2 * SCREEN_POINT)
 
 
 def exchange_bytes(layout: Layout, units: Boxes) -> float:

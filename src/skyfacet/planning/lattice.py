@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import cache
 from itertools import count
 
 from skyfacet.errors import BadInputError
 from skyfacet.planning.request import Options, Resources
 from skyfacet.sky import ImageGeometry
+from skyfacet.transform._native import LANES, WIDEST
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import FACET_QUANTA, Lattice, fast_size
 
@@ -15,9 +17,15 @@ FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
 MOST_FACETS_PER_AXIS = 32
+SUPPORTS = (LANES, WIDEST)
 
-_OUTPUT_ROUNDING = 6e-8  # results are single precision
+# Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
+# to single precision. Condensing can double the kernels' errors: see journal/accuracy-budget.md.
 _MARGIN = 2
+_OUTPUT_ROUNDING = 6e-8
+_KERNEL_SHARE = 0.105  # each of u and v
+_W_KERNEL_SHARE = 0.165
+_CONDENSING_SHARE = 0.1
 
 
 def candidate_lattices(
@@ -35,6 +43,14 @@ def candidate_lattices(
     usable = _usable(image, options.accuracy)
     preferred = [lattice for lattice in usable if _is_comfortable(lattice, resources)]
     yield from preferred or [min(usable, key=lambda lattice: lattice.farthest)]
+
+
+def with_support(lattice: Lattice, support: int, accuracy: float) -> Lattice:
+    """The same facets with a wider kernel: dearer for each sample, cheaper for each layer."""
+    period = _period(lattice.facets_per_axis, support, accuracy)
+    # Its taper is steeper, which magnifies what the window leaks at the image's edge.
+    window_bins = lattice.window_bins + (support - lattice.support) // 2
+    return replace(lattice, support=support, period=period, window_bins=window_bins)
 
 
 def side_of(number: int, what: str) -> int:
@@ -80,19 +96,35 @@ def _is_comfortable(lattice: Lattice, resources: Resources) -> bool:
 
 
 def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None:
-    """None if the image cannot be cut this way. journal/accuracy-budget.md has the shares."""
-    allowed = accuracy / _MARGIN - _OUTPUT_ROUNDING
-    window_bins = math.ceil(1.5 - 0.92 * math.log(allowed))
-    period = int(fast_size(_oversampling(0.55 * allowed / 3) * FACET_QUANTA * side))
+    """None if the image cannot be cut this way."""
+    allowed = _allowed(accuracy)
     least = math.ceil(image.size / (FACET_QUANTA * side))
     for quantum in (int(fast_size(least)), least):
-        lattice = Lattice(image, side, quantum, period, window_bins, allowed / 4)
+        lattice = Lattice(
+            image,
+            side,
+            quantum,
+            period=_period(side, SUPPORTS[0], accuracy),
+            support=SUPPORTS[0],
+            w_oversampling=_oversampling(LANES, _W_KERNEL_SHARE * allowed),
+            window_bins=math.ceil(2 - 0.92 * math.log(allowed)),
+            condensing_error=_CONDENSING_SHARE * allowed,
+        )
         if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:
             return lattice
     return None
 
 
+def _allowed(accuracy: float) -> float:
+    return accuracy / _MARGIN - _OUTPUT_ROUNDING
+
+
+def _period(side: int, support: int, accuracy: float) -> int:
+    oversampling = _oversampling(support, _KERNEL_SHARE * _allowed(accuracy))
+    return int(fast_size(oversampling * FACET_QUANTA * side))
+
+
 @cache
-def _oversampling(error: float) -> float:
-    """The least for which the kernel errs no more than this along one axis."""
-    return next(value for value in count(1.5, 1 / 8) if Kernel(value).error <= error)
+def _oversampling(support: int, error: float) -> float:
+    """The least for which a kernel errs no more than this along one axis."""
+    return next(value for value in count(1.5, 1 / 16) if Kernel(support, value).error <= error)

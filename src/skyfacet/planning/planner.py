@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import fields, replace
+from operator import itemgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import Boxes, chunk_boxes
-from skyfacet.planning.lattice import candidate_lattices, side_of
+from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, side_of, with_support
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Options, Resources
@@ -19,10 +20,10 @@ from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
 
-_SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
-_PLANE_SLABS = (4, 8, 16, 32, 48, 64, 96, 128, 192, 256)
+_SUBGRID_TILES = (8, 16, 24, 32, 48)
+_PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
 _STOREY_SLABS = (73, 57, 41, 25, 9)  # with the kernel's 7 layers, multiples of 8
-_TRIAL_UNITS = 4000
+_TRIAL_CHUNKS = 10_000
 
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.25
@@ -41,7 +42,8 @@ def make_plan(
     visibilities = int(np.dot(footprints["rows"].astype(np.int64), footprints["channels"]))
     refused: list[Plan] = []
     for lattice in candidate_lattices(image, resources, options):
-        plan = _Search(lattice, footprints, resources, options).plan(visibilities)
+        layout = _choose_layout(lattice, footprints, resources, options)
+        plan = _Search(layout, footprints, resources).plan(layout, visibilities)
         if _excess(plan, resources) <= 1:
             return plan
         if refused and _excess(plan, resources) > 0.98 * _excess(refused[-1], resources):
@@ -50,24 +52,33 @@ def make_plan(
     raise _too_large(refused[-1], resources)
 
 
+def _choose_layout(
+    lattice: Lattice, footprints: NDArray[np.void], resources: Resources, options: Options
+) -> Layout:
+    """Try each kernel on a sample that stands for all the chunks."""
+    lattices = (with_support(lattice, support, options.accuracy) for support in SUPPORTS)
+    trials = (_Search(each, footprints, resources).trial(options.subgrids) for each in lattices)
+    return min(trials, key=itemgetter(0))[1]
+
+
 class _Search:
     def __init__(
-        self, lattice: Lattice, footprints: NDArray[np.void], resources: Resources, options: Options
+        self, lattice: Lattice, footprints: NDArray[np.void], resources: Resources
     ) -> None:
-        self._lattice, self._resources, self._options = lattice, resources, options
+        self._lattice, self._resources = lattice, resources
         self._chunks = chunk_boxes(lattice, footprints)
         self._facets_each = math.ceil(lattice.facet_count / resources.facet_workers)
         usable = memory.SLACK * resources.gridder_memory
         self._room = max(usable - memory.PROCESS_BYTES - memory.IO_BYTES, 16 * MIB)
 
-    def plan(self, visibilities: int) -> Plan:
-        """Layout and units depend on each other: start from a layout that suits lone chunks."""
-        layouts = list(self._layouts())
-        layout = self._best(layouts, _spaced(self._chunks))
-        units = self._cut(layout)
-        if (better := self._best(layouts, units.boxes)) != layout:
-            layout, units = better, self._cut(better)
+    def trial(self, subgrids: int | None) -> tuple[float, Layout]:
+        """The best layout and its core-seconds. Its units depend on it, so guess and try again."""
+        layouts, sample = list(self._layouts(subgrids)), self._chunks.thinned(_TRIAL_CHUNKS)
+        _, guess = self._best(layouts, sample, sample)
+        return self._best(layouts, sample, self._cut(guess, sample).boxes)
 
+    def plan(self, layout: Layout, visibilities: int) -> Plan:
+        units = self._cut(layout, self._chunks)
         slots, folds = self._slots_and_folds(layout, units.boxes)
         images = math.ceil(memory.image_bytes(layout, units.boxes).max())
         credit = memory.credit_bytes(layout, images)
@@ -93,15 +104,15 @@ class _Search:
             costs=costs.unit_seconds(layout, units.boxes),
         )
 
-    def _layouts(self) -> Iterator[Layout]:
+    def _layouts(self, subgrids: int | None) -> Iterator[Layout]:
         """Each width of subgrid with each thickness of plane, with storeys as tall as will fit."""
-        shared = {f.name: getattr(self._lattice, f.name) for f in fields(self._lattice)}
+        shared = {f.name: getattr(self._lattice, f.name) for f in fields(Lattice)}
         u, v, slab = self._chunks.low.min(axis=1).tolist()
         high = tuple(self._chunks.high.max(axis=1).tolist())
         slabs = high[2] - slab + 1
         widths: tuple[int, ...] = _SUBGRID_TILES
-        if self._options.subgrids is not None:
-            side = side_of(self._options.subgrids, "subgrids")
+        if subgrids is not None:
+            side = side_of(subgrids, "subgrids")
             widths = (math.ceil(self._lattice.cells / side / TILE),)
         for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
             for tiles in widths:
@@ -119,35 +130,38 @@ class _Search:
                 ]
                 yield next((o for o in heights if self._tower_excess(o) <= 1), heights[-1])
 
-    def _best(self, layouts: list[Layout], units: Boxes) -> Layout:
+    def _best(self, layouts: list[Layout], chunks: Boxes, units: Boxes) -> tuple[float, Layout]:
         """The cheapest for these units, among those that fit or come nearest to fitting."""
-        trial = _spaced(units)
-        chunks = _spaced(self._chunks)
+        widest, trial = _widest(chunks, 64), units.thinned(300)
 
         def rank(layout: Layout) -> tuple[float, float]:
-            lone_chunk = memory.image_bytes(layout, chunks).max() / (3 * _IMAGE_SHARE * self._room)
-            seconds = costs.tower_seconds(layout, trial).sum() * len(units) / len(trial)
+            lone_chunk = memory.image_bytes(layout, widest).max() / (2 * _IMAGE_SHARE * self._room)
+            seconds = costs.tower_seconds(layout, trial).mean() * len(units)
+            seconds += costs.sample_seconds(layout, units).sum()
             seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
             return max(1, self._tower_excess(layout), lone_chunk), seconds
 
-        return min(layouts, key=rank)
+        (_, seconds), best = min(((rank(layout), layout) for layout in layouts), key=itemgetter(0))
+        return seconds, best
 
     def _tower_excess(self, layout: Layout) -> float:
         return memory.tower_bytes(layout) / (_TOWER_SHARE * self._room)
 
-    def _cut(self, layout: Layout) -> Units:
+    def _cut(self, layout: Layout, chunks: Boxes) -> Units:
         # Units must leave room for the images of the largest chunk, which cannot be divided.
-        lone_chunk = memory.image_bytes(layout, self._chunks.take(_widest(self._chunks))).max()
+        lone_chunk = memory.image_bytes(layout, _widest(chunks, 4096)).max()
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
         overhead = memory.overhead_bytes(memory.credit_bytes(layout, images))
         tracks = self._room - memory.tower_bytes(layout) - overhead - 2 * images
         limits = Limits(max(tracks, self._room / 16), images)
-        return Cutter(layout, self._chunks).cut(self._resources.gridders, limits)
+        return Cutter(layout, chunks).cut(self._resources.gridders, limits)
 
     def _slots_and_folds(self, layout: Layout, units: Boxes) -> tuple[int, float]:
         """How many spectra a facet should hold, and how many folds that comes to."""
         first, last = costs.plane_range(layout, units)
         order = np.argsort(first + last, kind="stable")
+        if layout.plane_count <= 2:
+            first, last = np.zeros_like(first), np.full_like(last, layout.plane_count - 1)
         in_flight = min(len(order), 2 * self._resources.gridders - 1)
         highest = np.maximum.accumulate(last[order])[in_flight - 1 :]
         lowest = np.minimum.accumulate(first[order][::-1])[::-1][: len(highest)]
@@ -162,14 +176,9 @@ class _Search:
         return slots, min(visits, layout.plane_count + missed * visits)
 
 
-def _spaced(boxes: Boxes) -> Boxes:
-    """A sample that is quick to try layouts on."""
-    return boxes.take(np.arange(0, len(boxes), math.ceil(len(boxes) / _TRIAL_UNITS)))
-
-
-def _widest(boxes: Boxes) -> NDArray[np.int64]:
-    area = (boxes.high[0] - boxes.low[0] + 1.0) * (boxes.high[1] - boxes.low[1] + 1.0)
-    return np.argsort(area)[-_TRIAL_UNITS:]
+def _widest(boxes: Boxes, count: int) -> Boxes:
+    area = np.prod(boxes.high[:2] - boxes.low[:2] + 1, axis=0, dtype=np.float32)
+    return boxes.take(np.flatnonzero(area >= np.sort(area)[-count:][0])[: 4 * count])
 
 
 def _excess(plan: Plan, resources: Resources) -> float:

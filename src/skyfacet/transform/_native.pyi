@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-SUPPORT: int
-BEFORE: int
+LANES: int  # also the kernel's taps along w
+WIDEST: int  # the most taps along u and v
 TERMS: int
 TILE: int
 
@@ -34,8 +34,13 @@ class Tracks:
     low: list[int]  # the least and greatest (tile of u, tile of v, slab) of any sample
     high: list[int]
     samples: int
-    def __init__(self, terms: NDArray[np.float64], turns: tuple[float, float, float]) -> None:
-        """Take the kernel's polynomials, and the turns of phase per cell along each axis."""
+    def __init__(
+        self,
+        across: NDArray[np.float64],
+        up: NDArray[np.float64],
+        turns: tuple[float, float, float],
+    ) -> None:
+        """Take the kernels along u and v and along w, and the turns of phase per cell."""
 
     def add(
         self,
@@ -62,6 +67,7 @@ class Tracks:
         self,
         runs: NDArray[np.uint64],
         keys: NDArray[np.uint64],
+        keys_per_slab: int,
         edges: NDArray[np.int64],
         along_u: tuple[int, int, int],
         along_v: tuple[int, int, int],
@@ -81,6 +87,7 @@ class Tracks:
         self,
         runs: NDArray[np.uint64],
         keys: NDArray[np.uint64],
+        keys_per_slab: int,
         edges: NDArray[np.int64],
         along_u: tuple[int, int, int],
         along_v: tuple[int, int, int],

@@ -76,7 +76,7 @@ class _Facet:
         """Blocks of rows, with the factors that undo the gridding kernel's taper."""
         for block in blocks(*self.shape):
             z = self._layout.screen(self._y.pixels[block], self._x.pixels)
-            factors = self._layout.kernel.correction(z)
+            factors = self._layout.w_kernel.correction(z)
             factors *= np.outer(self._y.correction[block], self._x.correction)
             yield block, factors
 

@@ -1,4 +1,4 @@
-"""The gridding kernel: eight taps along each of u, v and w.
+"""The gridding kernel along one axis. More taps allow less oversampling for the same error.
 
 A sample at position p, in cells, is spread over the cells j near it with weights K_j(p), so that
 
@@ -14,20 +14,20 @@ import numpy as np
 from numpy.polynomial import chebyshev, polynomial
 from numpy.typing import NDArray
 
-from skyfacet.transform._native import SUPPORT, TERMS
-
-_TAPS = np.arange(SUPPORT) - (SUPPORT - 1) / 2
+from skyfacet.transform._native import TERMS
 
 
 @dataclass(frozen=True)
 class Kernel:
+    support: int  # taps
     oversampling: float
 
     def correction(self, x: NDArray[np.floating]) -> NDArray[np.float64]:
         """1 / taper(x)."""
-        narrowing = min(0.976, 1.018 - 0.02 * self.oversampling)  # fitted to the least error
-        beta = np.pi * SUPPORT * (1 - 0.5 / self.oversampling) * narrowing
-        root = np.sqrt(beta**2 - (np.pi * SUPPORT * x) ** 2)
+        # Fitted to the least error.
+        narrowing = min(0.96 + 0.002 * self.support, 1.018 - 0.02 * self.oversampling)
+        beta = np.pi * self.support * (1 - 0.5 / self.oversampling) * narrowing
+        root = np.sqrt(beta**2 - (np.pi * self.support * x) ** 2)
         return root / beta * np.exp(beta - root)
 
     @property
@@ -52,5 +52,6 @@ class Kernel:
         self, x: NDArray[np.floating], offsets: NDArray[np.floating]
     ) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
         """What each tap gives at x after correction, and what a sample at each offset should."""
-        taps = np.exp(2j * np.pi * np.outer(x, _TAPS)) * self.correction(x)[:, None]
+        cells = np.arange(self.support) - (self.support - 1) / 2
+        taps = np.exp(2j * np.pi * np.outer(x, cells)) * self.correction(x)[:, None]
         return taps, np.exp(1j * np.pi * np.outer(x, offsets))

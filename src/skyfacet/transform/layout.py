@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.sky import ImageGeometry
-from skyfacet.transform._native import BEFORE, SUPPORT, TILE
+from skyfacet.transform._native import LANES, TILE
 from skyfacet.transform.kernel import Kernel
 
 FACET_QUANTA = 4
@@ -68,6 +68,8 @@ class Lattice:
     facets_per_axis: int
     quantum: int  # pixels
     period: int  # quanta
+    support: int  # of the kernel along u and v
+    w_oversampling: float
     window_bins: int  # the width of the facet window's main lobe
     condensing_error: float  # allowed in replacing a row's channels by fewer; 0 forbids it
 
@@ -100,19 +102,23 @@ class Lattice:
 
     @property
     def kernel(self) -> Kernel:
-        return Kernel(self.period / (FACET_QUANTA * self.facets_per_axis))
+        return Kernel(self.support, self.period / (FACET_QUANTA * self.facets_per_axis))
+
+    @property
+    def w_kernel(self) -> Kernel:
+        return Kernel(LANES, self.w_oversampling)
 
     @property
     def cells_per_wavelength(self) -> NDArray[np.float64]:
         """(a, b, t) = (u, v, w) times this. The signs are those of l and m against x and y."""
         across = self.cells * self.image.pixel
-        return np.array([across, -across, self.kernel.oversampling * self.image.depth])
+        return np.array([across, -across, self.w_oversampling * self.image.depth])
 
     @property
     def turns_per_cell(self) -> tuple[float, float, float]:
         """The phase that a sample needs because X, Y and z are not 0 at the phase centre."""
         shift = (self.middle - self.image.size // 2) / self.cells
-        return shift, shift, 0.5 / self.kernel.oversampling
+        return shift, shift, 0.5 / self.w_oversampling
 
     @property
     def farthest(self) -> float:
@@ -142,8 +148,8 @@ class Lattice:
         )
         z = np.add.outer(y_squared, x_squared)
         z /= 1 + np.sqrt(1 - z)
-        z *= 1 / (self.image.depth * self.kernel.oversampling)
-        z -= 0.5 / self.kernel.oversampling
+        z *= 1 / (self.image.depth * self.w_oversampling)
+        z -= 0.5 / self.w_oversampling
         return z
 
     def window(self, points: int) -> NDArray[np.float64]:
@@ -155,7 +161,7 @@ class Lattice:
     def bleed(self, slabs: ArrayLike) -> NDArray[np.float64]:
         """Cells by which a contribution reaches beyond samples so many slabs from their plane."""
         from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
-        return SUPPORT / 2 + (np.asarray(slabs) + SUPPORT / 2) * self.drift + from_window
+        return self.support / 2 + (np.asarray(slabs) + LANES / 2) * self.drift + from_window
 
     def band(self, low: float, high: float, slabs: float) -> Band:
         """The band that holds the contributions of samples between two cell positions."""
@@ -189,9 +195,9 @@ class Layout(Lattice):
         """Where the plane lies along t: in the middle of its slabs."""
         return self.low[2] + plane * self.plane_slabs + (self.plane_slabs - 1) / 2
 
-    def layer_height(self, layer: int, plane: int) -> float:
-        """How far a layer lies above a plane. Slab s is spread over layers s - 3 to s + 4."""
-        return layer + BEFORE - (SUPPORT - 1) / 2 - self.plane_height(plane)
+    def first_layer_height(self, slab: int, plane: int) -> float:
+        """How far above a plane the lowest of a slab's layers lies."""
+        return slab - (LANES - 1) / 2 - self.plane_height(plane)
 
     def subgrid(self, plane: int, tiles_u: range, tiles_v: range, slabs: range) -> Subgrid:
         """The smallest that holds the contributions of samples in this box."""

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import BEFORE, SUPPORT, TILE
+from skyfacet.transform._native import LANES, TILE, WIDEST
 from skyfacet.transform.layout import Band, Layout, Subgrid
 
 Image = NDArray[np.complex128]
@@ -34,11 +34,11 @@ class Tower:
 
 def scratch_bytes(layout: Layout, subgrid: Subgrid, tiles_u: int, tiles_v: int, slabs: int) -> int:
     """For one storey: its layers once transformed along v, two strips, and two lines."""
-    groups = math.ceil((min(slabs, layout.storey_slabs) + SUPPORT - 1) / SUPPORT)
-    u, v, span = (tiles * TILE + SUPPORT - 1 for tiles in (tiles_u, tiles_v, 1))
-    half = groups * u * layout.covered_quanta * subgrid.y.order
+    groups = math.ceil((min(slabs, layout.storey_slabs) + LANES - 1) / LANES)
+    u, v, span = (tiles * TILE + WIDEST for tiles in (tiles_u, tiles_v, 1))
+    half = groups * u * (layout.covered_quanta * subgrid.y.order + 1)
     lines = 2 * layout.period * max(subgrid.x.order, subgrid.y.order)
-    return 16 * SUPPORT * (half + 2 * span * v + lines + 1)
+    return 16 * LANES * (half + 2 * span * v + lines + 1)
 
 
 class Towers:
@@ -71,12 +71,13 @@ class Towers:
         z = layout.screen(self._points(subgrid.y), self._points(subgrid.x))
         along_u = tower.tiles_u.start, len(tower.tiles_u), layout.period * subgrid.x.order
         along_v = tower.tiles_v.start, len(tower.tiles_v), layout.period * subgrid.y.order
+        runs = self._runs, self._keys, self._keys_per_slab
         strips = np.arange(len(tower.tiles_u))[:, None] * self._keys_per_strip + tower.first_key
         for first in range(0, len(tower.slabs), layout.storey_slabs):
             slabs = np.arange(first, min(first + layout.storey_slabs, len(tower.slabs)) + 1)
             edges = np.searchsorted(self._keys, (strips + slabs * self._keys_per_slab).view("u8"))
-            height = layout.layer_height(tower.slabs[first] - BEFORE, subgrid.plane)
-            step(self._runs, self._keys, edges, along_u, along_v, z, height, image, self._scratch)
+            height = layout.first_layer_height(tower.slabs[first], subgrid.plane)
+            step(*runs, edges, along_u, along_v, z, height, image, self._scratch)
 
     def _points(self, band: Band) -> NDArray[np.float64]:
         """The pixel positions at which a subgrid's image is sampled."""

@@ -14,6 +14,10 @@ from skyfacet.transform.layout import Lattice
 _ROWS_IN_CACHE = 128
 
 
+def no_tracks(lattice: Lattice) -> _native.Tracks:
+    return _native.Tracks(lattice.kernel.terms, lattice.w_kernel.terms, lattice.turns_per_cell)
+
+
 @dataclass(frozen=True)
 class Bundle:
     """Rows and channels of a chunk whose tracks have the same nodes."""

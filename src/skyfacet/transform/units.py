@@ -8,17 +8,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling, Tally
-from skyfacet.transform import _native
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.towers import Image, Towers
-from skyfacet.transform.tracks import ChunkTracks
+from skyfacet.transform.tracks import ChunkTracks, no_tracks
 
 
 class InvertUnit:
     """Takes its chunks one at a time, and keeps only their condensed samples."""
 
     def __init__(self, layout: Layout, chunks: Iterable[Chunk]) -> None:
-        tracks = _native.Tracks(layout.kernel.terms, layout.turns_per_cell)
+        tracks = no_tracks(layout)
         self.tally = Tally()
         for chunk in chunks:
             part = ChunkTracks(layout, tracks, chunk.sampling, chunk.weights.max(axis=1) > 0)
@@ -37,7 +36,7 @@ class PredictUnit:
     """The adjoint of `InvertUnit`."""
 
     def __init__(self, layout: Layout, samplings: Iterable[Sampling]) -> None:
-        tracks = _native.Tracks(layout.kernel.terms, layout.turns_per_cell)
+        tracks = no_tracks(layout)
         self._parts = [ChunkTracks(layout, tracks, sampling) for sampling in samplings]
         self.tally = Tally()
         for part in self._parts:

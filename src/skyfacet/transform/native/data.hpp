@@ -8,13 +8,11 @@
 #include <stdexcept>
 #include <vector>
 
-constexpr int LANES = 8;  // w-layers side by side in a cell
-constexpr int SUPPORT = LANES;  // taps of the kernel along each of u, v and w
-constexpr int BEFORE = 3;       // taps before the cell that holds a sample
-constexpr int TERMS = 8;        // of the polynomial that gives a tap's weight
+constexpr int LANES = 8;    // w-layers side by side in a cell, and taps of the kernel along w
+constexpr int WIDEST = 10;  // taps along u and v are 8 or 10
+constexpr int TERMS = 10;   // of the polynomial that gives a tap's weight
 constexpr int TILE_SHIFT = 4;
 constexpr int TILE = 1 << TILE_SHIFT;  // cells across a tile
-constexpr int SPAN = TILE + SUPPORT - 1;  // cells that a tile's samples can touch
 
 using Complex = std::complex<double>;
 
@@ -22,23 +20,14 @@ struct alignas(64) Cell {
   double real[LANES], imaginary[LANES];
 };
 
-// exp(2 pi i turns), from the Taylor series of half the angle.
-inline void phasor(double turns, double& real, double& imaginary) {
-  const double half = M_PI * (turns - std::rint(turns)), square = half * half;
-  double term = 1.0 / 2432902008176640000.0, cosine = term, sine = 0;  // 1 / 20!
-#pragma GCC unroll 10
-  for (int n = 20; n > 0; n -= 2) {
-    term *= -n, sine = sine * square + term;
-    term *= n - 1, cosine = cosine * square + term;
-  }
-  sine *= half;
-  real = cosine * cosine - sine * sine;
-  imaginary = 2 * sine * cosine;
-}
+using Polynomials = double[TERMS][2 * LANES];  // [power, highest first][tap]
 
 struct Kernel {
-  double terms[TERMS][2 * SUPPORT];  // highest power first; taps repeat, to be read rotated
-  double turns[3];                   // a sample's phase is the product of these and its position
+  alignas(64) Polynomials across, up;  // the taps along w repeat, so that they can be read rotated
+  int support;                         // along u and v
+  double turns[3];                     // a sample's phase is these times its position
+
+  int span() const { return TILE + support - 1; }  // cells that a tile's samples can touch
 };
 
 // One row's samples. Sample k lies at rate * nodes[k], in cells of u and v and layers of w.
@@ -77,7 +66,10 @@ inline Place place_of(const Track& track, int k) {
 // The plan of an in-place FFT, whose output is in digit-reversed order.
 struct Fft {
   explicit Fft(int size) : size(size), roots(size), positions(size) {
-    for (int j = 0; j < size; ++j) phasor(double(j) / size, roots[j].cosine, roots[j].sine);
+    for (int j = 0; j < size; ++j) {
+      const double angle = 2 * M_PI * (2 * j < size ? j : j - size) / size;
+      roots[j] = {std::cos(angle), std::sin(angle)};
+    }
     int left = size;
     for (int radix : {7, 5, 3, 4, 2})
       for (; left % radix == 0; left /= radix) radices.push_back(radix);
@@ -101,12 +93,12 @@ struct Fft {
 
 // One axis of a subgrid: its cells, and the points at which its image is wanted.
 struct Axis {
-  Axis(int first_tile, int tiles, int period, int points)
-      : first_tile(first_tile), tiles(tiles), cells(tiles * TILE + SUPPORT - 1), points(points),
+  Axis(int first_tile, int tiles, int period, int points, int support)
+      : first_tile(first_tile), tiles(tiles), cells(tiles * TILE + support - 1), points(points),
         fft(period), cell_in(cells), cell_out(cells), point_in(points), point_out(points) {
     if (cells > period || points > period) throw std::invalid_argument("the period is too short");
     for (int c = 0; c < cells; ++c) {
-      const int cell = first_tile * TILE - BEFORE + c;
+      const int cell = first_tile * TILE - (support / 2 - 1) + c;
       cell_in[c] = fft.wrap(cell), cell_out[c] = fft.position(cell);
     }
     for (int p = 0; p < points; ++p)
@@ -122,14 +114,17 @@ struct Storey {
   int slabs;
   const int64_t* edges;  // [strip][slabs + 1]: where each slab's runs start
   const Run* runs;
-  const uint64_t* keys;
+  int64_t run_count;
+  const uint64_t* keys;  // one for each run; the same tile in the next slab has `keys_per_slab` more
+  uint64_t keys_per_slab;
   const double* z;  // [y][x]: turns of phase for each layer
   double height;    // of the first layer
   Complex* image;
 
-  int groups() const { return (slabs + 2 * (SUPPORT - 1)) / LANES; }
+  int groups() const { return (slabs + 2 * (LANES - 1)) / LANES; }
+  size_t column_cells() const { return v.points | 1; }  // odd, to spread a row over the cache's sets
   size_t scratch_cells() const {
-    return size_t(groups()) * u.cells * v.points + 2 * SPAN * v.cells +
+    return groups() * u.cells * column_cells() + 2 * (TILE + WIDEST) * v.cells +
            std::max(u.fft.size, v.fft.size) + u.points;
   }
 };

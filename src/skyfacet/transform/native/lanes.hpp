@@ -27,6 +27,23 @@ struct Part {
   }
 };
 
+// Adding a number this large pushes the fraction out of a double.
+inline Vector nearest(const Vector& value) { return (value + 0x1.8p52) - 0x1.8p52; }
+
+// exp(2 pi i turns), from the Taylor series of half the angle.
+inline Part phasor(const Vector& turns) {
+  const Vector half = M_PI * (turns - nearest(turns)), square = half * half;
+  double term = 1.0 / 2432902008176640000.0;  // 1 / 20!
+  Vector cosine = Vector{} + term, sine = {};
+#pragma GCC unroll 10
+  for (int n = 20; n > 0; n -= 2) {
+    term *= -n, sine = sine * square + term;
+    term *= n - 1, cosine = cosine * square + term;
+  }
+  sine *= half;
+  return {cosine * cosine - sine * sine, 2 * sine * cosine};
+}
+
 inline double sum_lanes(const Vector& vector) {
   typedef double Pair __attribute__((vector_size(16), may_alias));
   Pair sum = *(const Pair*)&vector;

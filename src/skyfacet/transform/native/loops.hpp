@@ -45,7 +45,14 @@ void narrow(const double* __restrict values, int count, float* __restrict out) {
 }
 
 void phasors(const double* __restrict turns, double scale, size_t count, double* __restrict out) {
-  for (size_t i = 0; i < count; ++i) phasor(turns[i] * scale, out[2 * i], out[2 * i + 1]);
+  for (size_t first = 0; first < count; first += WIDTH) {
+    const size_t lanes = std::min<size_t>(WIDTH, count - first);
+    Vector some = {};
+    if (lanes == WIDTH) some = *(const Unaligned*)(turns + first);
+    else std::copy_n(turns + first, lanes, (double*)&some);
+    const Part found = phasor(some * scale);
+    for (size_t i = 0; i < lanes; ++i) *out++ = found.real[i], *out++ = found.imaginary[i];
+  }
 }
 
 const Loops LOOPS{NAME, build<true>, build<false>, cut, widen, narrow, phasors};

@@ -31,7 +31,7 @@ constexpr auto NAME = "avx2";
 constexpr int WIDTH = 4;
 #include "loops.hpp"
 }  // namespace avx2
-#pragma GCC target("avx512f,avx512dq,avx512vl,prefer-vector-width=512")
+#pragma GCC target("avx512f,avx512dq,avx512vl")
 namespace avx512 {
 constexpr auto NAME = "avx512";
 constexpr int WIDTH = 8;
@@ -76,11 +76,14 @@ using Span = std::array<int, 3>;  // first tile, tiles, period
 
 class Tracks {
  public:
-  Tracks(Packed<double> terms, std::array<double, 3> turns) {
-    require(terms.ndim() == 2 && terms.shape(0) == TERMS && terms.shape(1) == SUPPORT, "terms");
+  Tracks(Packed<double> across, Packed<double> up, std::array<double, 3> turns) {
+    kernel.support = across.size() / TERMS;
+    require(kernel.support == LANES || kernel.support == WIDEST, "bad support");
     for (int term = 0; term < TERMS; ++term)
-      for (int tap = 0; tap < 2 * SUPPORT; ++tap)
-        kernel.terms[term][tap] = terms.at(term, tap % SUPPORT);
+      for (int tap = 0; tap < 2 * LANES; ++tap) {
+        kernel.across[term][tap] = across.at(term, tap % kernel.support);
+        kernel.up[term][tap] = up.at(term, tap % LANES);
+      }
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
@@ -121,18 +124,20 @@ class Tracks {
   }
 
   template <bool Grid>
-  void storey(Packed<uint64_t> runs, Packed<uint64_t> keys, Packed<int64_t> edges, Span along_u,
-              Span along_v, Packed<double> z, double height, Packed<Complex> image,
+  void storey(Packed<uint64_t> runs, Packed<uint64_t> keys, uint64_t keys_per_slab,
+              Packed<int64_t> edges, Span along_u, Span along_v,
+              Packed<double> z, double height, Packed<Complex> image,
               Packed<uint8_t> scratch) {
     require(image.ndim() == 2 && z.size() == image.size(), "z and image are [y, x]");
-    const Axis u(along_u[0], along_u[1], along_u[2], image.shape(1));
-    const Axis v(along_v[0], along_v[1], along_v[2], image.shape(0));
+    const Axis u(along_u[0], along_u[1], along_u[2], image.shape(1), kernel.support);
+    const Axis v(along_v[0], along_v[1], along_v[2], image.shape(0), kernel.support);
     const int64_t *edge = edges.data(), *end = edge + edges.size();
     require(edges.ndim() == 2 && edges.shape(0) == u.tiles && edge < end, "edges are [strip, slab]");
     require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size() &&
                 keys.size() == runs.size(), "edges must ascend within the runs");
     const Storey storey{u, v, int(edges.shape(1) - 1), edge,
-                        reinterpret_cast<const Run*>(runs.data()), keys.data(), z.data(), height,
+                        reinterpret_cast<const Run*>(runs.data()), runs.size(),
+                        keys.data(), keys_per_slab, z.data(), height,
                         Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
     void* cells = scratch.mutable_data();
     size_t bytes = scratch.size();
@@ -213,8 +218,8 @@ Packed<Complex> phasors(Packed<double> turns, double scale) {
 PYBIND11_MODULE(_native, module) {
   using namespace pybind11::literals;
   loops = usable().back();
-  module.attr("SUPPORT") = SUPPORT;
-  module.attr("BEFORE") = BEFORE;
+  module.attr("LANES") = LANES;
+  module.attr("WIDEST") = WIDEST;
   module.attr("TERMS") = TERMS;
   module.attr("TILE") = TILE;
   module.def("instruction_sets", instruction_sets);
@@ -224,13 +229,13 @@ PYBIND11_MODULE(_native, module) {
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
   py::class_<Tracks>(module, "Tracks")
-      .def(py::init<Packed<double>, std::array<double, 3>>())
+      .def(py::init<Packed<double>, Packed<double>, std::array<double, 3>>())
       .def_readonly("low", &Tracks::low)
       .def_readonly("high", &Tracks::high)
       .def_readonly("samples", &Tracks::samples)
       .def("add", &Tracks::add, "rates"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)
-      .def("grid", &Tracks::storey<true>, "runs"_a, "keys"_a, "edges"_a, "along_u"_a, "along_v"_a,
-           "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
+      .def("grid", &Tracks::storey<true>, "runs"_a, "keys"_a, "keys_per_slab"_a, "edges"_a,
+           "along_u"_a, "along_v"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
       .def("degrid", &Tracks::storey<false>);
 }
