@@ -24,7 +24,7 @@ UNITS_PER_GRIDDER = 0.8  # at any price
 # A unit is halved if it takes more than this share of one gridder's work, and its halves together
 # take no more than this factor longer.
 _WORTH_HALVING = ((0.75, 1.7), (0.4, 1.15), (0.1, 1.04), (0.0, 0.95))
-_PARTS = (0.25, 0.5, 0.75)
+_PARTS: tuple[float, ...] = (0.25, 0.5, 0.75)
 _BALANCE = 0.3  # how much a cut is marked down for its larger half
 _MOST_FOR_TRIALS = 100_000
 

@@ -50,7 +50,7 @@ class Kernel:
 
     def _responses(
         self, x: NDArray[np.floating], offsets: NDArray[np.floating]
-    ) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
+    ) -> tuple[np.ndarray, np.ndarray]:
         """What each tap gives at x after correction, and what a sample at each offset should."""
         cells = np.arange(self.support) - (self.support - 1) / 2
         taps = np.exp(2j * np.pi * np.outer(x, cells)) * self.correction(x)[:, None]

@@ -85,11 +85,11 @@ class ChunkTracks:
             block = waves[channels]
             counts = np.clip(self._on_grid - first, 0, len(block)) * wanted
             for rows, found in _group_rows(lattice, sampling.uvw, block, counts):
-                nodes = block[found.nodes] if found else block
+                nodes, matrix = (block[found.nodes], found.matrix) if found else (block, None)
                 values = np.zeros((len(rows), 2, len(nodes)))
                 on_grid = np.minimum(counts[rows], len(nodes))
                 tracks.add(rates.take(rows, axis=0), signs[rows], on_grid, nodes, values)
-                self._bundles.append(Bundle(rows, channels, found and found.matrix, values))
+                self._bundles.append(Bundle(rows, channels, matrix, values))
 
     def fill(self, chunk: Chunk) -> float:
         """Load the weighted visibilities. Returns the sum of the weights on the grid."""
