@@ -69,12 +69,14 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
 def _own_api(home: Path) -> Iterator[Address]:
     from skyfacet.service.app import create_app
     from skyfacet.service.server import serving
-    from skyfacet.storage.backends import open_catalog, open_store
+    from skyfacet.storage.backends import establish_store, open_catalog, open_store
 
     home.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
     token = secrets.token_urlsafe()
-    with serving(create_app(catalog, open_store(str(home / "store")), token)) as url:
+    store = str(home / "store")
+    establish_store(store, catalog)
+    with serving(create_app(catalog, open_store(store, create=False), token)) as url:
         yield Address((url,), token)
 
 

@@ -29,7 +29,7 @@ class Actor(ABC, Generic[State]):
     def __init__(self, store_url: str) -> None:
         allocator.reuse_buffers()
         threadpool_limits(1)
-        self._store = open_store(store_url)
+        self._store = open_store(store_url, create=False)
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()

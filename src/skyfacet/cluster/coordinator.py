@@ -259,7 +259,7 @@ def main() -> None:
     flags = parser.parse_args()
     log_to_stderr("INFO")
     try:
-        runs = Runs(open_catalog(flags.catalog), open_store(flags.store))
+        runs = Runs(open_catalog(flags.catalog), open_store(flags.store, create=False))
         ray.init(address=flags.engine, _node_ip_address=flags.host, log_to_driver=False)
         coordinator = Coordinator(runs, flags.store, flags.fence, flags.heartbeat)
         asyncio.new_event_loop().run_until_complete(coordinator.run())

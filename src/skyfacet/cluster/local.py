@@ -41,7 +41,7 @@ from skyfacet.cluster.pulses import HTTP_GREETING, Reply
 from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
 from skyfacet.cluster.tether import tethered
 from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
-from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.backends import establish_store, open_catalog, open_store
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.catalog_socket import serve_catalog
 from skyfacet.storage.nodes import all_nodes, withdraw
@@ -79,6 +79,7 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
         stopping = stack.enter_context(guardianship())
         catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
         nodes = _lay_out(home, settings, catalog_url, stack)
+        establish_store(nodes[0].store, catalog)
         cluster = _Supervisors(home, nodes)
         stack.callback(cluster.stop)
         stack.callback(address_file.unlink, missing_ok=True)
@@ -213,7 +214,7 @@ def _lay_out(
             return reserve()
 
     store = settings.store or str(home / "store")
-    open_store(store)  # so that a bad URL is refused here, and not in every node's log
+    open_store(store, create=False)  # so that a bad URL is refused here, and not in every log
     cores = settings.cores_per_node or max(usable_cores() // settings.nodes, 1)
     gridder_memory, facet_memory = memory_caps(
         usable_memory() // settings.nodes, cores, settings.gridder_memory, settings.facet_memory

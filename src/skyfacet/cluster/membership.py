@@ -22,6 +22,7 @@ from skyfacet.cluster.election import (
 )
 from skyfacet.cluster.settings import NodeSettings
 from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.storage.backends import establish_store
 from skyfacet.storage.catalog import ABSENT, Catalog
 from skyfacet.storage.nodes import LEADER, LEASE, live_nodes, report, withdraw
 from skyfacet.storage.records import Leader, Lease, Node, decode, encode
@@ -73,6 +74,7 @@ class Membership:
         self._outdone = False
         self._reported: tuple[Condition, float] | None = None
         self._store_answered = time.monotonic()
+        self._store_established = False
         self._leaving = threading.Event()
         self._threads: list[threading.Thread] = []
 
@@ -171,6 +173,9 @@ class Membership:
         )
 
     def _check_store(self) -> None:
+        if not self._store_established:
+            establish_store(self._settings.store, self._catalog)
+            self._store_established = True
         with suppress(NotFoundError):
             self._store.get("probe")
         self._store_answered = time.monotonic()

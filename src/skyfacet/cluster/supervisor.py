@@ -120,7 +120,7 @@ def run_node(settings: NodeSettings) -> None:
     engine_token()
     for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
         reserve_port(settings.host, port).close()
-    catalog, store = open_catalog(settings.catalog), open_store(settings.store)
+    catalog, store = open_catalog(settings.catalog), open_store(settings.store, create=False)
     if not os.environ.get(ENGINE_SECRET):
         log.warning("%s is not set, so whoever has the API's token can reach Ray", ENGINE_SECRET)
     with guardianship() as stopping:

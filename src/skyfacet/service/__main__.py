@@ -20,7 +20,8 @@ def main() -> None:
     if not token:
         parser.error("set SKYFACET_TOKEN to the token that clients must show")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    app = create_app(open_catalog(arguments.catalog), open_store(arguments.store), token)
+    store = open_store(arguments.store, create=False)
+    app = create_app(open_catalog(arguments.catalog), store, token)
     make_server(app, arguments.host, arguments.port).run()
 
 

@@ -9,14 +9,17 @@ from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.store import Store
 
 
-def open_store(url: str | os.PathLike[str]) -> Store:
-    """A path, file:///path, or s3://bucket[/prefix][?endpoint=http://host:port[,more]]."""
+def open_store(url: str | os.PathLike[str], create: bool = True) -> Store:
+    """A path, file:///path, or s3://bucket[/prefix][?endpoint=http://host:port[,more]].
+
+    A cluster's processes leave it to `establish_store` to create a folder.
+    """
     url = os.fspath(url)
     scheme, separator, rest = url.partition("://")
     if url and (not separator or (scheme == "file" and rest.startswith("/"))):
         from skyfacet.storage.directory_store import DirectoryStore
 
-        return DirectoryStore(Path(rest or url))
+        return DirectoryStore(Path(rest or url), create)
     if scheme == "s3":
         from skyfacet.storage.s3_store import S3Store
 
@@ -30,6 +33,17 @@ def open_store(url: str | os.PathLike[str]) -> Store:
         f"Give the store as a folder or as s3://bucket/prefix?endpoint=http://host:port, "
         f"not {url!r}."
     )
+
+
+def establish_store(url: str, catalog: Catalog) -> None:
+    """Create the store, unless this catalog has ever had one.
+
+    From then on an empty folder is a file system that is not mounted. A new store made there
+    would call every object lost, and what it accepted would vanish under the next mount.
+    """
+    if catalog.get("store") is None:
+        open_store(url)
+        catalog.commit({}, {"store": b""})
 
 
 def open_catalog(url: str) -> Catalog:

@@ -23,21 +23,20 @@ _MOST_KNOWN_FOLDERS = 4096
 
 
 class DirectoryStore:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, create: bool = True) -> None:
+        """Without `create`, it is unavailable for as long as the folder holds no store."""
         self._root = root.absolute()
         self._incoming = self._root / ".incoming"  # no key starts with a dot
         self._durable_folders: set[Path] = set()
         self._next_sweep = 0.0
-        with self._unavailable_on_failure():
-            missing = [path for path in self._incoming.parents if not path.exists()]
-            self._incoming.mkdir(parents=True, exist_ok=True)
-            for folder in missing:
-                _sync_folder(folder.parent)
+        if create:
+            self._create()
 
     def put(self, key: str, *parts: Bytes) -> None:
         path = self._root / check_key(key)
         temporary = self._incoming / uuid.uuid4().hex
         with self._unavailable_on_failure():
+            self._require_mounted()
             self._sweep()
             self._require_room(sum(memoryview(part).nbytes for part in parts))
             try:
@@ -79,6 +78,13 @@ class DirectoryStore:
             self._require_mounted()
             (self._root / check_key(key)).unlink(missing_ok=True)
 
+    def _create(self) -> None:
+        with self._unavailable_on_failure():
+            missing = [path for path in self._incoming.parents if not path.exists()]
+            self._incoming.mkdir(parents=True, exist_ok=True)
+            for folder in (self._incoming, *missing):
+                _sync_folder(folder.parent)
+
     def _make_folder(self, folder: Path) -> None:
         """Sync the whole chain even if it exists: its maker may not have synced it yet."""
         if folder == self._root or (folder in self._durable_folders and folder.is_dir()):
@@ -97,7 +103,11 @@ class DirectoryStore:
 
     def _require_mounted(self) -> None:
         """An empty mount point means that the store is away, not that its objects are lost."""
-        self._incoming.stat()
+        if not self._incoming.is_dir():
+            raise UnavailableError(
+                f"The store at {self._root} is missing its .incoming folder: mount or restore it.",
+                5.0,
+            )
 
     def _sweep(self) -> None:
         if time.monotonic() < self._next_sweep:

@@ -2,6 +2,7 @@
 
     leader                  Leader       its version fences every commit of the coordinator
     lease                   Lease        rewritten by the leader's supervisor to show that it lives
+    store                   (empty)      the store has been created, and must not be again
     nodes/NAME              Node
     observations/NAME       Observation
     chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
