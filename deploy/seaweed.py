@@ -11,6 +11,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -18,6 +19,7 @@ import typer
 from tenacity import retry, stop_after_delay, wait_fixed
 
 WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
+LOOKS = 10
 
 Masters = Annotated[str, typer.Option(help="Every master's address, with commas between.")]
 Copies = Annotated[int, typer.Option(min=1, help="Volume servers that hold each object.")]
@@ -125,15 +127,28 @@ def repair(masters: Masters) -> None:
     _confirm_copies(masters)
 
 
-@patiently
 def _confirm_copies(masters: str) -> None:
-    """The commands that repair also succeed when they have declined to."""
-    report = _shell(masters, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock")
-    if re.search("under replicated|divergence|not resurrecting|missed [1-9]", report):
+    """The commands that repair also succeed when they have declined to.
+
+    A put that is under way makes its volume's copies differ for a moment, so on a busy store some
+    volume differs at nearly every look. Only one that differs at every look lacks something.
+    """
+    behind = _volumes_behind(masters)
+    for _ in range(LOOKS):
+        if behind:
+            time.sleep(3)
+            behind &= _volumes_behind(masters)
+    if behind:
         raise RuntimeError(
-            "Some objects still lack a copy: add a volume server, or empty the disk of the one "
-            "that is behind, and repair again."
+            f"Volumes {sorted(behind)} still lack a copy: add a volume server, or empty the disk "
+            "of the one that is behind, and repair again."
         )
+
+
+def _volumes_behind(masters: str) -> set[int]:
+    report = _shell(masters, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock")
+    trouble = r"volume (\d+).*(?:under replicated|divergence|not resurrecting|missed [1-9])"
+    return set(map(int, re.findall(trouble, report)))
 
 
 @patiently

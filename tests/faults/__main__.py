@@ -74,7 +74,7 @@ def load(
     folder = _new_folder(out)
     history, address = History(folder), Address(parse_urls(url), token)
     shape = Shape(pixels, chunks, rows)
-    workload = Workload(address, open_store(store), history, shape, users, seed)
+    workload = Workload(address, open_store(store, create=False), history, shape, users, seed)
     workload.start()
     time.sleep(seconds)
     workload.settle(settle)

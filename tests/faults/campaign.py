@@ -71,7 +71,7 @@ class Campaign:
         def apply(number: int, name: str) -> None:
             scene = Scene(cluster, workload, random.Random(f"{self.seed}/{number}"))
             time.sleep(scene.random.uniform(0, 2 * self.rest))
-            with ExitStack() as held:
+            with workload.reporting(name), ExitStack() as held:
                 for thing in sorted(FAULTS[name].holds):
                     held.enter_context(locks[thing])
                 with suppress(MissedError):

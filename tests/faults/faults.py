@@ -11,6 +11,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+import psutil
+
 from skyfacet.errors import NotFoundError, UnavailableError
 from tests.faults import sandbox
 from tests.faults.clusters import STORE_SIZE, WORKER_PORTS, Kind, NetworkCluster
@@ -136,11 +138,22 @@ def stop_at(trap_name: str, outcomes: Sequence[str], scene: Scene) -> str:
     if outcome == "pause":
         with paused(caught):
             scene.hold()
+    elif outcome == "zombie":
+        _make_zombie(caught, scene)
     elif outcome == "blackout":
         restart_cluster(scene)
     else:
         kill(caught)
     return outcome
+
+
+def _make_zombie(caught: list[psutil.Process], scene: Scene) -> None:
+    """Pause its whole node until others have taken over, and wake it before its supervisor."""
+    nodes = map(scene.cluster.node_processes, scene.cluster.names)
+    with paused(next((each for each in nodes if set(caught) & set(each)), caught)):
+        time.sleep(max(HOLDS))
+        signal_all(caught, signal.SIGCONT)
+        time.sleep(2)
 
 
 # Disks
@@ -429,7 +442,8 @@ def _catalogue() -> dict[str, FaultKind]:
         crash = partial(stop_at, trap, ("kill", "kill", "blackout"))
         kinds[f"crash-{trap}"] = FaultKind(crash, holds=(trap,))
         if trap.startswith("before"):
-            kinds[f"pause-{trap}"] = FaultKind(partial(stop_at, trap, ("pause",)), holds=(trap,))
+            delay = partial(stop_at, trap, ("pause", "zombie", "zombie"))
+            kinds[f"pause-{trap}"] = FaultKind(delay, holds=(trap,))
     return kinds
 
 

@@ -64,7 +64,7 @@ class Blackout(Event):
 
 
 class Trouble(Event):
-    """A user met an error that no fault excuses, or was still waiting at the very end."""
+    """A user met an error that no fault excuses or never finished, or a fault would not heal."""
 
     user: str
     problem: str

@@ -79,6 +79,7 @@ class Workload:
 
     @contextmanager
     def reporting(self, user: str) -> Iterator[None]:
+        """Record any error in the block, for the checker to count as a violation."""
         try:
             yield
         except ClosedError:
