@@ -126,7 +126,7 @@ class _Piece:
 
 def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
     uvw = np.atleast_1d(np.asarray(uvw, np.float64))
-    return Sampling(uvw, np.asarray(frequencies, np.float64), np.arange(len(uvw)))
+    return Sampling(uvw, np.atleast_1d(np.asarray(frequencies, np.float64)), np.arange(len(uvw)))
 
 
 def _plan(

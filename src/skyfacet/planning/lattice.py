@@ -107,7 +107,7 @@ def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None
             period=_period(side, SUPPORTS[0], accuracy),
             support=SUPPORTS[0],
             w_oversampling=_oversampling(LANES, _W_KERNEL_SHARE * allowed),
-            window_bins=math.ceil(2 - 0.92 * math.log(allowed)),
+            window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             condensing_error=_CONDENSING_SHARE * allowed,
         )
         if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:
