@@ -1,6 +1,6 @@
 """A whole call of skyfacet.imaging against ducc0's wgridder, on one core, where gridding dominates.
 
-    python benchmarks/single_core.py [--channels 1600 16 1] [--directions invert predict]
+    python -m benchmarks.single_core [--channels 1600 16 1] [--directions invert predict]
 
 The sampling is that of `standin` at 512 pixels, and the data are noise. ducc0 is first tried at
 every setting below, with its input already in the precision that it wants. Its fastest setting that
@@ -27,21 +27,25 @@ SIZE = 512
 BASELINES = 200 * 199 // 2
 PROMISED = 1e-6
 CHECKED_SAMPLES = 10**6  # of a predict; an image is checked whole
-EPSILONS = {"single": (1e-5, 3e-6, 1e-6, 6e-7), "double": (1e-5, 3e-6, 1e-6, 3e-7, 1e-7)}
+SETTINGS = (  # ducc0 has no kernel in single precision much below 1e-6
+    *(f"single:{epsilon}" for epsilon in ("1e-5", "3e-6", "1e-6")),
+    *(f"double:{epsilon}" for epsilon in ("1e-5", "3e-6", "1e-6", "3e-7", "1e-7")),
+)
 SKYFACET = "skyfacet"
-
-Call = Callable[[], np.ndarray]
 
 
 @dataclass(frozen=True)
 class Contest:
-    calls: dict[str, Call]
+    ours: Callable[[], np.ndarray]
+    wgridder: Callable[[np.ndarray, float], np.ndarray]
+    inputs: dict[str, np.ndarray]  # ducc0's, by precision
     error: Callable[[np.ndarray], float]
 
     def measure(self, name: str) -> tuple[float, float]:
-        """Seconds and error."""
+        """Seconds and error, of Skyfacet or of ducc0 at PRECISION:EPSILON."""
+        precision, _, epsilon = name.partition(":")
         start = time.perf_counter()
-        out = self.calls[name]()
+        out = self.wgridder(self.inputs[precision], float(epsilon)) if epsilon else self.ours()
         return time.perf_counter() - start, self.error(out)
 
 
@@ -71,8 +75,8 @@ class Problem:
             return dirty.T / data.size
 
         ours = partial(imaging.invert, uvw, frequencies, single, None, image)
-        calls = _contenders(ours, wgridder, single=single, double=single.astype(np.complex128))
-        return Contest(calls, lambda out: reference.error(out, wanted))
+        inputs = {"single": single, "double": single.astype(np.complex128)}
+        return Contest(ours, wgridder, inputs, lambda out: reference.error(out, wanted))
 
     def predict(self) -> Contest:
         uvw, frequencies, pixel = self.uvw, self.frequencies, self.image.pixel
@@ -85,8 +89,8 @@ class Problem:
 
         ours = partial(imaging.predict, uvw, frequencies, model, pixel)
         single = np.ascontiguousarray(model.T)
-        calls = _contenders(ours, wgridder, single=single, double=single.astype(np.float64))
-        return Contest(calls, lambda out: reference.error(out[rows], wanted))
+        inputs = {"single": single, "double": single.astype(np.float64)}
+        return Contest(ours, wgridder, inputs, lambda out: reference.error(out[rows], wanted))
 
     def _settings(self, epsilon: float) -> dict:
         return {
@@ -102,26 +106,12 @@ class Problem:
         }
 
 
-def _contenders(ours: Call, wgridder: Callable, **inputs: np.ndarray) -> dict[str, Call]:
-    return {SKYFACET: ours} | {
-        f"ducc0 {precision} {epsilon:.0e}": partial(wgridder, inputs[precision], epsilon)
-        for precision, epsilons in EPSILONS.items()
-        for epsilon in epsilons
-    }
-
-
-def choose_rivals(contest: Contest) -> dict[str, str]:
+def choose_rivals(contest: Contest, settings: list[str]) -> dict[str, str]:
     """ducc0's fastest setting for each standard of accuracy."""
     trials = {}
-    for name in contest.calls:
-        try:
-            trials[name] = contest.measure(name)
-        except RuntimeError:
-            if name == SKYFACET:
-                raise
-            print(f"  {name:<20} has no kernel")
-        else:
-            print("  {:<20} {:6.2f} s  error {:.1e}".format(name, *trials[name]), flush=True)
+    for name in (SKYFACET, *settings):
+        trials[name] = contest.measure(name)
+        print("  {:<20} {:6.2f} s  error {:.1e}".format(name, *trials[name]), flush=True)
     _, ours = trials.pop(SKYFACET)
     equal = max(ours, min(error for _, error in trials.values()))
     return {
@@ -130,8 +120,7 @@ def choose_rivals(contest: Contest) -> dict[str, str]:
     }
 
 
-def race(contest: Contest, visibilities: int, repeats: int) -> None:
-    rivals = choose_rivals(contest)
+def race(contest: Contest, rivals: dict[str, str], visibilities: int, repeats: int) -> None:
     times: dict[str, list[float]] = {name: [] for name in (SKYFACET, *rivals.values())}
     for _ in range(repeats):
         for name, taken in times.items():
@@ -144,7 +133,9 @@ def race(contest: Contest, visibilities: int, repeats: int) -> None:
         listed = ", ".join(f"{seconds:.2f}" for seconds in taken)
         print(f"  {name:<20} {visibilities / medians[name] / 1e6:6.1f} M/s  ({listed} s)")
     for standard, name in rivals.items():
-        print(f"  {standard}: {medians[name] / medians[SKYFACET]:.2f} times as fast as {name}")
+        print(
+            f"  {standard}: {medians[name] / medians[SKYFACET]:.2f} times as fast as ducc0 {name}"
+        )
 
 
 def main() -> None:
@@ -153,17 +144,21 @@ def main() -> None:
     directions = ["invert", "predict"]
     parser.add_argument("--directions", nargs="+", choices=directions, default=directions)
     parser.add_argument("--visibilities", type=float, default=5e7)
+    parser.add_argument("--settings", nargs="+", default=SETTINGS, metavar="PRECISION:EPSILON")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     arguments = parser.parse_args()
     threadpool_limits(1)
     print(f"seed {arguments.seed}; Skyfacet uses {_native.instruction_sets()[-1]}")
-    print(f"ducc0 {ducc0.__version__} uses {ducc0.misc.cpu_info()['active_profile']}")
+    profile = ducc0.misc.cpu_info().get("active_profile", "what it was compiled for")
+    print(f"ducc0 {ducc0.__version__} uses {profile}")
     for channels in arguments.channels:
         problem = Problem(channels, arguments.visibilities, arguments.seed)
         for direction in arguments.directions:
             print(f"{direction}: {len(problem.uvw):,} rows x {channels:,} channels")
-            race(getattr(problem, direction)(), problem.visibilities, arguments.repeats)
+            contest = getattr(problem, direction)()
+            rivals = choose_rivals(contest, arguments.settings)
+            race(contest, rivals, problem.visibilities, arguments.repeats)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,114 @@
+"""A plan's figures for memory and exchange, against what its units and facets really do."""
+
+import tracemalloc
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+
+from skyfacet.planning import Options, Resources, make_plan, memory
+from skyfacet.simulate import Simulation
+from skyfacet.transform import (
+    FacetAccumulator,
+    FacetModel,
+    InvertUnit,
+    PredictUnit,
+    cut_contributions,
+    join_contributions,
+)
+from tests.support.samples import GIB, Samples, band, geometry
+
+SHRUNKEN = {
+    "standin": {"antennas": 60, "channels": 200, "dumps": 16, "size": 1024, "w_depth": 8},
+    "cored": {"antennas": 60, "channels": 200, "dumps": 16, "size": 1024},
+    "wide": {"antennas": 60, "channels": 64, "dumps": 16, "size": 512},
+}
+
+
+def peak_bytes(work: Callable[[], object]) -> int:
+    """Of arrays and Python objects. The native module's own tables are not seen."""
+    tracemalloc.start()
+    try:
+        work()
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.fixture(scope="module", params=SHRUNKEN)
+def planned(request):
+    simulation = Simulation(request.param, 1, **SHRUNKEN[request.param])
+    resources = Resources(4, 2, 600 * 2**20, GIB)
+    return simulation, make_plan(simulation.image, simulation.footprints(), resources)
+
+
+def test_images_and_exchange_are_as_stated(planned):
+    simulation, plan = planned
+    layout, exchanged = plan.layout, 0
+    for index in range(plan.unit_count):
+        subgrids = PredictUnit(layout, map(simulation.sampling, plan.unit(index))).subgrids
+        points = sum(layout.covered_quanta**2 * s.y.order * s.x.order for s in subgrids)
+        sizes = [layout.contribution_bytes(subgrid) for subgrid in subgrids]
+        assert 16 * points <= plan.unit_image_bytes
+        assert max(sum(sizes), max(sizes) * layout.facet_count) <= plan.credit_bytes
+        exchanged += sum(sizes) * layout.facet_count
+    assert 0.8 * exchanged <= plan.exchange_bytes <= 4 * exchanged
+
+
+def test_a_gridder_stays_within_its_figure(planned):
+    simulation, plan = planned
+    members = [simulation.chunk(i) for i in plan.unit(int(plan.costs.argmax()))]
+
+    def grid():
+        unit = InvertUnit(plan.layout, members)
+        return [unit.grid(i) for i in range(len(unit.subgrids))]
+
+    others = memory.PROCESS_BYTES + memory.IO_BYTES + plan.overhead_bytes + plan.outbox_bytes
+    assert peak_bytes(grid) <= plan.gridder_bytes - others + plan.unit_image_bytes
+
+
+@pytest.fixture(scope="module")
+def large():
+    """4,096 pixels in 64 facets, with every plane visited."""
+    samples = Samples.scattered(geometry(4096, 2), 40, band(1), w_depth=40)
+    return samples.chunk(), samples.plan(Options(facets=64, subgrids=1024))
+
+
+def test_a_facet_stays_within_its_figure(large):
+    chunk, plan = large
+    layout = plan.layout
+    subgrids = InvertUnit(layout, [chunk]).subgrids
+    contributions = [np.ones((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+
+    def accumulate():
+        facet = FacetAccumulator(layout, 0, plan.slots)
+        facet.add(subgrids, contributions)
+        return facet.fold().copy(), facet.add(subgrids, contributions)
+
+    def extract():
+        facet = FacetModel(layout, 0, np.ones((layout.facet_size,) * 2), plan.slots)
+        for subgrid in subgrids:
+            facet.extract([subgrid])
+
+    scratch = memory.overhead_bytes(credit=0)
+    for work in (accumulate, extract):
+        assert plan.facet_bytes / 2 <= peak_bytes(work) <= plan.facet_bytes + scratch
+
+
+def test_no_step_allocates_as_much_as_the_image(large):
+    """Not even in single precision. The grid would be 20 times that."""
+    chunk, plan = large
+    layout = plan.layout
+
+    def one_subgrid_each_way():
+        unit = InvertUnit(layout, [chunk])
+        subgrid = unit.subgrids[0]
+        contributions = cut_contributions(layout, subgrid, unit.grid(0), range(64))
+        del unit
+        facet = FacetAccumulator(layout, 0, 1)
+        facet.add([subgrid], contributions[:1])
+        FacetModel(layout, 0, facet.finish(1.0), 1).extract([subgrid])
+        image = join_contributions(layout, subgrid, contributions)
+        PredictUnit(layout, [chunk.sampling]).degrid(0, image)
+
+    assert peak_bytes(one_subgrid_each_way) < 4 * 4096**2

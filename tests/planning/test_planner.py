@@ -1,0 +1,128 @@
+import re
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import pytest
+from hypothesis import given, reject
+from hypothesis import strategies as st
+
+from skyfacet import chunks
+from skyfacet.errors import BadInputError
+from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.simulate import Simulation
+from tests.support.geometries import examples
+from tests.support.samples import GIB, Samples, band, geometry
+
+MIB = 2**20
+CLUSTER = Resources(16, 4, GIB, 4 * GIB)
+PRESETS = ["demo", "standin", "cored", "wide"]
+
+
+@cache
+def _observation(preset):
+    simulation = Simulation(preset, 1)
+    return simulation.image, simulation.footprints()
+
+
+@pytest.mark.parametrize("preset", PRESETS)
+def test_a_plan_is_the_same_each_time_and_survives_storage(preset):
+    plan, again = (make_plan(*_observation(preset), CLUSTER) for _ in range(2))
+    for other in (again, Plan.decode(plan.encode())):
+        assert other.layout == plan.layout
+        assert hash(other.layout) == hash(plan.layout)
+        np.testing.assert_equal(vars(other), vars(plan))
+
+
+@examples(12)
+@given(
+    st.sampled_from(PRESETS),
+    st.builds(
+        Resources,
+        st.integers(1, 600),
+        st.integers(1, 80),
+        st.integers(600 * MIB, 3 * GIB),
+        st.integers(600 * MIB, 8 * GIB),
+    ),
+)
+def test_a_plan_fits_and_has_every_chunk_once(preset, resources):
+    image, footprints = _observation(preset)
+    try:
+        plan = make_plan(image, footprints, resources)
+    except BadInputError:
+        reject()
+    units = [plan.unit(index) for index in range(plan.unit_count)]
+    assert all(len(unit) for unit in units)
+    np.testing.assert_array_equal(np.sort(np.concatenate(units)), np.arange(len(footprints)))
+    assert plan.gridder_bytes <= resources.gridder_memory
+    assert plan.facet_worker_bytes <= resources.facet_memory
+    assert plan.outbox_bytes >= 2 * plan.unit_image_bytes
+    assert np.isfinite(list(plan.summary().values())).all()
+
+
+@pytest.mark.parametrize("cap", ["gridder_memory", "facet_memory"])
+@pytest.mark.parametrize("preset", ["demo", "wide"])
+def test_advised_memory_works(preset, cap):
+    with pytest.raises(BadInputError) as refusal:
+        make_plan(*_observation(preset), replace(CLUSTER, **{cap: 200 * MIB}))
+    (advised,) = re.findall(r"at least ([\d,]+) MiB", str(refusal.value))
+    make_plan(*_observation(preset), replace(CLUSTER, **{cap: int(advised.replace(",", "")) * MIB}))
+
+
+@pytest.mark.parametrize("preset", ["standin", "cored"])
+def test_gridders_finish_together_under_skew(preset):
+    """By the estimated costs, with each gridder taking the next unit when it is free."""
+    plan = make_plan(*_observation(preset), CLUSTER)
+    busy = np.zeros(CLUSTER.gridders)
+    for cost in plan.costs:
+        busy[busy.argmin()] += cost
+    assert busy.mean() >= 0.85 * busy.max()
+
+
+@pytest.mark.parametrize(
+    ("size", "degrees", "facets"),
+    [(100, 1, -1), (100, 1, 0), (100, 1, 10), (100, 1, 64), (32, 1, 1600), (100, 60, 1)],
+)
+def test_suggested_counts_of_facets_work(size, degrees, facets):
+    samples = Samples.scattered(geometry(size, degrees), 10, band(1))
+    with pytest.raises(BadInputError) as refusal:
+        samples.plan(Options(facets=facets))
+    suggested = re.findall(r"\d+", str(refusal.value).partition("use ")[2])
+    assert suggested
+    for count in suggested:
+        samples.plan(Options(facets=int(count)))
+
+
+def test_suggested_counts_of_subgrids_work():
+    samples = Samples.scattered(geometry(256, 1), 10, band(1))
+    with pytest.raises(BadInputError, match="use 9 or 16"):
+        samples.plan(Options(subgrids=10))
+    for count in (9, 16):
+        samples.plan(Options(subgrids=count))
+
+
+@pytest.mark.parametrize("accuracy", [0, -1, 1e-9, 0.5])
+def test_suggested_accuracies_work(accuracy):
+    samples = Samples.scattered(geometry(64, 1), 10, band(1))
+    with pytest.raises(BadInputError) as refusal:
+        samples.plan(Options(accuracy))
+    for limit in re.findall(r"ask for (\S+) to (\S+)\.$", str(refusal.value))[0]:
+        samples.plan(Options(float(limit)))
+
+
+@pytest.mark.parametrize("size", [32, 100, 1000])
+def test_the_suggested_field_works(size):
+    with pytest.raises(BadInputError, match="horizon") as refusal:
+        Samples.scattered(geometry(size, 80.5), 10, band(1)).plan()
+    (degrees,) = re.findall(r"below (\d+) degrees", str(refusal.value))
+    Samples.scattered(geometry(size, int(degrees)), 10, band(1)).plan()
+
+
+def test_bad_footprints_are_refused():
+    image, footprints = _observation("demo")
+    with pytest.raises(BadInputError, match="at least one chunk"):
+        make_plan(image, np.empty(0, chunks.FOOTPRINT), CLUSTER)
+    footprints = footprints.copy()
+    footprints["high"][-1, 2] = np.nan
+    with pytest.raises(BadInputError, match="not finite"):
+        make_plan(image, footprints, CLUSTER)

@@ -1,0 +1,122 @@
+import sys
+import threading
+import weakref
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.chunks import Tally
+from skyfacet.planning import Options
+from skyfacet.transform import InvertUnit, PredictUnit, _native
+from tests.support.samples import Samples, band, geometry, noise
+
+SAMPLES = Samples.scattered(geometry(128, 10), 300, band(40, 0.05), reach=0.5)
+
+
+@pytest.fixture(scope="module")
+def layout():
+    return SAMPLES.plan().layout
+
+
+def test_tallies_count_what_is_off_the_grid():
+    samples = Samples.scattered(geometry(64, 5), 200, band(300), reach=1.5)
+    on_grid = np.count_nonzero(samples.visibilities_of(([0], [0]), [1.0]))
+    layout, chunk = samples.plan().layout, samples.chunk()
+    off_grid = 60000 - on_grid
+    assert 0 < off_grid < 60000
+    assert InvertUnit(layout, [chunk] * 2).tally == Tally(
+        2, 120000, 120000, 2 * off_grid, 2 * on_grid
+    )
+    assert PredictUnit(layout, [chunk.sampling]).tally == Tally(1, 60000, off_grid=off_grid)
+
+
+def test_flagged_rows_and_empty_space_get_no_subgrids():
+    samples = Samples.scattered(geometry(1024, 1), 500, band(1), w_depth=0)
+    layout, chunk = samples.plan(Options(subgrids=256)).layout, samples.chunk()
+    for rows in (0, 1):
+        weights = (np.arange(500) < rows).astype(np.float32)[:, None]
+        unit = InvertUnit(layout, [replace(chunk, weights=weights)])
+        assert len(unit.subgrids) == rows
+        assert unit.tally.visibilities == 500
+
+
+def test_a_unit_keeps_no_chunk(layout):
+    chunk = SAMPLES.chunk()
+    visibilities = weakref.ref(chunk.visibilities)
+    unit = InvertUnit(layout, iter([chunk]))
+    del chunk
+    assert visibilities() is None
+    assert unit.grid(0).any()
+
+
+def test_gridding_and_degridding_may_be_repeated(layout):
+    chunk = SAMPLES.chunk()
+    invert, predict = InvertUnit(layout, [chunk]), PredictUnit(layout, [chunk.sampling])
+    indices = range(len(invert.subgrids))
+    images = [invert.grid(i) for i in indices]
+    results = []
+    for order in (indices, reversed(indices)):
+        for i in order:
+            np.testing.assert_array_equal(invert.grid(i), images[i])
+            predict.degrid(i, images[i])
+        results += predict.visibilities()
+    np.testing.assert_array_equal(*results)
+
+
+def test_no_visibilities_come_before_every_subgrid_is_degridded(layout):
+    with pytest.raises(RuntimeError, match="not been degridded"):
+        PredictUnit(layout, [SAMPLES.chunk().sampling]).visibilities()
+
+
+@pytest.mark.parametrize("stretch", [(1.9, 1, 1), (1, 1.9, 1), (1, 1, 1.9), (1, 1, 1e30)], ids=str)
+def test_samples_that_the_plan_did_not_foresee_are_refused(layout, stretch):
+    with pytest.raises(ValueError, match="out"):
+        InvertUnit(layout, [replace(SAMPLES, uvw=SAMPLES.uvw * stretch).chunk()])
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (0, 0), (5000,), (3000, 2)])
+def test_an_image_of_the_wrong_shape_never_reaches_the_native_loops(layout, shape):
+    with pytest.raises(ValueError):
+        PredictUnit(layout, [SAMPLES.chunk().sampling]).degrid(0, noise(*shape))
+
+
+def test_an_unknown_instruction_set_is_refused():
+    assert _native.instruction_sets()[0] == "portable"
+    with pytest.raises(ValueError, match="instruction set"):
+        _native.use_instruction_set("abacus")
+
+
+@pytest.mark.parametrize("step", ["grid", "degrid"])
+def test_the_native_loops_release_the_gil(step, monkeypatch):
+    """Another thread gets to run while a native call is under way."""
+    samples = Samples.scattered(geometry(64, 1), 500_000, band(1), reach=0.1, w_depth=0)
+    layout, chunk = samples.plan().layout, samples.chunk()
+    invert, predict = InvertUnit(layout, [chunk]), PredictUnit(layout, [chunk.sampling])
+    image = invert.grid(0)
+    native, inside, seen = getattr(_native.Tracks, step), threading.Event(), threading.Event()
+
+    def marked(*arguments):
+        inside.set()
+        native(*arguments)
+        inside.clear()
+
+    monkeypatch.setattr(_native.Tracks, step, marked)
+
+    def work():
+        for _ in range(50):
+            if not seen.is_set():
+                invert.grid(0) if step == "grid" else predict.degrid(0, image)
+
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(1000)  # so that the worker gives up the GIL only by its own choice
+    try:
+        worker = threading.Thread(target=work)
+        worker.start()
+        while worker.is_alive():
+            if inside.is_set():
+                seen.set()
+            worker.join(0.001)
+    finally:
+        sys.setswitchinterval(interval)
+    assert seen.is_set()
