@@ -109,8 +109,8 @@ def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
     The sky is real, so (-u, -v, -w, conj V) says the same as (u, v, w, V). Folding about the
     u axis would tear apart a chunk that straddles it; such a chunk is folded about the v axis.
     """
-    u, v = uvw[:, 0], uvw[:, 1]
-    by_v, by_u = np.where(v < 0, -1.0, 1.0), np.where(u < 0, -1.0, 1.0)
+    u, v = np.ascontiguousarray(uvw[:, :2].T)
+    by_v, by_u = 1 - 2.0 * (v < 0), 1 - 2.0 * (u < 0)
     if np.ptp(u * by_v) * np.ptp(v * by_v) <= 2 * np.ptp(u * by_u) * np.ptp(v * by_u):
         return by_v
     return by_u if (v * by_u).min() + (v * by_u).max() >= 0 else -by_u
@@ -159,7 +159,8 @@ def channel_blocks(frequencies: NDArray[np.float64]) -> list[slice]:
 def rows_per_chunk(channels: int, total_visibilities: int) -> int:
     """Chunks of 8 MB, smaller to share out a small observation and larger in a vast one."""
     size = np.clip(total_visibilities // 256, 2**17, 2**20)
-    return max(1, int(LARGEST_CHUNK if total_visibilities > 1e11 else size) // channels)
+    rows = int(LARGEST_CHUNK if total_visibilities > 1e11 else size) // channels
+    return min(max(1, rows), 2**15)  # with few channels, rows weigh more than visibilities
 
 
 def partition_rows(uvw: NDArray[np.float64], most_rows: int) -> Iterator[NDArray[np.int64]]:

@@ -23,7 +23,7 @@ from skyfacet.transform import (
 DEFAULT_MEMORY = 8 * 2**30
 
 _DEFAULTS = Options()
-_SORTED_CHANNELS = 8  # with fewer, sorting the rows takes longer than it saves
+_SORTED_PIXELS = 1024  # a smaller image is done in one or two units, whatever the rows' order
 
 
 def invert(
@@ -134,15 +134,17 @@ def _plan(
 ) -> tuple[list[_Piece], Plan]:
     blocks = chunks.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
-    groups = list(_row_groups(whole, max(len(band) for band in bands)))
+    groups = list(_row_groups(whole, image, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
     plan = make_plan(image, footprints, Resources(1, 1, memory // 2, memory // 2), options)
     return [_Piece(rows, block) for rows in groups for block in blocks], plan
 
 
-def _row_groups(whole: Sampling, channels: int) -> Iterator[NDArray[np.int64] | slice]:
+def _row_groups(
+    whole: Sampling, image: ImageGeometry, channels: int
+) -> Iterator[NDArray[np.int64] | slice]:
     rows = len(whole.uvw)
     most = chunks.rows_per_chunk(channels, rows * len(whole.frequencies))
-    if len(whole.frequencies) >= _SORTED_CHANNELS:
+    if image.size > _SORTED_PIXELS:
         return chunks.partition_rows(whole.uvw, most)
     return (slice(first, first + most) for first in range(0, rows, most))

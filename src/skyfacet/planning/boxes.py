@@ -72,12 +72,14 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     ends *= lattice.cells_per_wavelength[:, None]
     ends[:, 2] += 0.5
     low, high = np.floor(ends.min(axis=0) - 1e-6), np.floor(ends.max(axis=0) + 1e-6)
+    edge = lattice.cells // 2 + 1
+    on_grid = ((low[:2] < edge) & (high[:2] > -edge)).all(axis=0)
+    low, high = low * on_grid, high * on_grid
     if max(-low[2].min(), high[2].max()) > MOST_SLABS:
         raise BadInputError(
             "The baselines reach too far in w for a field this wide: "
             "image a smaller field, or check the uvw coordinates."
         )
-    edge = lattice.cells // 2 + 1
     crosses_edge = ((low[:2] <= 1 - edge) | (high[:2] >= edge - 2)).any(axis=0)
     low[:2], high[:2] = low[:2].clip(-edge, edge), high[:2].clip(-edge, edge)
 
@@ -91,6 +93,7 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
         bound = blocks * condense.most_nodes(lengths, lattice.condensing_error)
         plain = crosses_edge | (rows < condense.FEWEST_ROWS)
         nodes = np.where(plain, channels, np.minimum(channels, bound / condense.WORTHWHILE))
-    runs = np.minimum(nodes, blocks + 2 + across / TILE + up)
+    nodes = nodes * on_grid
+    runs = np.minimum(nodes, blocks + 2 + across / TILE + up + nodes / 16)
     counts = (rows * np.array([channels, blocks, nodes, runs])).astype(np.float32)
     return Boxes(low.astype(np.int32), high.astype(np.int32), *counts)

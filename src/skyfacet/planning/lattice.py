@@ -80,7 +80,7 @@ def _usable(image: ImageGeometry, accuracy: float) -> list[Lattice]:
     if not usable:
         raise BadInputError(
             "The corners of this field are too near the horizon: keep size times scale below "
-            f"{math.degrees(1.2):.0f} degrees."
+            f"{math.degrees(1.1):.0f} degrees."
         )
     return usable
 

@@ -23,8 +23,8 @@ SLACK = 0.92
 """The share of a cap that a plan may use."""
 
 _SAMPLE = 16
-_ROW = 48 * 2 + 24  # a track, in a vector that may be growing, and its bookkeeping
-_RUN = 40  # keys, runs, and their copies while sorting
+_ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeeping
+_RUN = 8
 _FOLD_SCRATCH = 32 * MIB
 
 

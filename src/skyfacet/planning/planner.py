@@ -39,17 +39,37 @@ def make_plan(
     """The plan for a pass, in either direction, over chunks with these footprints."""
     if not len(footprints):
         raise BadInputError("There are no visibilities: give at least one chunk.")
+    plan = _nearest_fit(image, footprints, resources, options)
+    if _excess(plan, resources) <= 1:
+        return plan
+    # A plan grows with the room that it has, so find caps that the next plan really fits.
+    enough = resources
+    while _excess(plan, enough) > 1:
+        enough = replace(
+            enough,
+            gridder_memory=_cap_for(plan.gridder_bytes, enough.gridder_memory),
+            facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
+        )
+        plan = _nearest_fit(image, footprints, enough, options)
+    raise _too_large(image, resources, enough)
+
+
+def _nearest_fit(
+    image: ImageGeometry, footprints: NDArray[np.void], resources: Resources, options: Options
+) -> Plan:
+    """Make the facets smaller until the plan fits, or until that stops helping."""
     visibilities = int(np.dot(footprints["rows"].astype(np.int64), footprints["channels"]))
-    refused: list[Plan] = []
+    best: Plan | None = None
     for lattice in candidate_lattices(image, resources, options):
         layout = _choose_layout(lattice, footprints, resources, options)
         plan = _Search(layout, footprints, resources).plan(layout, visibilities)
         if _excess(plan, resources) <= 1:
             return plan
-        if refused and _excess(plan, resources) > 0.98 * _excess(refused[-1], resources):
-            break  # smaller facets have stopped helping
-        refused.append(plan)
-    raise _too_large(refused[-1], resources)
+        if best and _excess(plan, resources) > 0.98 * _excess(best, resources):
+            break
+        best = plan
+    assert best
+    return best
 
 
 def _choose_layout(
@@ -189,19 +209,22 @@ def _excess(plan: Plan, resources: Resources) -> float:
     return worst / memory.SLACK
 
 
-def _too_large(plan: Plan, resources: Resources) -> BadInputError:
-    def needed(figure: int) -> str:
-        return f"{math.ceil(figure / memory.SLACK / MIB):,} MiB"
+def _cap_for(peak: int, cap: int) -> int:
+    """The same cap if the peak fits it, or else whole mebibytes with some room to spare."""
+    return cap if peak <= memory.SLACK * cap else math.ceil(1.05 * peak / memory.SLACK / MIB) * MIB
 
-    size = plan.layout.image.size
-    if plan.facet_worker_bytes > memory.SLACK * resources.facet_memory:
-        return BadInputError(
-            f"An image of {size:,} pixels is too large for {resources.facet_workers} facet "
-            f"worker(s) of {resources.facet_memory // MIB:,} MiB: give each at least "
-            f"{needed(plan.facet_worker_bytes)}, add nodes, or ask for a smaller image."
+
+def _too_large(image: ImageGeometry, given: Resources, enough: Resources) -> BadInputError:
+    raises = [
+        f"each {worker} at least {needs // MIB:,} MiB instead of {has // MIB:,}"
+        for worker, has, needs in (
+            ("gridder", given.gridder_memory, enough.gridder_memory),
+            ("facet worker", given.facet_memory, enough.facet_memory),
         )
+        if needs > has
+    ]
+    more_nodes = "add nodes, " if enough.gridder_memory == given.gridder_memory else ""
     return BadInputError(
-        f"Gridders of {resources.gridder_memory // MIB:,} MiB are too small for these chunks at "
-        f"{size:,} pixels: give each at least {needed(plan.gridder_bytes)}, "
-        "or ask for a smaller image."
+        f"An image of {image.size:,} pixels is too large for the memory of this cluster: "
+        f"give {' and '.join(raises)}, {more_nodes}or ask for a smaller image."
     )

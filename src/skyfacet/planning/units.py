@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import Boxes
 from skyfacet.planning.costs import Floats
-from skyfacet.transform._native import LANES
+from skyfacet.transform._native import LANES, TILE
 from skyfacet.transform.layout import Layout
+from skyfacet.transform.towers import MOST_TO_SORT
 
 LONGEST_UNIT = 60.0  # seconds
 SHORTEST_UNIT = 0.1
@@ -63,6 +64,9 @@ class Cutter:
             halve = (memory.track_bytes(units.boxes) > limits.track_bytes) | (
                 memory.image_bytes(self._layout, units.boxes) > limits.image_bytes
             )
+            tiles = (units.boxes.sides[:2] / TILE + 2).prod(axis=0)
+            slabs = units.boxes.sides[2] + 2 * self._layout.plane_slabs
+            halve |= units.boxes.rows * tiles * slabs > MOST_TO_SORT
             wanted = seconds > share / UNITS_PER_GRIDDER
             for size, price in _WORTH_HALVING:
                 long = seconds > size * min(share / sweeps, LONGEST_UNIT)

@@ -34,39 +34,40 @@ class Tracks:
     low: list[int]  # the least and greatest (tile of u, tile of v, slab) of any sample
     high: list[int]
     samples: int
+    key_shift: int  # a run is one word, with its key in the bits from here up
     def __init__(
         self,
         across: NDArray[np.float64],
         up: NDArray[np.float64],
+        scale: tuple[float, ...],
         turns: tuple[float, float, float],
     ) -> None:
-        """Take the kernels along u and v and along w, and the turns of phase per cell."""
+        """Take the kernels along u and v and along w, cells per wavelength, and turns per cell."""
 
     def add(
         self,
-        rates: NDArray[np.float64],
+        uvw: NDArray[np.float64],
         signs: NDArray[np.float64],
         counts: NDArray[np.int64],
         nodes: NDArray[np.float64],
         values: NDArray[np.float64],
     ) -> None:
-        """Add rows whose sample k < counts[row] lies at rates[row] * nodes[k].
+        """Add rows whose sample k < counts[row] lies at signs[row] * uvw[row] * nodes[k].
 
         values[row, (real, imaginary), node] is kept, not copied: `degrid` writes to it.
         """
 
     def cut(
         self, by_u: NDArray[np.uint64], by_v: NDArray[np.uint64], by_slab: NDArray[np.uint64]
-    ) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
-        """Cut the tracks into runs that stay in one tile and slab. Returns keys and opaque runs.
+    ) -> NDArray[np.uint64]:
+        """Cut the tracks into runs that stay in one tile and slab.
 
-        A run's key is its own index, plus one entry of each table, indexed from `low`.
+        A run's shifted key is the sum of one entry of each table, indexed from `low`.
         """
 
     def grid(
         self,
         runs: NDArray[np.uint64],
-        keys: NDArray[np.uint64],
         keys_per_slab: int,
         edges: NDArray[np.int64],
         along_u: tuple[int, int, int],
@@ -86,7 +87,6 @@ class Tracks:
     def degrid(
         self,
         runs: NDArray[np.uint64],
-        keys: NDArray[np.uint64],
         keys_per_slab: int,
         edges: NDArray[np.int64],
         along_u: tuple[int, int, int],

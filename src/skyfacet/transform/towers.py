@@ -20,6 +20,9 @@ from skyfacet.transform.layout import Band, Layout, Subgrid
 
 Image = NDArray[np.complex128]
 
+MOST_TO_SORT = 2**49
+"""Tracks times the tiles and slabs of their box: a run's place and track share one word."""
+
 
 @dataclass(frozen=True)
 class Tower:
@@ -29,7 +32,7 @@ class Tower:
     tiles_u: range
     tiles_v: range
     slabs: range
-    first_key: int  # of its first strip (a tile of u) and first slab
+    edges: NDArray[np.int64]  # [tile of u, slab]: where its runs start, and where the last end
 
 
 def scratch_bytes(layout: Layout, subgrid: Subgrid, tiles_u: int, tiles_v: int, slabs: int) -> int:
@@ -71,11 +74,9 @@ class Towers:
         z = layout.screen(self._points(subgrid.y), self._points(subgrid.x))
         along_u = tower.tiles_u.start, len(tower.tiles_u), layout.period * subgrid.x.order
         along_v = tower.tiles_v.start, len(tower.tiles_v), layout.period * subgrid.y.order
-        runs = self._runs, self._keys, self._keys_per_slab
-        strips = np.arange(len(tower.tiles_u))[:, None] * self._keys_per_strip + tower.first_key
+        runs = self._runs, self._keys_per_slab
         for first in range(0, len(tower.slabs), layout.storey_slabs):
-            slabs = np.arange(first, min(first + layout.storey_slabs, len(tower.slabs)) + 1)
-            edges = np.searchsorted(self._keys, (strips + slabs * self._keys_per_slab).view("u8"))
+            edges = tower.edges[:, first : first + layout.storey_slabs + 1]
             height = layout.first_layer_height(tower.slabs[first], subgrid.plane)
             step(*runs, edges, along_u, along_v, z, height, image, self._scratch)
 
@@ -93,37 +94,40 @@ class Towers:
         plane, in_plane = np.divmod(slab - layout.low[2], layout.plane_slabs)
         digits = [plane - plane[0], subgrid_v, subgrid_u, tile_u, in_plane, tile_v]
         bases = self._sort_runs(digits, axes=[2, 1, 0, 0, 2, 1])
-        self._keys_per_slab, self._keys_per_strip = bases[5], math.prod(bases[4:])
+        self._keys_per_slab, shift = bases[5], tracks.key_shift
 
-        start, keys_per_tower = 0, math.prod(bases[3:])
-        while start < len(self._keys):
-            beyond = (self._keys[start] // keys_per_tower + 1) * keys_per_tower
-            keys = self._keys[start : np.searchsorted(self._keys, beyond)]
-            start += len(keys)
-            distinct = keys[np.r_[True, keys[1:] != keys[:-1]]].view(np.int64)
-            at = np.unravel_index(distinct, bases)
-            index = int(plane[0] + at[0][0])
-            tiles_u = _around(u[0] + at[2] * bases[3] + at[3])
-            tiles_v = _around(v[0] + at[1] * bases[5] + at[5])
-            slabs = _around(layout.low[2] + index * layout.plane_slabs + at[4])
-            first_key = np.ravel_multi_index([*(digit.min() for digit in at[:5]), 0], bases)
-            subgrid = layout.subgrid(index, tiles_u, tiles_v, slabs)
-            yield Tower(subgrid, tiles_u, tiles_v, slabs, int(first_key))
+        # From the first key of a tower to those of each of its strips (tiles of u) and slabs.
+        offsets = np.add.outer(np.arange(bases[3]) * bases[4], np.arange(bases[4] + 1)) * bases[5]
+        start = 0
+        while start < len(self._runs):
+            number = (int(self._runs[start]) >> shift) // math.prod(bases[3:])
+            keys = offsets.view(np.uint64) + number * math.prod(bases[3:])
+            edges = np.searchsorted(self._runs, keys << shift)
+            start = edges[-1, -1]
+            strips, slabs = np.nonzero(np.diff(edges))
+            ends = np.concatenate([edges[strips, slabs], edges[strips, slabs + 1] - 1])
+            tiles = (self._runs[ends] >> shift).view(np.int64) % bases[5]
+
+            planes_up, row, column = np.unravel_index(number, bases[:3])
+            index = int(plane[0] + planes_up)
+            box = (
+                _around(u[0] + column * bases[3] + strips),
+                _around(v[0] + row * bases[5] + tiles),
+                _around(layout.low[2] + index * layout.plane_slabs + slabs),
+            )
+            edges = edges[strips.min() : strips.max() + 1, slabs.min() : slabs.max() + 2]
+            yield Tower(layout.subgrid(index, *box), *box, edges.copy())
 
     def _sort_runs(self, digits: list[NDArray[np.int64]], axes: list[int]) -> list[int]:
         """Sort by a key with these digits, each a table along one axis. Returns their bases."""
-        bases = [int(digit.max()) + 1 for digit in digits]
-        index_bits = self._tracks.samples.bit_length()
-        if math.prod(bases) << index_bits >= 2**64:
-            raise OverflowError("a unit is too large to sort")
+        bases, shift = [int(digit.max()) + 1 for digit in digits], self._tracks.key_shift
+        if math.prod(bases) << shift >= 2**64:
+            raise OverflowError("a unit has too many rows in too large a box to be sorted")
         tables = [np.zeros(len(digits[axes.index(axis)]), np.uint64) for axis in range(3)]
         for place, (digit, axis) in enumerate(zip(digits, axes, strict=True)):
-            tables[axis] += digit.astype(np.uint64) * (math.prod(bases[place + 1 :]) << index_bits)
-        # A run's index rides in its key's low bits, because sort is much faster than argsort.
-        self._keys, runs = self._tracks.cut(*tables)
-        self._keys.sort()
-        self._runs = runs.take((self._keys & (2**index_bits - 1)).view(np.int64))
-        self._keys >>= index_bits
+            tables[axis] += digit.astype(np.uint64) * (math.prod(bases[place + 1 :]) << shift)
+        self._runs = self._tracks.cut(*tables)
+        self._runs.sort()
         return bases
 
 

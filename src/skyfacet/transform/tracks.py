@@ -15,7 +15,8 @@ _ROWS_IN_CACHE = 128
 
 
 def no_tracks(lattice: Lattice) -> _native.Tracks:
-    return _native.Tracks(lattice.kernel.terms, lattice.w_kernel.terms, lattice.turns_per_cell)
+    kernels = lattice.kernel.terms, lattice.w_kernel.terms
+    return _native.Tracks(*kernels, tuple(lattice.cells_per_wavelength), lattice.turns_per_cell)
 
 
 @dataclass(frozen=True)
@@ -77,8 +78,6 @@ class ChunkTracks:
         self.off_grid = self.shape[0] * self.shape[1] - int(self._on_grid.sum())
 
         signs = fold_signs(sampling.uvw)
-        rates = sampling.uvw * lattice.cells_per_wavelength
-        rates *= signs[:, None]
         self._bundles: list[Bundle] = []
         for first in range(0, len(waves), MOST_CHANNELS):
             channels = slice(first, first + MOST_CHANNELS)
@@ -88,7 +87,7 @@ class ChunkTracks:
                 nodes, matrix = (block[found.nodes], found.matrix) if found else (block, None)
                 values = np.zeros((len(rows), 2, len(nodes)))
                 on_grid = np.minimum(counts[rows], len(nodes))
-                tracks.add(rates.take(rows, axis=0), signs[rows], on_grid, nodes, values)
+                tracks.add(sampling.uvw.take(rows, axis=0), signs[rows], on_grid, nodes, values)
                 self._bundles.append(Bundle(rows, channels, matrix, values))
 
     def fill(self, chunk: Chunk) -> float:

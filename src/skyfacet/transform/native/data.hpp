@@ -39,10 +39,17 @@ struct Track {
   float sign;  // -1 if the row was folded, so that its values are to be conjugated
 };
 
-// Neighbouring samples of one track that share a tile and a slab.
+// Neighbouring samples of one track that share a tile and a slab. It is one word, so that NumPy can
+// sort it. From the top: a key for the tile and slab, the track, the first sample, and the count.
 struct Run {
-  uint32_t track;
-  uint16_t first, count;
+  static constexpr int COUNT_BITS = 4, SAMPLE_BITS = 12;
+  static constexpr int LONGEST = 1 << COUNT_BITS, MOST_NODES = 1 << (SAMPLE_BITS - COUNT_BITS);
+
+  uint64_t key(int shift) const { return word >> shift; }
+  size_t track(int shift) const { return (word & ((uint64_t(1) << shift) - 1)) >> SAMPLE_BITS; }
+  int first() const { return word >> COUNT_BITS & (MOST_NODES - 1); }
+  int count() const { return (word & (LONGEST - 1)) + 1; }
+  uint64_t word;
 };
 
 // A slab is the space between two layers. Slab s is centred on w = s, so that layer k lies at
@@ -52,9 +59,6 @@ inline int slab_at(double position) { return int(std::rint(position)); }
 
 struct Place {
   int tile_u, tile_v, slab;
-  bool operator==(const Place& other) const {
-    return ((tile_u ^ other.tile_u) | (tile_v ^ other.tile_v) | (slab ^ other.slab)) == 0;
-  }
 };
 
 inline Place place_of(const Track& track, int k) {
@@ -115,8 +119,8 @@ struct Storey {
   const int64_t* edges;  // [strip][slabs + 1]: where each slab's runs start
   const Run* runs;
   int64_t run_count;
-  const uint64_t* keys;  // one for each run; the same tile in the next slab has `keys_per_slab` more
-  uint64_t keys_per_slab;
+  int key_shift;
+  uint64_t keys_per_slab;  // what the same tile's key grows by in the next slab
   const double* z;  // [y][x]: turns of phase for each layer
   double height;    // of the first layer
   Complex* image;
@@ -134,8 +138,7 @@ struct Loops {
   const char* name;
   void (*grid)(const Kernel&, const Track*, const Storey&, Cell* scratch);
   void (*degrid)(const Kernel&, const Track*, const Storey&, Cell* scratch);
-  size_t (*cut)(const std::vector<Track>&, const uint64_t* const tables[3], const int low[3],
-                uint64_t* keys, Run* runs);
+  size_t (*cut)(const Track*, size_t count, const uint64_t* const keys[3], const int low[3], Run*);
   void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
   void (*narrow)(const double* values, int count, float* out);
   void (*phasors)(const double* turns, double scale, size_t count, double* out);

@@ -10,20 +10,27 @@ void build(const Kernel& kernel, const Track* tracks, const Storey& storey, Cell
   Builder<Grid>(kernel, tracks, storey, scratch).run();
 }
 
-size_t cut(const std::vector<Track>& tracks, const uint64_t* const tables[3], const int low[3],
-           uint64_t* keys, Run* runs) {
-  size_t count = 0;
-  for (uint32_t t = 0; t < tracks.size(); ++t) {
+// It has no branch that depends on the samples, since runs may be of any length.
+size_t cut(const Track* tracks, size_t count, const uint64_t* const keys[3], const int low[3],
+           Run* runs) {
+  const uint64_t *by_u = keys[0], *by_v = keys[1], *by_slab = keys[2];
+  const Place origin{low[0], low[1], low[2]};
+  size_t made = 0;
+  for (uint64_t t = 0; t < count; ++t) {
     const Track track = tracks[t];
-    Place place = place_of(track, 0), next = place;
-    for (uint16_t first = 0, stop; first < track.count; first = stop, place = next, ++count) {
-      for (stop = first + 1; stop < track.count && (next = place_of(track, stop)) == place;) ++stop;
-      keys[count] = tables[0][place.tile_u - low[0]] + tables[1][place.tile_v - low[1]] +
-                    tables[2][place.slab - low[2]] + count;
-      runs[count] = {t, first, uint16_t(stop - first)};
+    uint64_t word = 0, last_key = UINT64_MAX;
+    for (uint64_t k = 0; k < track.count; ++k) {
+      const Place place = place_of(track, k);
+      const uint64_t key = by_u[place.tile_u - origin.tile_u] + by_v[place.tile_v - origin.tile_v] +
+                           by_slab[place.slab - origin.slab];
+      const uint64_t starts = (key != last_key) | (k % Run::LONGEST == 0);
+      const uint64_t fresh = key | t << Run::SAMPLE_BITS | k << Run::COUNT_BITS;
+      word = (fresh & -starts) | ((word + 1) & (starts - 1));
+      made += starts, last_key = key;
+      runs[made - 1].word = word;
     }
   }
-  return count;
+  return made;
 }
 
 // A sample without weight becomes 0 whatever it held, since flagged samples need not be finite.

@@ -72,11 +72,12 @@ void use_instruction_set(const std::string& name) {
   throw std::invalid_argument("this processor lacks that instruction set");
 }
 
+using Triple = std::array<double, 3>;
 using Span = std::array<int, 3>;  // first tile, tiles, period
 
 class Tracks {
  public:
-  Tracks(Packed<double> across, Packed<double> up, std::array<double, 3> turns) {
+  Tracks(Packed<double> across, Packed<double> up, Triple scale, Triple turns) : scale(scale) {
     kernel.support = across.size() / TERMS;
     require(kernel.support == LANES || kernel.support == WIDEST, "bad support");
     for (int term = 0; term < TERMS; ++term)
@@ -87,44 +88,47 @@ class Tracks {
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
-  void add(Packed<double> rates, Packed<double> signs, Packed<int64_t> counts,
+  void add(Packed<double> uvw, Packed<double> signs, Packed<int64_t> counts,
            Packed<double> nodes, Packed<double> values) {
     const py::ssize_t rows = signs.size(), stride = nodes.size();
-    require(rates.size() == 3 * rows && counts.size() == rows, "one rate and count for each row");
-    require(values.size() == 2 * rows * stride && stride <= UINT16_MAX, "values are [row, 2, node]");
+    require(uvw.size() == 3 * rows && counts.size() == rows, "one uvw and count for each row");
+    require(values.size() == 2 * rows * stride && stride <= Run::MOST_NODES,
+            "values are [row, 2, node]");
     require(std::is_sorted(nodes.data(), nodes.data() + stride), "nodes must ascend");
-    require(tracks.size() + rows <= UINT32_MAX, "too many rows");
+    reserve(size + rows);
     owners.push_back(nodes), owners.push_back(values);
     double* first_value = values.mutable_data();
     py::gil_scoped_release release;
     for (py::ssize_t row = 0; row < rows; ++row) {
-      const double* rate = rates.data() + 3 * row;
+      const double *at = uvw.data() + 3 * row, sign = signs.data()[row];
       const int64_t count = counts.data()[row];
       require(0 < count && count <= stride, "a count is out of range");
-      const Track track{{rate[0], rate[1], rate[2]}, nodes.data(), first_value + 2 * row * stride,
-                        uint16_t(count), uint16_t(stride), float(signs.data()[row])};
-      include(track, 0), include(track, count - 1);
-      tracks.push_back(track);
+      const Track track{{sign * at[0] * scale[0], sign * at[1] * scale[1], sign * at[2] * scale[2]},
+                        nodes.data(), first_value + 2 * row * stride,
+                        uint16_t(count), uint16_t(stride), float(sign)};
+      include(track, 0);
+      if (count > 1) include(track, count - 1);
+      tracks()[size++] = track;
       samples += count;
     }
   }
 
-  py::tuple cut(Packed<uint64_t> by_u, Packed<uint64_t> by_v, Packed<uint64_t> by_slab) const {
+  py::object cut(Packed<uint64_t> by_u, Packed<uint64_t> by_v, Packed<uint64_t> by_slab) {
     require(by_u.size() > high[0] - low[0] && by_v.size() > high[1] - low[1] &&
                 by_slab.size() > high[2] - low[2], "the tables must cover the bounds");
     static_assert(sizeof(Run) == sizeof(uint64_t));
-    Packed<uint64_t> keys(samples), runs(samples);  // pages that stay untouched cost nothing
+    Packed<uint64_t> runs(samples);  // pages that stay untouched cost nothing
     const uint64_t* tables[3] = {by_u.data(), by_v.data(), by_slab.data()};
     py::ssize_t count;
     {
       py::gil_scoped_release release;
-      count = loops->cut(tracks, tables, low.data(), keys.mutable_data(), (Run*)runs.mutable_data());
+      count = loops->cut(tracks(), size, tables, low.data(), (Run*)runs.mutable_data());
     }
-    return py::make_tuple(keys[py::slice(0, count, 1)], runs[py::slice(0, count, 1)]);
+    return runs[py::slice(0, count, 1)];
   }
 
   template <bool Grid>
-  void storey(Packed<uint64_t> runs, Packed<uint64_t> keys, uint64_t keys_per_slab,
+  void storey(Packed<uint64_t> runs, uint64_t keys_per_slab,
               Packed<int64_t> edges, Span along_u, Span along_v,
               Packed<double> z, double height, Packed<Complex> image,
               Packed<uint8_t> scratch) {
@@ -133,24 +137,36 @@ class Tracks {
     const Axis v(along_v[0], along_v[1], along_v[2], image.shape(0), kernel.support);
     const int64_t *edge = edges.data(), *end = edge + edges.size();
     require(edges.ndim() == 2 && edges.shape(0) == u.tiles && edge < end, "edges are [strip, slab]");
-    require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size() &&
-                keys.size() == runs.size(), "edges must ascend within the runs");
+    require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size(),
+            "edges must ascend within the runs");
     const Storey storey{u, v, int(edges.shape(1) - 1), edge,
                         reinterpret_cast<const Run*>(runs.data()), runs.size(),
-                        keys.data(), keys_per_slab, z.data(), height,
+                        key_shift(), keys_per_slab, z.data(), height,
                         Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
     void* cells = scratch.mutable_data();
     size_t bytes = scratch.size();
     require(std::align(alignof(Cell), storey.scratch_cells() * sizeof(Cell), cells, bytes),
             "the scratch array is too small");
     py::gil_scoped_release release;
-    (Grid ? loops->grid : loops->degrid)(kernel, tracks.data(), storey, (Cell*)cells);
+    (Grid ? loops->grid : loops->degrid)(kernel, tracks(), storey, (Cell*)cells);
   }
+
+  int key_shift() const { return Run::SAMPLE_BITS + 64 - __builtin_clzll(size | 1); }
 
   std::array<int, 3> low{INT_MAX, INT_MAX, INT_MAX}, high{INT_MIN, INT_MIN, INT_MIN};
   py::ssize_t samples = 0;
 
  private:
+  Track* tracks() const { return (Track*)storage.data(); }
+
+  // NumPy asks for huge pages, which makes it several times faster to fill than a std::vector.
+  void reserve(size_t count) {
+    if (count * sizeof(Track) <= size_t(storage.nbytes())) return;
+    Packed<uint8_t> larger(4 * count * sizeof(Track));
+    std::copy_n(tracks(), size, (Track*)larger.mutable_data());
+    storage = larger;
+  }
+
   void include(const Track& track, int k) {
     for (double rate : track.rate)
       require(std::abs(rate * track.nodes[k]) < 1e9, "a sample lies absurdly far out");
@@ -160,8 +176,10 @@ class Tracks {
       low[axis] = std::min(low[axis], along[axis]), high[axis] = std::max(high[axis], along[axis]);
   }
 
+  const Triple scale;
   Kernel kernel;
-  std::vector<Track> tracks;
+  Packed<uint8_t> storage;
+  size_t size = 0;
   std::vector<py::object> owners;  // of the memory that tracks point into
 };
 
@@ -229,13 +247,14 @@ PYBIND11_MODULE(_native, module) {
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
   py::class_<Tracks>(module, "Tracks")
-      .def(py::init<Packed<double>, Packed<double>, std::array<double, 3>>())
+      .def(py::init<Packed<double>, Packed<double>, Triple, Triple>())
       .def_readonly("low", &Tracks::low)
       .def_readonly("high", &Tracks::high)
       .def_readonly("samples", &Tracks::samples)
-      .def("add", &Tracks::add, "rates"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
+      .def_property_readonly("key_shift", &Tracks::key_shift)
+      .def("add", &Tracks::add, "uvw"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)
-      .def("grid", &Tracks::storey<true>, "runs"_a, "keys"_a, "keys_per_slab"_a, "edges"_a,
+      .def("grid", &Tracks::storey<true>, "runs"_a, "keys_per_slab"_a, "edges"_a,
            "along_u"_a, "along_v"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
       .def("degrid", &Tracks::storey<false>);
 }

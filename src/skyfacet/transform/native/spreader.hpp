@@ -30,7 +30,7 @@ class Spreader {
     std::copy(edges, edges + LANES, next);
     const auto tile_of = [&](int slab) {
       if (next[slab] == edges[slab + 1]) return UINT64_MAX;
-      return storey.keys[next[slab]] - slab * storey.keys_per_slab;
+      return storey.runs[next[slab]].key(storey.key_shift) - slab * storey.keys_per_slab;
     };
     while (true) {
       uint64_t first = UINT64_MAX;
@@ -39,7 +39,7 @@ class Spreader {
       for (int slab = 0; slab < LANES; ++slab) {
         const int64_t start = next[slab];
         int64_t samples = 0;
-        while (tile_of(slab) == first) samples += storey.runs[next[slab]++].count;
+        while (tile_of(slab) == first) samples += storey.runs[next[slab]++].count();
         take(start, next[slab], slab, slab > 0 && samples >= DENSE);
       }
     }
@@ -50,15 +50,16 @@ class Spreader {
  private:
   void take(int64_t first, int64_t stop, int slab, bool is_dense) {
     const Run* const runs = storey.runs;
+    const int shift = storey.key_shift;
     for (int64_t r = first; r < stop; ++r) {
       if (r + 16 < storey.run_count) {
-        __builtin_prefetch(&tracks[runs[r + 16].track]);
-        const Track& later = tracks[runs[r + 8].track];
-        __builtin_prefetch(later.values + runs[r + 8].first);
-        __builtin_prefetch(later.values + later.stride + runs[r + 8].first);
+        const Track *distant = &tracks[runs[r + 16].track(shift)], &near = tracks[runs[r + 8].track(shift)];
+        __builtin_prefetch(distant), __builtin_prefetch(&distant->sign);
+        __builtin_prefetch(near.values + runs[r + 8].first());
+        __builtin_prefetch(near.values + near.stride + runs[r + 8].first());
       }
-      const Track track = tracks[runs[r].track];
-      for (int k = runs[r].first, end = k + runs[r].count; k < end; ++k) {
+      const Track track = tracks[runs[r].track(shift)];
+      for (int k = runs[r].first(), end = k + runs[r].count(); k < end; ++k) {
         const double node = track.nodes[k];
         for (int axis = 0; axis < 3; ++axis) at[axis][size] = track.rate[axis] * node;
         samples[size] = {track.values + k, track.sign, track.stride, uint8_t(slab), is_dense};
