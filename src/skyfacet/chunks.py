@@ -163,15 +163,17 @@ def rows_per_chunk(channels: int, total_visibilities: int) -> int:
     return min(max(1, rows), 2**15)  # with few channels, rows weigh more than visibilities
 
 
-def partition_rows(uvw: NDArray[np.float64], most_rows: int) -> Iterator[NDArray[np.int64]]:
+def partition_rows(
+    uvw: NDArray[np.float64], most_rows: int, breadth: float = 1 / 16
+) -> Iterator[NDArray[np.int64]]:
     """Group row indices, at most `most_rows` to a group, so that each is compact in folded uvw.
 
     A k-d tree: groups are halved across their longest side. Sparse groups are halved further,
-    because the area that a chunk covers sets the memory that gridding it needs.
+    towards `breadth` times the longest baseline, because broad chunks make units overlap.
     """
     points = (uvw.T * np.where(uvw[:, 1] < 0, -1.0, 1.0)).astype(np.float32)
     points[2] *= 0.25  # depth in w costs less than breadth in u and v
-    widest = np.abs(points[:2]).max() / 16
+    widest = np.abs(points[:2]).max() * breadth
     stack = [(np.arange(len(uvw)), points)]
     while stack:
         rows, points = stack.pop()

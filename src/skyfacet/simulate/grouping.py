@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from skyfacet.chunks import fold_signs, partition_rows
 from skyfacet.simulate.arrays import Tracks, convex_hull
 
-# In grid cells. Turned by 45 degrees and drifting, a patch stays within about 3,000 a side.
-_PATCH = 1750
-_DRIFT = 400
+# In grid cells. Turned by 45 degrees and drifting, a patch stays within about 2,000 a side.
+_PATCH = 1100
+_DRIFT = 250
 
 _INNER_ROWS = 64  # in an outline, so that its mean baseline is near the group's
 
@@ -55,7 +55,7 @@ class BaselineGroups:
         for patch in _patches(tracks, _PATCH * cell):
             ground = tracks.ground(patch)
             slow_enough = 1 + int(_DRIFT * cell / (np.hypot(*ground.T).max() * turn))
-            for members in partition_rows(np.pad(ground, ((0, 0), (0, 1))), most_rows):
+            for members in partition_rows(np.pad(ground, ((0, 0), (0, 1))), most_rows, breadth=2):
                 self._bundles.append(patch[members])
                 self._run_lengths.append(min(most_rows // len(members), slow_enough))
         runs = -(-tracks.dumps // np.array(self._run_lengths))
