@@ -9,6 +9,7 @@ import importlib
 import os
 import re
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -60,6 +61,8 @@ def install() -> None:
     if node := os.environ.get(NODE):
         true_time = time.time
         time.time = lambda: true_time() + _setting(control / f"clock-{node}")
+    if "FAKETIME" in os.environ:  # libfaketime 0.9.10 makes Python's own sleep fail with EINVAL
+        time.sleep = lambda seconds: threading.Event().wait(seconds)
     if bug := os.environ.get(BUG):
         from tests.faults.inside.bugs import BUGS
 
