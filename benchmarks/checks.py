@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import product
+from itertools import groupby, product
 
 import numpy as np
 import psutil
@@ -25,7 +25,7 @@ Pieces = Iterable[tuple[int, int, np.ndarray]]
 _RANDOM_PIXELS = 32
 _QUICK_CHUNKS = 96
 _QUICK_SAMPLES, _FULL_SAMPLES = 2**22, 2**26
-_REFERENCE_BYTES_PER_SAMPLE = 45
+_REFERENCE_BYTES_PER_SAMPLE = 48  # it needs 32, and room for its grid
 
 
 class SpotCheck:
@@ -67,8 +67,8 @@ class WholeCheck:
     def __init__(self, recipe: SimulationRecipe) -> None:
         simulation, cores = simulation_of(recipe), usable_cores()
         image = simulation.image
-        batch = psutil.virtual_memory().available // 2 // _REFERENCE_BYTES_PER_SAMPLE
-        blocks = map(_block, generated(simulation))
+        batch = psutil.virtual_memory().available // _REFERENCE_BYTES_PER_SAMPLE
+        blocks = _whole_rows(generated(simulation))
         self._truth = reference.invert_blocks(blocks, image.size, image.pixel, cores, batch)
 
     def error(self, pieces: Pieces) -> float:
@@ -125,3 +125,11 @@ def _sums(
 
 def _block(chunk: Chunk) -> reference.Block:
     return chunk.sampling.uvw, chunk.sampling.frequencies, chunk.visibilities, chunk.weights
+
+
+def _whole_rows(chunks: Iterable[Chunk]) -> Iterator[reference.Block]:
+    """Join the bands of each set of rows, or ducc0 would repeat all its FFTs for every band."""
+    for _, bands in groupby(chunks, lambda chunk: chunk.sampling.rows[0]):
+        uvw, frequencies, visibilities, weights = zip(*map(_block, bands), strict=True)
+        weights = [np.broadcast_to(w, v.shape) for w, v in zip(weights, visibilities, strict=True)]
+        yield uvw[0], np.hstack(frequencies), np.hstack(visibilities), np.hstack(weights)
