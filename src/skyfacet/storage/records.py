@@ -1,18 +1,18 @@
 """What the catalog holds, and under which keys.
 
-    leader                  Leader       its version fences every commit of the coordinator
-    lease                   Lease        rewritten by the leader's supervisor to show that it lives
-    store                   (empty)      the store has been created, and must not be again
-    nodes/NAME              Node
-    observations/NAME       Observation
-    chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
-    chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
-    models/ID               StoredImage
-    runs/ID                 Run
-    queue/ID                (empty)      exists exactly while the run is queued or running
-    live/ID                 Live         how a pass is going; not durable work, and no promise
-    predicted/ID/UNIT       Receipt
-    sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
+leader                  Leader       its version fences every commit of the coordinator
+lease                   Lease        rewritten by the leader's supervisor to show that it lives
+store                   (empty)      the store has been created, and must not be again
+nodes/NAME              Node
+observations/NAME       Observation
+chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
+chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
+models/ID               StoredImage
+runs/ID                 Run
+queue/ID                (empty)      exists exactly while the run is queued or running
+live/ID                 Live         how a pass is going; not durable work, and no promise
+predicted/ID/UNIT       Receipt
+sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
 """
 
 from dataclasses import dataclass, field
@@ -56,6 +56,7 @@ class Node:
     beat: int = 0  # of the lease, when it last reported
     workers: int = 0  # gridder and facet worker processes now running
     memory_kills: int = 0  # workers that this supervisor has killed for passing their cap
+    overflowed: int = 0  # the process id of the last facet worker among them
     may_lead: bool = True
     reaches_store: bool = True
 
@@ -99,7 +100,7 @@ class StoredImage:
 class Checkpoint:
     """A folded facet with its ledger, as one object."""
 
-    ref: Ref
+    copies: tuple[Ref, ...]  # all alike; those found damaged are left out
     units: int  # in its ledger
     done: float  # their share of the pass's cost
 
