@@ -29,7 +29,7 @@ def test_a_footprint_holds_every_folded_sample(uvw, frequencies):
 
 @pytest.mark.parametrize("centre", [(500, 0), (-500, 0), (0, 500), (300, -400)])
 def test_folding_brings_a_patch_and_its_mirror_image_together(centre):
-    patch = np.random.default_rng(0).uniform(-10, 10, (100, 3)) + (*centre, 0)
+    patch = np.random.default_rng(0).uniform(-10, 10, (100, 3)) + np.array([*centre, 0])
     uvw = np.vstack([patch, -patch])
     assert np.ptp(uvw * chunks.fold_signs(uvw)[:, None], axis=0).max() <= 20
 

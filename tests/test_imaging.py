@@ -217,7 +217,7 @@ def test_an_empty_model_predicts_zeros():
 
 
 def test_samples_that_are_all_off_the_grid():
-    samples = Samples(SMALL.image, np.abs(SMALL.uvw) + [1e4, 0, 0], SMALL.frequencies)
+    samples = Samples(SMALL.image, np.abs(SMALL.uvw) + 1e4, SMALL.frequencies)
     assert not samples.predict(np.ones((64, 64))).any()
     with pytest.raises(BadInputError, match="finer pixel scale"):
         samples.invert(np.ones(samples.shape))

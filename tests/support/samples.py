@@ -77,10 +77,12 @@ class Samples:
             np.ones((len(self.uvw), 1), np.float32),
         )
 
-    def plan(self, options: Options = DEFAULTS) -> Plan:
+    def plan(self, options: Options = DEFAULTS, facet_workers: int = 1) -> Plan:
         """For `chunk`."""
         footprints = chunks.footprints(self.uvw, [self.frequencies])
-        return make_plan(self.image, footprints, Resources(1, 1, 4 * GIB, 4 * GIB), options)
+        return make_plan(
+            self.image, footprints, Resources(1, facet_workers, 4 * GIB, 4 * GIB), options
+        )
 
     def seams(self, options: Options = DEFAULTS) -> Pixels:
         """The four corner pixels of every facet."""

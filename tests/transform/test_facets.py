@@ -93,3 +93,17 @@ def test_a_contribution_does_not_depend_on_which_others_are_cut(layout, unit):
     assert every[0].nbytes == layout.contribution_bytes(subgrid)
     with pytest.raises(ValueError, match="every facet"):
         join_contributions(layout, subgrid, every[1:])
+
+
+@pytest.mark.parametrize(("degrees", "w_depth"), [(0.01, 1), (5, 30), (60, 3000)])
+def test_the_corner_facet_of_65536_pixels(degrees, w_depth):
+    """Phases reach 1e5 radians. One facet is enough, as none depends on another."""
+    samples = Samples.scattered(geometry(65536, degrees), 2, band(1), w_depth=w_depth)
+    layout, chunk = samples.plan(Options(facets=1024), facet_workers=1024).layout, samples.chunk()
+    unit, accumulator = InvertUnit(layout, [chunk]), FacetAccumulator(layout, 0, 1)
+    for i, subgrid in enumerate(unit.subgrids):
+        accumulator.add([subgrid], cut_contributions(layout, subgrid, unit.grid(i), [0]))
+    pixels = tuple(np.meshgrid(*[np.linspace(0, layout.facet_size - 1, 50, dtype=int)] * 2))
+    data = samples.uvw, samples.frequencies, chunk.visibilities, chunk.weights
+    wanted = reference.direct_invert(*data, 65536, samples.image.pixel, *pixels)
+    assert reference.error(accumulator.finish(chunk.weight_sum)[pixels], wanted) <= BOUND

@@ -1,0 +1,79 @@
+# Sharing out the error
+
+The promise is 1e-6 at the worst pixel or sample, and the planner aims at half of whatever is asked.
+Rounding the result to single precision takes 6e-8. `planning/lattice.py` shares out the rest:
+
+| cause | share | at 1e-6 | set by |
+|---|---|---|---|
+| the kernel along u, and again along v | 0.105 | 4.6e-8 | oversampling and taps |
+| the kernel along w | 0.165 | 7.3e-8 | the spacing of layers |
+| condensing | 0.1 | 4.4e-8 | the number of nodes |
+| the window, and condensing's magnifying of the others | what is left | 2.3e-7 | W, by a fitted rule |
+
+## The worst case
+
+Noise and dense models err by under 1e-7, because errors average over pixels. Predicting one source in
+the image's corner errs three times as much: every taper is at its weakest there, nothing averages, and
+among millions of samples some sit at the worst offset on all three axes. The budget is set by that case.
+
+## The kernel
+
+The worst error along one axis, from `python -m benchmarks.tradeoffs kernel`. Both columns use a
+Kaiser-Bessel taper. The first samples its kernel, with the best of 151 shapes; the second fits the
+weights to the taper by least squares, and includes the error of the polynomials that evaluate them.
+
+| taps | oversampling | sampled | least squares | gain |
+|---|---|---|---|---|
+| 8 | 1.5 | 3.8e-06 | 1.8e-06 | 2.1 |
+| 8 | 1.75 | 7.4e-07 | 2.4e-07 | 3.1 |
+| 8 | 2 | 2.5e-07 | 7.0e-08 | 3.6 |
+| 8 | 2.25 | 9.8e-08 | 2.5e-08 | 3.9 |
+| 8 | 2.5 | 3.8e-08 | 1.0e-08 | 3.8 |
+| 10 | 1.5 | 1.3e-07 | 3.7e-08 | 3.6 |
+| 10 | 1.75 | 1.3e-08 | 4.1e-09 | 3.2 |
+| 10 | 2 | 2.8e-09 | 1.0e-09 | 2.7 |
+
+Fitting costs nothing in the hot loop. Sampled weights would need an oversampling of nearly 2.5 for what
+fitted ones give at 2.125, which is half as many cells again in a tower.
+
+## What failed
+
+The first budget (`aae676e`) gave the three kernels 0.55, condensing 0.25, and the window 15 bins. It
+passed every test of noise and of samples spread over the grid. A random search with one corner source,
+over sizes, fields, channels, facets and the reach of the baselines, found otherwise:
+
+| accuracy asked | cases | over half of it | worst error / accuracy |
+|---|---|---|---|
+| 1e-6 | 214 | 5 | 0.55 |
+| 3e-6 | 56 | 6 | 0.85 |
+| 1e-4 | 39 | 4 | 2.9 |
+| 1e-3 | 36 | 13 | 2.6 |
+| 1e-2 | 46 | 11 | 2.6 |
+
+- **The window.** The worst cases had short baselines and little w. Subgrids are rounded up to a fast
+  size, which usually leaves spare bins that hide a window too narrow. And what the window leaks is
+  then magnified by the kernel's correction, most at low oversampling, that is at coarse accuracies.
+  The one-axis model of [padding-and-window.md](padding-and-window.md) has no kernel, and missed this.
+- **Condensing.** A channel is a sum over nodes, so their errors add. With one more bin of window, the
+  worst case at 1e-6 was still 4.9e-7; with no condensing and three more bins it was 2.6e-7.
+
+The kernels' and condensing's shares were cut to those above, and W = ceil(5.5 - 0.71 ln(allowed)), with
+one more bin for 10 taps. In 1,334 cases, with accuracies drawn from 3e-7 to 1e-2 and either kernel, the
+worst error was then 0.29 of the accuracy. At 1e-6 itself, the worst of 592 was 3.3e-7. The window's rule
+is a fit to such searches, not a proof. The worst cases of the first search are now tests.
+
+## Where the error comes from now
+
+`python -m benchmarks.tradeoffs budget`: a corner source on short baselines, with 256 channels. Each
+column takes away one more cause, so the last is the kernels and the rounding.
+
+| accuracy | oversampling | W | as planned | not condensed | and W + 4 |
+|---|---|---|---|---|---|
+| 3e-7 | 2.625 | 18 | 6.3e-08 | 6.4e-08 | 6.5e-08 |
+| 1e-6 | 2.1875 | 16 | 2.5e-07 | 2.5e-07 | 1.6e-07 |
+| 1e-5 | 1.6875 | 15 | 1.3e-06 | 1.3e-06 | 1.1e-06 |
+| 1e-4 | 1.5 | 13 | 2.6e-05 | 2.6e-05 | 4.9e-06 |
+| 1e-3 | 1.5 | 11 | 4.2e-05 | 4.2e-05 | 5.2e-06 |
+| 1e-2 | 1.5 | 10 | 4.1e-04 | 3.8e-04 | 9.0e-06 |
+
+From 1e-4 on the kernel is at its least oversampling, and asking for less accuracy buys little.
