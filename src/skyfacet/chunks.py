@@ -111,7 +111,7 @@ def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
     """
     u, v = np.ascontiguousarray(uvw[:, :2].T)
     by_v, by_u = 1 - 2.0 * (v < 0), 1 - 2.0 * (u < 0)
-    if np.ptp(u * by_v) * np.ptp(v * by_v) <= 2 * np.ptp(u * by_u) * np.ptp(v * by_u):
+    if np.ptp(u * by_v) * np.ptp(v * by_v) <= 1.25 * np.ptp(u * by_u) * np.ptp(v * by_u):
         return by_v
     return by_u if (v * by_u).min() + (v * by_u).max() >= 0 else -by_u
 

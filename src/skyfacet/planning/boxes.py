@@ -41,8 +41,12 @@ class Boxes:
     def thinned(self, most: int) -> Self:
         """Evenly spaced boxes, each with the contents of those that it stands for."""
         sample = self.take(np.linspace(0, len(self) - 1, min(most, len(self))).astype(int))
-        counts = (getattr(sample, f.name) * (len(self) / len(sample)) for f in fields(self)[2:])
-        return type(self)(sample.low, sample.high, *counts)
+        return sample.scaled(len(self) / len(sample))
+
+    def scaled(self, factors: NDArray[np.float64] | float) -> Self:
+        """The same boxes, with so many times as much in them."""
+        counts = (getattr(self, f.name) * factors for f in fields(self)[2:])
+        return type(self)(self.low, self.high, *counts)
 
     def merged(self, order: NDArray[np.integer], starts: NDArray[np.integer]) -> Self:
         """One box around each group, the groups being those of `order` from each start on."""

@@ -21,7 +21,7 @@ FOLD_POINT = 12e-9  # of a facet, likewise
 LAYER_CELL = 14e-9
 LAYER = 10e-6
 SCREEN_POINT = 20e-9
-EXCHANGED_BIN = 40e-9  # two FFTs, the wire and the sum
+EXCHANGED_BIN = 90e-9  # two FFTs, the wire and the sum
 CONTRIBUTION = 80e-6
 
 Floats = NDArray[np.float64]
@@ -60,7 +60,8 @@ def towers(layout: Layout, boxes: Boxes) -> Towers:
     reach = np.minimum(reach, layout.plane_slabs / 2)
     orders = (cells + 2 * layout.bleed(reach) + 2) / layout.period
     planes = last - first + 1.0
-    layers = boxes.sides[2] + (1.5 * LANES - 1) * planes
+    storeys = np.maximum(planes, np.ceil(boxes.sides[2] / layout.storey_slabs))
+    layers = boxes.sides[2] + (LANES - 1) * storeys + LANES / 2 * planes  # whole groups of lanes
     return Towers(subgrids.prod(axis=0), planes, layers, cells + layout.support - 1, orders)
 
 

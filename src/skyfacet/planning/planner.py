@@ -15,19 +15,20 @@ from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, side_of, wit
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Options, Resources
-from skyfacet.planning.units import Cutter, Limits, Units
+from skyfacet.planning.units import Cutter, Partition
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
 
 _SUBGRID_TILES = (8, 16, 24, 32, 48)
 _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
-_STOREY_SLABS = (73, 57, 41, 25, 9)  # with the kernel's 7 layers, multiples of 8
+_STOREY_SLABS = (73, 57, 41, 33, 25, 17, 9)  # with the kernel's 7 layers, multiples of 8
 _TRIAL_CHUNKS = 10_000
+_VAST = 200_000
 
 # Shares of what a gridder has to work in.
-_TOWER_SHARE = 0.25
-_IMAGE_SHARE = 0.12
+_TOWER_SHARE = 0.3
+_IMAGE_SHARE = 0.16
 
 
 def make_plan(
@@ -58,11 +59,9 @@ def _nearest_fit(
     image: ImageGeometry, footprints: NDArray[np.void], resources: Resources, options: Options
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
-    visibilities = int(np.dot(footprints["rows"].astype(np.int64), footprints["channels"]))
     best: Plan | None = None
     for lattice in candidate_lattices(image, resources, options):
-        layout = _choose_layout(lattice, footprints, resources, options)
-        plan = _Search(layout, footprints, resources).plan(layout, visibilities)
+        plan = _plan_on(lattice, footprints, resources, options)
         if _excess(plan, resources) <= 1:
             return plan
         if best and _excess(plan, resources) > 0.98 * _excess(best, resources):
@@ -72,38 +71,54 @@ def _nearest_fit(
     return best
 
 
-def _choose_layout(
+def _plan_on(
     lattice: Lattice, footprints: NDArray[np.void], resources: Resources, options: Options
-) -> Layout:
-    """Try each kernel on a sample that stands for all the chunks."""
-    lattices = (with_support(lattice, support, options.accuracy) for support in SUPPORTS)
-    trials = (_Search(each, footprints, resources).trial(options.subgrids) for each in lattices)
-    return min(trials, key=itemgetter(0))[1]
+) -> Plan:
+    """Layout and units depend on each other, so guess one, cut the other, and choose again."""
+
+    def search(support: int) -> _Search:
+        kind = with_support(lattice, support, options.accuracy)
+        return _Search(kind, footprints, resources, options.subgrids)
+
+    whole = Partition.whole(len(footprints))
+    units = search(SUPPORTS[-1]).rough_units(whole)
+    _, layout = min((search(support).best(units) for support in SUPPORTS), key=itemgetter(0))
+    visibilities = int(np.dot(footprints["rows"].astype(np.int64), footprints["channels"]))
+    # Cutting a vast table takes too long to do twice.
+    start = units if len(footprints) > _VAST else whole
+    return search(layout.support).plan(layout, start, visibilities)
 
 
 class _Search:
     def __init__(
-        self, lattice: Lattice, footprints: NDArray[np.void], resources: Resources
+        self,
+        lattice: Lattice,
+        footprints: NDArray[np.void],
+        resources: Resources,
+        subgrids: int | None,
     ) -> None:
-        self._lattice, self._resources = lattice, resources
+        self._lattice, self._resources, self._subgrids = lattice, resources, subgrids
         self._chunks = chunk_boxes(lattice, footprints)
         self._facets_each = math.ceil(lattice.facet_count / resources.facet_workers)
         usable = memory.SLACK * resources.gridder_memory
         self._room = max(usable - memory.PROCESS_BYTES - memory.IO_BYTES, 16 * MIB)
 
-    def trial(self, subgrids: int | None) -> tuple[float, Layout]:
-        """The best layout and its core-seconds. Its units depend on it, so guess and try again."""
-        layouts, sample = list(self._layouts(subgrids)), self._chunks.thinned(_TRIAL_CHUNKS)
-        _, guess = self._best(layouts, sample, sample)
-        return self._best(layouts, sample, self._cut(guess, sample).boxes)
+    def rough_units(self, whole: Partition) -> Partition:
+        """For the layout that would be best if every chunk were a unit."""
+        _, guess = self._best(self._chunks.thinned(_TRIAL_CHUNKS))
+        return self._cutter(guess).cut(whole)
 
-    def plan(self, layout: Layout, visibilities: int) -> Plan:
-        units = self._cut(layout, self._chunks)
-        slots, folds = self._slots_and_folds(layout, units.boxes)
-        images = math.ceil(memory.image_bytes(layout, units.boxes).max())
+    def best(self, units: Partition) -> tuple[float, Layout]:
+        return self._best(units.boxes(self._chunks))
+
+    def plan(self, layout: Layout, start: Partition, visibilities: int) -> Plan:
+        units = self._cutter(layout).cut(start)
+        boxes = units.boxes(self._chunks)
+        slots, folds = self._slots_and_folds(layout, boxes)
+        images = math.ceil(memory.image_bytes(layout, boxes).max())
         credit = memory.credit_bytes(layout, images)
         overhead = memory.overhead_bytes(credit)
-        working = memory.tower_bytes(layout) + overhead + memory.track_bytes(units.boxes).max()
+        working = memory.tower_bytes(layout) + overhead + memory.track_bytes(boxes).max()
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
         facet = memory.pixel_bytes(layout) + slots * memory.spectrum_bytes(layout)
         return Plan(
@@ -111,7 +126,7 @@ class _Search:
             slots=slots,
             visibilities=visibilities,
             fold_seconds=folds * costs.fold_seconds(layout),
-            exchange_bytes=int(costs.exchange_bytes(layout, units.boxes)),
+            exchange_bytes=int(costs.exchange_bytes(layout, boxes)),
             unit_image_bytes=images,
             outbox_bytes=outbox,
             credit_bytes=credit,
@@ -120,19 +135,19 @@ class _Search:
             gridder_bytes=int(memory.PROCESS_BYTES + memory.IO_BYTES + working + outbox),
             facet_worker_bytes=memory.PROCESS_BYTES + overhead + self._facets_each * facet,
             chunks=units.order,
-            edges=np.append(units.starts, len(units.order)),
-            costs=costs.unit_seconds(layout, units.boxes),
+            edges=units.edges,
+            costs=costs.unit_seconds(layout, boxes),
         )
 
-    def _layouts(self, subgrids: int | None) -> Iterator[Layout]:
+    def _layouts(self) -> Iterator[Layout]:
         """Each width of subgrid with each thickness of plane, with storeys as tall as will fit."""
         shared = {f.name: getattr(self._lattice, f.name) for f in fields(Lattice)}
         u, v, slab = self._chunks.low.min(axis=1).tolist()
         high = tuple(self._chunks.high.max(axis=1).tolist())
         slabs = high[2] - slab + 1
         widths: tuple[int, ...] = _SUBGRID_TILES
-        if subgrids is not None:
-            side = side_of(subgrids, "subgrids")
+        if self._subgrids is not None:
+            side = side_of(self._subgrids, "subgrids")
             widths = (math.ceil(self._lattice.cells / side / TILE),)
         for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
             for tiles in widths:
@@ -150,31 +165,35 @@ class _Search:
                 ]
                 yield next((o for o in heights if self._tower_excess(o) <= 1), heights[-1])
 
-    def _best(self, layouts: list[Layout], chunks: Boxes, units: Boxes) -> tuple[float, Layout]:
-        """The cheapest for these units, among those that fit or come nearest to fitting."""
-        widest, trial = _widest(chunks, 64), units.thinned(300)
+    def _best(self, units: Boxes) -> tuple[float, Layout]:
+        """The cheapest layout for these units, with its core-seconds,
+        among those that fit or come nearest to fitting."""
+        widest, trial = _widest(self._chunks, 64), units.thinned(300)
 
         def rank(layout: Layout) -> tuple[float, float]:
-            lone_chunk = memory.image_bytes(layout, widest).max() / (2 * _IMAGE_SHARE * self._room)
+            lone_chunk = memory.image_bytes(layout, widest).max() / (
+                1.5 * _IMAGE_SHARE * self._room
+            )
             seconds = costs.tower_seconds(layout, trial).mean() * len(units)
             seconds += costs.sample_seconds(layout, units).sum()
             seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
             return max(1, self._tower_excess(layout), lone_chunk), seconds
 
-        (_, seconds), best = min(((rank(layout), layout) for layout in layouts), key=itemgetter(0))
+        ranked = ((rank(layout), layout) for layout in self._layouts())
+        (_, seconds), best = min(ranked, key=itemgetter(0))
         return seconds, best
 
     def _tower_excess(self, layout: Layout) -> float:
         return memory.tower_bytes(layout) / (_TOWER_SHARE * self._room)
 
-    def _cut(self, layout: Layout, chunks: Boxes) -> Units:
+    def _cutter(self, layout: Layout) -> Cutter:
         # Units must leave room for the images of the largest chunk, which cannot be divided.
-        lone_chunk = memory.image_bytes(layout, _widest(chunks, 4096)).max()
+        lone_chunk = memory.image_bytes(layout, _widest(self._chunks, 4096)).max()
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
         overhead = memory.overhead_bytes(memory.credit_bytes(layout, images))
         tracks = self._room - memory.tower_bytes(layout) - overhead - 2 * images
-        limits = Limits(max(tracks, self._room / 16), images)
-        return Cutter(layout, chunks).cut(self._resources.gridders, limits)
+        tracks = max(tracks, self._room / 16)
+        return Cutter(layout, self._chunks, self._resources.gridders, tracks, images)
 
     def _slots_and_folds(self, layout: Layout, units: Boxes) -> tuple[int, float]:
         """How many spectra a facet should hold, and how many folds that comes to."""

@@ -7,6 +7,7 @@ units, which are handed out first, and dense ones are cut small, to even out the
 
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,125 +15,152 @@ from numpy.typing import NDArray
 from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import Boxes
 from skyfacet.planning.costs import Floats
-from skyfacet.transform._native import LANES, TILE
+from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Layout
 from skyfacet.transform.towers import MOST_TO_SORT
 
-LONGEST_UNIT = 60.0  # seconds
-SHORTEST_UNIT = 0.1
+SHORTEST_UNIT = 0.1  # seconds
 UNITS_PER_GRIDDER = 0.8  # at any price
 
-# A unit is halved if it takes more than this share of one gridder's work, and its halves together
-# take no more than this factor longer.
-_WORTH_HALVING = ((0.75, 1.7), (0.4, 1.15), (0.1, 1.04), (0.0, 0.95))
-_PARTS: tuple[float, ...] = (0.25, 0.5, 0.75)
+# A unit is halved if it takes longer than this share of one gridder's work, or than these seconds,
+# and its halves together take less than this many times as long.
+_WORTH_HALVING = ((0.75, np.inf, 1.7), (0.4, 60, 1.15), (0.1, 20, 1.04), (0, 0, 0.95))
+
+_PARTS = (0.25, 0.5, 0.75)  # where cuts are tried, along each axis
 _BALANCE = 0.3  # how much a cut is marked down for its larger half
-_MOST_FOR_TRIALS = 100_000
+_TRIAL_CHUNKS = 50_000  # cuts are tried on a sample of about this many, and at least 12 of a unit
+
+Indices = NDArray[np.int64]
 
 
 @dataclass(frozen=True)
-class Units:
+class Partition:
     order: NDArray[np.uint32]  # chunk indices, unit after unit
-    starts: NDArray[np.int64]  # of each unit in `order`
-    boxes: Boxes
+    sizes: Indices
+
+    @classmethod
+    def whole(cls, chunks: int) -> Self:
+        return cls(np.arange(chunks, dtype=np.uint32), np.array([chunks]))
+
+    @classmethod
+    def joined(cls, parts: list[Self]) -> Self:
+        return cls(*(np.concatenate([vars(p)[name] for p in parts]) for name in ("order", "sizes")))
 
     @property
-    def sizes(self) -> NDArray[np.int64]:
-        return np.diff(self.starts, append=len(self.order))
+    def edges(self) -> Indices:
+        return np.concatenate([[0], self.sizes.cumsum()])
+
+    def boxes(self, chunks: Boxes) -> Boxes:
+        return chunks.merged(self.order, self.edges[:-1])
+
+    def only(self, chosen: NDArray[np.bool_]) -> Self:
+        return type(self)(self.order[chosen.repeat(self.sizes)], self.sizes[chosen])
+
+    def cut_at(self, parts: Floats | float) -> Self:
+        """Each unit, of two chunks or more, as two."""
+        first = np.clip(np.rint(self.sizes * parts).astype(int), 1, self.sizes - 1)
+        return type(self)(self.order, np.column_stack([first, self.sizes - first]).ravel())
+
+    def thinned(self, most: int) -> Self:
+        """Evenly spaced chunks of each unit."""
+        sizes = np.minimum(self.sizes, most)
+        rank = np.arange(sizes.sum()) - (sizes.cumsum() - sizes).repeat(sizes)
+        offsets = rank * self.sizes.repeat(sizes) // sizes.repeat(sizes)
+        return type(self)(self.order[self.edges[:-1].repeat(sizes) + offsets], sizes)
+
+    def sorted_along(self, chunks: Boxes, axes: Indices) -> Self:
+        """The chunks of each unit, by their middles along that unit's axis."""
+        order, edges = np.empty_like(self.order), self.edges
+        # A few units at a time, so that a vast table needs little scratch.
+        firsts = np.searchsorted(edges, np.arange(0, len(order), 2**14))
+        for first, stop in pairwise(np.union1d(firsts, [len(axes)])):
+            members = self.order[edges[first] : edges[stop]]
+            owners = np.arange(first, stop).repeat(self.sizes[first:stop])
+            at = axes[owners] * len(chunks) + members
+            middles = chunks.low.take(at) + chunks.high.take(at)
+            ranks = np.argsort((owners << 32) + middles, kind="stable")
+            order[edges[first] : edges[stop]] = members[ranks]
+        return type(self)(order, self.sizes)
 
 
 @dataclass(frozen=True)
-class Limits:
-    track_bytes: float
-    image_bytes: float
-
-
 class Cutter:
     """A k-d tree over the chunks, grown a level at a time until no leaf is worth halving."""
 
-    def __init__(self, layout: Layout, chunks: Boxes) -> None:
-        self._layout, self._chunks = layout, chunks
+    layout: Layout
+    chunks: Boxes
+    gridders: int
+    track_bytes: float  # the most that a unit may need
+    image_bytes: float
 
-    def cut(self, gridders: int, limits: Limits) -> Units:
+    def cut(self, start: Partition) -> Partition:
         """Units in the order to hand them out."""
-        units = self._units(np.arange(len(self._chunks), dtype=np.uint32), np.zeros(1, np.int64))
-        sweeps = 2 if self._layout.plane_count > 2 else 1
-        while (units.sizes > 1).any():
-            seconds = costs.unit_seconds(self._layout, units.boxes)
-            share = seconds.sum() / gridders if gridders > 1 else 1e9
-            order, cuts, halved_seconds = self._best_halves(units)
-            halve = (memory.track_bytes(units.boxes) > limits.track_bytes) | (
-                memory.image_bytes(self._layout, units.boxes) > limits.image_bytes
-            )
-            tiles = (units.boxes.sides[:2] / TILE + 2).prod(axis=0)
-            slabs = units.boxes.sides[2] + 2 * self._layout.plane_slabs
-            halve |= units.boxes.rows * tiles * slabs > MOST_TO_SORT
-            wanted = seconds > share / UNITS_PER_GRIDDER
-            for size, price in _WORTH_HALVING:
-                long = seconds > size * min(share / sweeps, LONGEST_UNIT)
-                wanted |= long & (halved_seconds < price * seconds)
-            halve |= wanted & (seconds > 2 * SHORTEST_UNIT)
-            halve &= units.sizes > 1
+        finished: list[Partition] = []
+        finished_seconds = 0.0
+        units, boxes = start, start.boxes(self.chunks)
+        while len(boxes):
+            seconds = costs.unit_seconds(self.layout, boxes)
+            halve = units.sizes > 1
+            if halve.any():
+                halves = self._best_halves(units.only(halve))
+                half_boxes = halves.boxes(self.chunks)
+                both = costs.unit_seconds(self.layout, half_boxes).reshape(-1, 2).sum(axis=1)
+                total = finished_seconds + seconds.sum()
+                worth = self._worth_halving(seconds[halve], both, total)
+                halve[halve] = worth = worth | self._too_large(boxes)[halve]
+            finished.append(units.only(~halve))
+            finished_seconds += seconds[~halve].sum()
             if not halve.any():
                 break
-            units = self._units(order, np.union1d(units.starts, cuts[halve]))
-        return self._in_order(units)
+            units, boxes = (
+                halves.only(worth.repeat(2)),
+                half_boxes.take(worth.repeat(2).nonzero()[0]),
+            )
+        return self._in_order(Partition.joined(finished))
 
-    def _units(self, order: NDArray[np.uint32], starts: NDArray[np.int64]) -> Units:
-        return Units(order, starts, self._chunks.merged(order, starts))
+    def _too_large(self, units: Boxes) -> NDArray[np.bool_]:
+        tiles = (units.sides[:2] / TILE + 2).prod(axis=0)
+        slabs = units.sides[2] + 2 * self.layout.plane_slabs
+        return (
+            (memory.track_bytes(units) > self.track_bytes)
+            | (memory.image_bytes(self.layout, units) > self.image_bytes)
+            | (units.rows * tiles * slabs > MOST_TO_SORT)
+        )
 
-    def _best_halves(self, units: Units) -> tuple[NDArray[np.uint32], NDArray[np.int64], Floats]:
-        """Each unit's chunks in a new order, where to cut that order, and what the halves cost.
+    def _worth_halving(self, seconds: Floats, halved: Floats, total: float) -> NDArray[np.bool_]:
+        share = total / self.gridders if self.gridders > 1 else 1e9
+        worth = seconds > share / UNITS_PER_GRIDDER
+        sweeps = 2 if self.layout.plane_count > 2 else 1
+        for part, longest, price in _WORTH_HALVING:
+            worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
+        return worth & (seconds > 2 * SHORTEST_UNIT)
 
-        Cuts are tried at several places along each axis. A vast table gets only one try.
-        """
-        sizes = units.sizes
-        if len(units.order) <= _MOST_FOR_TRIALS:
-            trials, parts = [np.full(len(sizes), axis) for axis in range(3)], _PARTS
-        else:
-            # A side is long if it is long against what a cut across it adds to both halves.
-            scale = np.array([[1], [1], [self._layout.bleed(0) / LANES]])
-            trials, parts = [np.argmax(units.boxes.sides * scale, axis=0)], (0.5,)
-        best_order, best_cuts = units.order.copy(), units.starts.copy()
-        best_score, best_seconds = np.full((2, len(sizes)), np.inf)
-        for axes in trials:
-            order = self._sorted_along(units, axes)
-            for part in parts:
-                cuts = units.starts + np.clip(np.rint(sizes * part).astype(int), 1, sizes - 1)
-                halves = self._chunks.merged(order, np.column_stack([units.starts, cuts]).ravel())
-                seconds = costs.unit_seconds(self._layout, halves).reshape(-1, 2)
-                score = seconds.sum(axis=1) + _BALANCE * seconds.max(axis=1)
-                better = score < best_score
-                best_score[better], best_cuts[better] = score[better], cuts[better]
-                best_seconds[better] = seconds.sum(axis=1)[better]
-                np.copyto(best_order, order, where=better.repeat(sizes))
-        return best_order, best_cuts, best_seconds
+    def _best_halves(self, units: Partition) -> Partition:
+        count = len(units.sizes)
+        sample = units.thinned(max(12, _TRIAL_CHUNKS // count))
+        stands_for = (units.sizes / sample.sizes).repeat(2)
+        scores = np.empty((3, len(_PARTS), count))
+        for axis in range(3):
+            along = sample.sorted_along(self.chunks, np.full(count, axis))
+            for index, part in enumerate(_PARTS):
+                halves = along.cut_at(part).boxes(self.chunks).scaled(stands_for)
+                # A half that is still too broad will need more cuts, each with its price.
+                excess = memory.image_bytes(self.layout, halves) / self.image_bytes
+                seconds = costs.unit_seconds(self.layout, halves) * np.maximum(excess, 1) ** 0.5
+                seconds = seconds.reshape(-1, 2)
+                scores[axis, index] = seconds.sum(axis=1) + _BALANCE * seconds.max(axis=1)
+        axes, parts = np.divmod(scores.reshape(-1, count).argmin(axis=0), len(_PARTS))
+        return units.sorted_along(self.chunks, axes).cut_at(np.take(_PARTS, parts))
 
-    def _sorted_along(self, units: Units, axes: NDArray[np.int64]) -> NDArray[np.uint32]:
-        """The chunks of each unit, by their middles along its axis."""
-        order = np.empty_like(units.order)
-        edges = np.append(units.starts, len(order))
-        # A few units at a time, so that a vast table needs little scratch.
-        firsts = np.unique(np.searchsorted(units.starts, np.arange(0, len(order), 2**16)))
-        for first, stop in pairwise([*firsts[firsts < len(axes)], len(axes)]):
-            members = units.order[edges[first] : edges[stop]]
-            owners = np.arange(first, stop).repeat(np.diff(edges[first : stop + 1]))
-            at = axes[owners], members
-            keys = (owners << 32) + self._chunks.low[at] + self._chunks.high[at]
-            order[edges[first] : edges[stop]] = members[np.argsort(keys, kind="stable")]
-        return order
-
-    def _in_order(self, units: Units) -> Units:
+    def _in_order(self, units: Partition) -> Partition:
         """Plane by plane, so that facets need few spectra at once, and the costliest first.
 
         Planes are swept towards w = 0 from below and then from above, to end where data are dense.
         """
-        layout = self._layout
-        middles = np.add(*costs.plane_range(layout, units.boxes)) * (layout.plane_count > 2)
+        layout, boxes = self.layout, units.boxes(self.chunks)
+        middles = np.add(*costs.plane_range(layout, boxes)) * (layout.plane_count > 2)
         above = middles > 2 * (-layout.low[2] // layout.plane_slabs)
-        seconds = costs.unit_seconds(layout, units.boxes)
+        seconds = costs.unit_seconds(layout, boxes)
         ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
-        members = [units.order[a:b] for a, b in pairwise([*units.starts, len(units.order)])]
-        sizes = units.sizes[ranks]
-        order = np.concatenate([members[rank] for rank in ranks])
-        return Units(order, np.cumsum(sizes) - sizes, units.boxes.take(ranks))
+        members = np.split(units.order, units.edges[1:-1])
+        return Partition(np.concatenate([members[rank] for rank in ranks]), units.sizes[ranks])
