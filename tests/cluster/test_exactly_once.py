@@ -190,22 +190,22 @@ class Epoch:
         named = self.fenced.run.checkpoints.get(incarnation.facet)
         yield
         restore = partial(ResidentFacet, self.runs.store, self.job, incarnation.facet)
-        try:
-            facet = restore(named.ref if named else None)
-        except DamagedError:
+        for copy in (*(named.copies if named else ()), None):
+            with suppress(DamagedError):
+                facet = restore(copy)
+                break
             yield from self.turn()
-            yield from self.commit(self.fenced.discard_checkpoint, named.ref)
-            facet = restore(None)
+            yield from self.commit(self.fenced.discard_copy, incarnation.facet, copy)
         self.facets[incarnation], ledger = facet, facet.ledger.units.copy()
         yield
         self.schedule.loaded(incarnation, ledger)
 
     def save(self, incarnation: Incarnation) -> Activity:
-        ref, ledger = self.facets[incarnation].save()
+        copies, ledger = self.facets[incarnation].save()
         yield
         yield from self.turn()
-        garbage = [ref]
-        if checkpoint := self.schedule.checkpoint(incarnation, ref, ledger):
+        garbage = copies
+        if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
             arguments = incarnation.facet, checkpoint, FACETS
             garbage = yield from self.commit(self.fenced.name_checkpoint, *arguments)
         yield
@@ -245,6 +245,7 @@ class ExactlyOnce(RuleBasedStateMachine):
         self.seen = self.runs.submit("run", "tester", "invert", observation, PLAN, 0.1)
         self.epochs = [Epoch(self.runs)]
         self.damaged: set[str] = set()
+        self.destroyed = False  # every copy of some checkpoint
 
     @initialize(seed=picks)
     def get_under_way(self, seed: int) -> None:
@@ -276,7 +277,7 @@ class ExactlyOnce(RuleBasedStateMachine):
     def move_facets(self, pick: int) -> None:
         epoch = self.epochs[-1]
         if not epoch.schedule.facets.away:
-            epoch.schedule.move(epoch.hosts[pick % 2], epoch.now)
+            epoch.schedule.move(epoch.schedule.facets.on(epoch.hosts[pick % 2]), epoch.now)
 
     @precondition(lambda self: self.epochs[-1].facets)
     @rule(pick=picks)
@@ -299,7 +300,9 @@ class ExactlyOnce(RuleBasedStateMachine):
     @rule(pick=picks)
     def damage_a_checkpoint(self, pick: int) -> None:
         named = list(self.seen.checkpoints.values())
-        key = named[pick % len(named)].ref.key
+        copies = [ref.key for ref in named[pick % len(named)].copies]
+        key = copies[pick // len(named) % len(copies)]
+        self.destroyed |= bool(self.damaged) and self.damaged | {key} >= set(copies)
         self.damaged.add(key)
         (self.folder / "store" / key).write_bytes(b"rot")
 
@@ -318,13 +321,13 @@ class ExactlyOnce(RuleBasedStateMachine):
             assert run == before
         durable = 0.0
         for facet, checkpoint in run.checkpoints.items():
-            if checkpoint.ref.key not in self.damaged:
-                ledger, pixels = read_checkpoint(self.store, checkpoint.ref)
+            if sound := [ref for ref in checkpoint.copies if ref.key not in self.damaged]:
+                ledger, pixels = read_checkpoint(self.store, sound[-1])
                 units = tuple(np.flatnonzero(ledger.units).tolist())
                 assert_close(pixels, summed(facet, units).fold())
                 assert ledger.tally == sum((gridded(unit, facet)[0] for unit in units), Tally())
                 durable += len(units) / UNITS / FACETS
-        if not (self.damaged or run.finished):
+        if not (self.destroyed or run.finished):
             assert run.progress <= durable + 1e-12
         assert all(any(key in warning for key in self.damaged) for warning in run.warnings)
 

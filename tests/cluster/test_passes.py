@@ -222,6 +222,21 @@ def test_a_run_that_does_not_fit_waits_and_says_so(service: Service) -> None:
     service.runs.cancel(vast)
 
 
+def test_a_run_whose_facets_never_fit_fails_and_spares_the_others(tmp_path: Path) -> None:
+    vast = Recipe(TINY.preset, 3, TINY.options | {"size": 5000})
+    understated = replace(plan_of(vast, units=2, facets=16), facet_bytes=1, overhead_bytes=1)
+    with local_cluster(tmp_path, nodes=1, facet_memory=400 << 20) as cluster:
+        service = Service(cluster)
+        before = service.submit("invert")
+        doomed = service.submit("predict", vast, understated)
+        after = service.submit("invert", TINY)
+        run = service.ended(doomed)
+        assert run.state == "failed"
+        assert "cap of 400 MiB" in run.error
+        service.checked(before)
+        service.checked(after, TINY)
+
+
 def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Path) -> None:
     with local_cluster(tmp_path) as cluster:
         service = Service(cluster)
@@ -235,13 +250,15 @@ def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Pa
     assert invert.state == predict.state == "running"
     first = service.runs.predicted(predict)[0]
     readable = bytes(service.runs.predicted_chunk(predict, first))
-    rotten = invert.checkpoints[0].ref.key
-    (tmp_path / "store" / rotten).write_bytes(b"rot")
+    rotten = [ref.key for ref in (*invert.checkpoints[0].copies, invert.checkpoints[1].copies[0])]
+    for key in rotten:
+        (tmp_path / "store" / key).write_bytes(b"rot")
 
     with local_cluster(tmp_path, nodes=1, cores_per_node=2) as cluster:
         service = Service(cluster)
         invert, predict = map(service.checked, ids)
         assert invert.statistics["facets_restored"] == 3
-        assert [rotten in warning for warning in invert.warnings] == [True]
+        assert len(invert.warnings) == len(rotten)
+        assert all(key in " ".join(invert.warnings) for key in rotten)
         assert predict.statistics["gridded_visibilities"] < simulation_of(LONG).visibilities
         assert bytes(service.runs.predicted_chunk(predict, first)) == readable

@@ -78,7 +78,7 @@ def test_a_deposed_coordinator_commits_nothing(runs: Runs) -> None:
 def test_a_chunk_is_absent_until_named_and_then_never_changes(runs: Runs) -> None:
     fenced = started(runs)
     first = receipt(runs, 0, "first")
-    chunk = first.chunks[1]
+    chunk = first.chunks[-1]
     assert runs.predicted_chunk(fenced.run, chunk) is None
     fenced.name_receipts({0: first}, 0.5)
     assert runs.predicted(fenced.run) == sorted(first.chunks)
@@ -88,13 +88,27 @@ def test_a_chunk_is_absent_until_named_and_then_never_changes(runs: Runs) -> Non
     assert runs.get("run").progress < 1
 
 
+def checkpoint(units: int) -> Checkpoint:
+    return Checkpoint(tuple(Ref(f"{units}{copy}", 1, "") for copy in "ab"), units, units / 4)
+
+
+def test_a_checkpoint_is_named_until_its_last_copy_is_damaged(runs: Runs) -> None:
+    fenced, saved = started(runs, "invert"), checkpoint(2)
+    fenced.name_checkpoint(0, saved, 1)
+    for _ in range(2):
+        fenced.discard_copy(0, saved.copies[0])
+    assert fenced.run.checkpoints == {0: replace(saved, copies=saved.copies[1:])}
+    fenced.discard_copy(0, saved.copies[1])
+    assert (fenced.run.checkpoints, len(fenced.run.warnings)) == ({}, 2)
+
+
 def test_a_checkpoint_is_replaced_only_by_a_better_one(runs: Runs) -> None:
     fenced = started(runs, "invert")
-    poor, fair, good = (Checkpoint(Ref(str(n), 1, ""), n, n / 4) for n in (1, 2, 3))
+    poor, fair, good = (checkpoint(n) for n in (1, 2, 3))
     assert fenced.name_checkpoint(0, fair, 2) == []
     assert fenced.name_checkpoint(0, fair, 2) == []
-    assert fenced.name_checkpoint(0, poor, 2) == [poor.ref]
-    assert fenced.name_checkpoint(0, good, 2) == [fair.ref]
+    assert fenced.name_checkpoint(0, poor, 2) == list(poor.copies)
+    assert fenced.name_checkpoint(0, good, 2) == list(fair.copies)
     assert runs.get("run").progress == 3 / 8
 
 

@@ -1,6 +1,7 @@
 """What gridders and facet workers have in common: they serve several jobs, and outlive them."""
 
 import gc
+import os
 import threading
 from abc import ABC, abstractmethod
 from collections import deque
@@ -35,8 +36,9 @@ class Actor(ABC, Generic[State]):
         self._jobs_lock = threading.Lock()
 
     @ray.method(concurrency_group="control")
-    def ping(self) -> None:
-        """Shows that the process runs, and can be reached."""
+    def ping(self) -> int:
+        """Shows that the process runs, and can be reached. Returns its id."""
+        return os.getpid()
 
     @ray.method(concurrency_group="control")
     def end(self, job: str) -> int:

@@ -12,15 +12,17 @@ import time
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 import ray
 
 from skyfacet.cluster.decisions.dispatch import choose
+from skyfacet.cluster.decisions.overflows import Overflows
 from skyfacet.cluster.decisions.placement import Demand, Homes, admit
 from skyfacet.cluster.decisions.predict import PredictSchedule
+from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.fleet import Clock, Fleet
 from skyfacet.cluster.logs import log_to_stderr
 from skyfacet.cluster.messages import Worker, explain
@@ -67,7 +69,10 @@ class Coordinator:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
         self._clock = Clock()
         self._tasks = asyncio.TaskGroup()
-        self._fleet = Fleet(store_url, self._clock, self._spawn, self._worker_lost)
+        self._fleet = Fleet(
+            store_url, self._clock, self._spawn, self._worker_lost, self._overflowed
+        )
+        self._overflows = Overflows()
         self._queue: dict[str, _Entry] = {}
         self._passes: list[Pass[Any]] = []
 
@@ -96,6 +101,7 @@ class Coordinator:
             waiting = await persist(self._runs.waiting)
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
+                self._overflows.forget(id)
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
@@ -107,7 +113,7 @@ class Coordinator:
                 self._heartbeat.touch()
             self._fleet.enforce_deadlines()
             self._admit()
-            self._relieve_stragglers()
+            self._move_facets()
             for each in self._passes:
                 each.tick()
             self._feed_all()
@@ -187,7 +193,12 @@ class Coordinator:
     # Sharing the workers
 
     def _demands(self, now: float) -> dict[str, Demand]:
-        return {id: each for id, entry in self._queue.items() if (each := entry.demand(now))}
+        demands, sluggish = {}, self._fleet.speeds.sluggish
+        for id, entry in self._queue.items():
+            if demand := entry.demand(now):
+                alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
+                demands[id] = replace(demand, shunned={*demand.shunned, *sluggish}, alone=alone)
+        return demands
 
     def _admit(self) -> None:
         now = self._clock.now()
@@ -212,16 +223,22 @@ class Coordinator:
                 entry.wants = demands[id].housed(homes)
                 entry.admitted.set_result(homes)
         if admission.suspend:
-            log.warning("Suspending run %s, for lack of memory", admission.suspend)
-            self._queue[admission.suspend].task.cancel()
-            self._enqueue(admission.suspend)
+            self._suspend(admission.suspend)
 
-    def _relieve_stragglers(self) -> None:
+    def _suspend(self, id: str) -> None:
+        log.warning("Suspending run %s, for lack of memory", id)
+        self._queue[id].task.cancel()
+        self._enqueue(id)
+
+    def _move_facets(self) -> None:
         now, fleet = self._clock.now(), self._fleet
+        workers, sluggish = fleet.facet_workers, fleet.speeds.sluggish
         demands = {id: each for id, each in self._demands(now).items() if each.held}
         for each in self._passes:
             others = [demand for id, demand in demands.items() if id != each.job.run]
-            each.schedule.relieve_straggler(others, fleet.facet_workers, len(fleet.gridders), now)
+            each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
+            if not fleet.settling:
+                each.schedule.rebalance(others, workers - sluggish, now)
 
     def _feed_all(self) -> None:
         """In rounds, so that everyone gets a first unit before anyone gets a second."""
@@ -248,6 +265,18 @@ class Coordinator:
                 each.schedule.suspicion.outside_fault()
             each.schedule.worker_lost(worker, self._clock.now())
             each.act()
+
+    def _overflowed(self, worker: Worker) -> None:
+        active = {id: entry.active for id, entry in self._queue.items() if entry.active}
+        tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
+        if guilty := self._overflows.record({id: each.progress for id, each in tenants.items()}):
+            reason = (
+                f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
+                "raise --facet-memory, or ask for more facets."
+            )
+            tenants[guilty].schedule.actions.append(Fail(reason))
+        for id in list(tenants)[1:]:
+            self._suspend(id)
 
 
 def main() -> None:

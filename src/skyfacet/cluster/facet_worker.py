@@ -7,6 +7,7 @@ In a predict the gridders pull contributions from it.
 import logging
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -46,6 +47,9 @@ PULLS = 6
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
 
+_PROBE = np.broadcast_to(1e9, 2**18)
+"""Some 20 ms of work: longer than the turns that a scheduler gives a process which it throttles."""
+
 
 @dataclass
 class _State:
@@ -69,6 +73,13 @@ class FacetWorker(Actor[_State]):
         if state := self._jobs.get(job):
             state.facets.pop(incarnation, None)
             state.models.pop(incarnation, None)
+
+    @ray.method(concurrency_group="control")
+    def probe(self) -> float:
+        """The seconds that a fixed task takes. It is one call, which does not need the GIL."""
+        start = time.monotonic()
+        np.sin(_PROBE, out=np.empty_like(_PROBE))
+        return time.monotonic() - start
 
     # Invert
 
@@ -94,7 +105,7 @@ class FacetWorker(Actor[_State]):
                 deliveries.append(state.deliveries.get_nowait())
         return deliveries
 
-    def save(self, job: str, incarnation: Incarnation) -> tuple[Ref, NDArray[np.bool_]]:
+    def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         return _resident(self._state(job).facets, incarnation).save()
 
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Ref, Tally]:

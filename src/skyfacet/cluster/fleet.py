@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import count
 from typing import Any
 
 import ray
@@ -18,6 +19,7 @@ from ray.actor import ActorHandle
 from ray.exceptions import RayError, RayTaskError
 
 from skyfacet.cluster.actor import Actor
+from skyfacet.cluster.decisions.stragglers import Speeds
 from skyfacet.cluster.engine import NODE_LABEL
 from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.gridder import Gridder
@@ -29,6 +31,8 @@ log = logging.getLogger(__name__)
 START_SECONDS = 120.0
 SETTLE_SECONDS = 10.0
 PINGS_PER_SECOND = 200
+PINGS_PER_PROBE = 3
+DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 SILENCE = {Gridder: 8.0, FacetWorker: 15.0}
 """How long a ping may go unanswered. Losing a facet worker by mistake costs far more."""
 
@@ -69,13 +73,19 @@ class Fleet:
         clock: Clock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
         on_loss: Callable[[Worker], None],
+        on_overflow: Callable[
+            [Worker], None
+        ],  # follows a facet worker's loss, if it was to its cap
     ) -> None:
         self.gridders: set[Worker] = set()
         self.facet_workers: set[Worker] = set()
+        self.speeds = Speeds()
         self._store_url = store_url
         self._clock = clock
         self._spawn = spawn
         self._on_loss = on_loss
+        self._on_overflow = on_overflow
+        self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
         self._members: dict[Worker, _Member] = {}
         self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
         self._expected: dict[str, float] = {}  # nodes with no facet worker yet, and since when
@@ -93,13 +103,17 @@ class Fleet:
         for name in working.keys() - self._known:
             self._expected[name] = self._clock.now()
         self._known |= working.keys()
+        for each in working.values():
+            if killed := self._processes.pop((each.name, each.overflowed), None):
+                self._retire(killed, "it passed its memory cap")
+                self._on_overflow(killed)
         alive = {
             each["NodeID"]: each["Labels"].get(NODE_LABEL) for each in raylets if each["Alive"]
         }
         for raylet in self._raylets.keys() - alive.keys():
             for worker in self._raylets.pop(raylet):
-                self._expected.pop(worker.node, None)
                 self._retire(worker, "its node has left")
+                self._expected.pop(worker.node, None)
         for raylet in alive.keys() - self._raylets.keys():
             if node := working.get(alive[raylet]):
                 self._raylets[raylet] = []
@@ -144,7 +158,10 @@ class Fleet:
             return
         log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
         self.gridders.discard(worker)
+        if worker in self.facet_workers:
+            self._expected[worker.node] = self._clock.now()  # its replacement
         self.facet_workers.discard(worker)
+        self.speeds.forget(worker)
         self._on_loss(worker)
         for outcome in member.calls:
             if not outcome.done():
@@ -174,16 +191,29 @@ class Fleet:
         staff = self._raylets.get(raylet, [])
         staff.append(worker)
         try:
-            await self.call(worker, "ping", seconds=START_SECONDS)
+            pid = await self.call(worker, "ping", seconds=START_SECONDS)
             if worker in self._members:
                 (self.gridders if role is Gridder else self.facet_workers).add(worker)
             if role is FacetWorker:
                 self._expected.pop(worker.node, None)
-            while True:
+                self._processes[worker.node, pid] = worker
+            for turn in count():
                 await asyncio.sleep(max(1.0, len(self._members) / PINGS_PER_SECOND))
-                await self.call(worker, "ping", seconds=SILENCE[role])
+                if role is FacetWorker and turn % PINGS_PER_PROBE == 0:
+                    await self._probe(worker)
+                else:
+                    await self.call(worker, "ping", seconds=SILENCE[role])
         except WorkerLostError:
             staff.remove(worker)
+
+    async def _probe(self, worker: Worker) -> None:
+        while True:
+            seconds = await self.call(worker, "probe", seconds=SILENCE[FacetWorker])
+            if worker in self._members:
+                self.speeds.record(worker, seconds)
+            if not self.speeds.in_doubt(worker):
+                return
+            await asyncio.sleep(DOUBT_SECONDS)
 
 
 @cache

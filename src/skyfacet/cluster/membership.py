@@ -52,6 +52,7 @@ class Condition:
     epoch: int = 0  # that its raylet has joined
     workers: int = 0
     memory_kills: int = 0
+    overflowed: int = 0
     spent_epoch: int | None = None
     spent_fence: int | None = None
     failing: bool = False
@@ -168,6 +169,7 @@ class Membership:
             beat=beat,
             workers=condition.workers,
             memory_kills=condition.memory_kills,
+            overflowed=condition.overflowed,
             may_lead=node.may_lead,
             reaches_store=self._reaches_store(),
         )

@@ -18,6 +18,8 @@ class MemoryCaps:
         self._killed: set[int] = set()  # a large process takes a while to go
         self.workers = 0
         self.kills = 0
+        self.overflowed = 0
+        """The process id of the last facet worker that was killed."""
 
     def enforce(self, raylet: int | None) -> None:
         pids = set(children_of(raylet)) if raylet else set()
@@ -38,5 +40,7 @@ class MemoryCaps:
         process.kill()
         self._killed.add(process.pid)
         self.kills += 1
+        if role == "ray::FacetWorker":
+            self.overflowed = process.pid
         log.error("killed %s %d: it held %d bytes, capped at %d", role, process.pid, resident, cap)
         return False

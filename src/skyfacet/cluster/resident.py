@@ -42,12 +42,12 @@ class ResidentFacet:
                 self._accumulator.add(subgrids, contributions)
                 self.ledger.add(unit, tally)
 
-    def save(self) -> tuple[Ref, NDArray[np.bool_]]:
+    def save(self) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         """Write a checkpoint. Units can be applied again while the store is at work."""
         with self._changing():
             ledger, pixels = self.ledger.copy(), self._accumulator.fold().copy()
-        ref = write_checkpoint(self._store, self._job.run, self._facet, ledger, pixels)
-        return ref, ledger.units
+        copies = write_checkpoint(self._store, self._job.run, self._facet, ledger, pixels)
+        return copies, ledger.units
 
     def finish(self) -> tuple[Ref, Tally]:
         """Write the finished tile, and return it only once it has been read back intact."""

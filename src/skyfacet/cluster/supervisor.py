@@ -80,6 +80,7 @@ class Supervisor:
             epoch=self._raylet.serving or 0,
             workers=self._caps.workers,
             memory_kills=self._caps.kills,
+            overflowed=self._caps.overflowed,
             spent_epoch=self._head.spent,
             spent_fence=self._coordinator.spent,
             failing=self._coordinator.failures >= _FAILING,

@@ -16,6 +16,9 @@ from skyfacet.storage.store import Ref, Store, read, write
 _LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 64
 
+COPIES = 2
+"""Progress can never be taken back, so what it reports must outlive a damaged object."""
+
 
 @dataclass(eq=False)
 class Ledger:
@@ -49,8 +52,8 @@ class _Header:
 
 def write_checkpoint(
     store: Store, run_id: str, facet: int, ledger: Ledger, pixels: NDArray[np.float64]
-) -> Ref:
-    """One object, so that no crash can part a facet from its ledger.
+) -> tuple[Ref, ...]:
+    """Copies of one object, so that no crash can part a facet from its ledger.
 
     It holds the length of a JSON header, the header, and little-endian float64 [y, x].
     """
@@ -58,9 +61,9 @@ def write_checkpoint(
     rows, columns = pixels.shape
     header = encode(_Header((rows, columns), len(ledger.units), bitmap, ledger.tally))
     header += b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
-    key = f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}"
+    keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
     body = np.ascontiguousarray(pixels, "<f8").data.cast("B")
-    return write(store, key, _LENGTH.pack(len(header)), header, body)
+    return tuple(write(store, key, _LENGTH.pack(len(header)), header, body) for key in keys)
 
 
 def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:

@@ -71,22 +71,27 @@ class FencedRun:
 
         rivals = {checkpoint, self.run.checkpoints.get(facet, checkpoint)}
         self._commit(change)
-        return [each.ref for each in rivals - {self.run.checkpoints[facet]}]
+        named = self.run.checkpoints[facet].copies
+        return [ref for each in rivals for ref in each.copies if ref not in named]
 
     def delete(self, superseded: Iterable[Ref]) -> None:
         for ref in superseded:
             self._runs.store.delete(ref.key)
 
-    def discard_checkpoint(self, damaged: Ref) -> None:
-        """Stop naming a checkpoint that cannot be read, and tell the user."""
-        warning = f"The store has damaged the checkpoint {damaged.key}, so its work is redone."
+    def discard_copy(self, facet: int, damaged: Ref) -> None:
+        """Stop naming a copy of a checkpoint that cannot be read, and tell the user."""
 
         def change(run: Run) -> Run:
-            sound = {facet: each for facet, each in run.checkpoints.items() if each.ref != damaged}
-            if sound == run.checkpoints:
+            checkpoints = dict(run.checkpoints)
+            named = checkpoints.pop(facet, None)
+            if named is None or damaged not in named.copies:
                 return run
+            if others := tuple(ref for ref in named.copies if ref != damaged):
+                checkpoints[facet] = replace(named, copies=others)
+            remedy = "its other copy is used" if others else "its work is redone"
+            warning = f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
             warnings = (*run.warnings, warning)[-MOST_WARNINGS:]
-            return replace(run, checkpoints=sound, warnings=warnings)
+            return replace(run, checkpoints=checkpoints, warnings=warnings)
 
         self._commit(change)
 

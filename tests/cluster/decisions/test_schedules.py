@@ -137,7 +137,7 @@ class TestInvert:
         schedule.evict(zombie)
         schedule.delivered(B, Delivery(offer, list(offer.facets)), 0.0)
         assert taken(schedule, Finish) == [Finish(schedule.facets.current[3])]
-        assert schedule.checkpoint(zombie, REF, np.ones(1, bool)) is None
+        assert schedule.checkpoint(zombie, (REF,), np.ones(1, bool)) is None
         schedule.finished(zombie, REF, Tally())
         assert not schedule.tiles
 
@@ -150,9 +150,20 @@ class TestInvert:
             schedule.tick(now)
             for action in taken(schedule, Save):
                 assert times.setdefault(action.incarnation.facet, now) == now
-                schedule.checkpoint(action.incarnation, REF, np.arange(20) < 1)
+                schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
                 schedule.saved(action.incarnation, now)
         assert times == {0: 30, 1: 40, 2: 50, 3: 60}
+
+    def test_slow_checkpoints_leave_most_of_the_time_to_the_stream(self) -> None:
+        schedule, begun = inverting(100, checkpoint_seconds=1), []
+        for now in range(1, 62, 5):  # each save takes one round
+            for action in taken(schedule, Save):
+                schedule.saved(action.incarnation, now)
+                begun += [action.incarnation.facet] * (action.incarnation.host == A)
+            grid(schedule, G1)
+            deliver(schedule, A, B)
+            schedule.tick(now)
+        assert begun == [0, 1, 0, 1]
 
     def test_a_straggling_unit_is_gridded_again_and_the_loser_called_off(self) -> None:
         schedule = inverting(units=2)
@@ -198,6 +209,43 @@ class TestInvert:
         assert not schedule.facets.homeless
         schedule.tick(20.0)  # no checkpoint came, and by now a replay is cheaper
         assert {action.incarnation.facet for action in taken(schedule, Drop)} == moved
+
+
+class TestMoving:
+    C, D = (Worker(name, name, 4 * GIB) for name in "cd")
+
+    @pytest.mark.parametrize(("joined", "moved"), [([], set()), ([C], set()), ([C, D], {1, 3})])
+    def test_facets_spread_to_new_workers_if_the_busiest_gains(self, joined, moved) -> None:
+        schedule = predicting(4)
+        schedule.rebalance([], {A, B, *joined}, 10.0)
+        assert schedule.facets.homeless == moved
+
+    def test_a_facet_is_saved_before_it_makes_way(self) -> None:
+        schedule = inverting()
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        schedule.rebalance([], {A, B, self.C, self.D}, 10.0)
+        assert not schedule.facets.homeless
+        for action in taken(schedule, Save):
+            schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
+            schedule.saved(action.incarnation, 11.0)
+        assert schedule.facets.homeless == {1, 3}
+
+    def test_facets_stay_if_the_new_workers_have_no_room(self) -> None:
+        schedule = predicting(4)
+        schedule.rebalance([], {A, B, *(w._replace(memory=1) for w in (self.C, self.D))}, 10.0)
+        assert not schedule.facets.homeless
+
+    def test_a_sluggish_worker_is_relieved_and_not_soon_used_again(self) -> None:
+        schedule = predicting(4)
+        schedule.relieve_straggler([], {A, B}, 2, 0.0, sluggish={B})
+        schedule.place({A: [2, 3]})
+        for facet in (2, 3):
+            schedule.loaded(schedule.facets.current[facet])
+        schedule.rebalance([], {A, B}, 100.0)
+        assert not schedule.facets.homeless
+        schedule.rebalance([], {A, B}, 130.0)
+        assert schedule.facets.homeless == {2, 3}
 
 
 class TestFailingUnits:

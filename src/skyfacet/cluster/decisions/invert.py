@@ -18,6 +18,10 @@ from skyfacet.planning import Plan
 from skyfacet.storage.records import Checkpoint
 from skyfacet.storage.store import Ref
 
+REST = 2.0
+"""After a checkpoint, its worker begins no other for this many times as long as that one took.
+A facet takes no units while it is folded, so a short interval could otherwise stop the stream."""
+
 
 @dataclass(frozen=True)
 class Collect:
@@ -57,7 +61,6 @@ class InvertSchedule(Schedule):
         self._has[:, list(checkpointed)] = True
         self._lacking = facet_count - self._has.sum(axis=1)  # [unit]: how many facets lack it
         self._units_in = [0] * facet_count
-        self._share_in = [0.0] * facet_count
         self._shares = plan.costs / plan.costs.sum()
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
@@ -67,8 +70,10 @@ class InvertSchedule(Schedule):
         self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
         self._saved_at = [now] * facet_count
         self._units_saved = [0] * facet_count
-        self._saving: set[Incarnation] = set()
+        self._saving: dict[Incarnation, float] = {}  # since when
+        self._resting: dict[Worker, float] = {}  # until when
         self._leaving: dict[Incarnation, float] = {}  # with the time when we stop waiting
+        self._moved: set[int] = set()  # away by our choice, and not by a fault
         self._last_tick = now
         self._enqueue(np.flatnonzero(self._lacking).tolist())
 
@@ -78,7 +83,8 @@ class InvertSchedule(Schedule):
 
     @property
     def streamed(self) -> float:
-        return sum(self._share_in) / len(self._share_in)
+        """Only units that are in every facet count, since the rest must be gridded again."""
+        return float(self._shares[self._lacking == 0].sum())
 
     @property
     def done(self) -> bool:
@@ -144,7 +150,6 @@ class InvertSchedule(Schedule):
             self._has[unit, facet] = True
             self._lacking[unit] -= 1
             self._units_in[facet] += 1
-            self._share_in[facet] += float(self._shares[unit])
             self._finish_if_whole(incarnation)
 
     def _settle(self, gridding: _Gridding) -> None:
@@ -165,11 +170,12 @@ class InvertSchedule(Schedule):
             return
         facet = incarnation.facet
         self.facets.away.remove(facet)
+        self.counts["facets_restored"] += bool(ledger.any()) and facet not in self._moved
+        self._moved.discard(facet)
         forgotten = np.flatnonzero(self._has[:, facet] & ~ledger)
         self._lacking += self._has[:, facet].astype(int) - ledger
         self._has[:, facet] = ledger
         self._units_in[facet] = self._units_saved[facet] = int(ledger.sum())
-        self._share_in[facet] = float(self._shares[ledger].sum())
         self._enqueue(forgotten.tolist())
         for gridding in list(self._griddings.values()):
             gridding.awaited.discard(facet)
@@ -177,22 +183,22 @@ class InvertSchedule(Schedule):
         self._finish_if_whole(incarnation)
 
     def checkpoint(
-        self, incarnation: Incarnation, ref: Ref, ledger: NDArray[np.bool_]
+        self, incarnation: Incarnation, copies: tuple[Ref, ...], ledger: NDArray[np.bool_]
     ) -> Checkpoint | None:
-        """What to commit for an object that a facet has saved; None if it comes from a zombie."""
+        """What to commit for what a facet has saved; None if it comes from a zombie."""
         if not self.facets.is_current(incarnation):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
         del self._facet_failures[incarnation.facet]  # it has got further, so they were passing
-        return Checkpoint(ref, int(ledger.sum()), float(self._shares[ledger].sum()))
+        return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
 
     def saved(self, incarnation: Incarnation, now: float) -> None:
         """A `Save` is over, whether or not it led to a commit."""
-        self._saving.discard(incarnation)
+        self._resting[incarnation.host] = now + REST * (now - self._saving.pop(incarnation))
         facet = incarnation.facet
         self._saved_at[facet], self._save_due[facet] = now, now + self._interval
         if incarnation in self._leaving:
-            self._leave(incarnation)
+            self._leave(incarnation, now)
 
     def finished(self, incarnation: Incarnation, tile: Ref, tally: Tally) -> None:
         """The facet's tile is durable, so from now on its worker may die at no cost."""
@@ -213,24 +219,25 @@ class InvertSchedule(Schedule):
     def _is_unsaved(self, facet: int) -> bool:
         return self._units_in[facet] > self._units_saved[facet]
 
-    def move(self, host: Worker, now: float) -> None:
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
         """Wait for a fresh checkpoint, but no longer than it would take to replay instead."""
-        self._shun(host, now)
-        for incarnation in self.facets.on(host):
+        for incarnation in incarnations:
             if not self._is_whole(incarnation.facet):
+                self.counts["facets_moved"] += 1
+                self._moved.add(incarnation.facet)
                 self.facets.away.add(incarnation.facet)
                 self._leaving[incarnation] = now + (now - self._saved_at[incarnation.facet])
-                self._leave(incarnation)
+                self._leave(incarnation, now)
 
-    def _leave(self, incarnation: Incarnation) -> None:
+    def _leave(self, incarnation: Incarnation, now: float) -> None:
         if not (self.facets.is_current(incarnation) and self._is_unsaved(incarnation.facet)):
             del self._leaving[incarnation]
             self.evict(incarnation)
         elif incarnation not in self._saving:
-            self._save(incarnation)
+            self._save(incarnation, now)
 
-    def _save(self, incarnation: Incarnation) -> None:
-        self._saving.add(incarnation)
+    def _save(self, incarnation: Incarnation, now: float) -> None:
+        self._saving[incarnation] = now
         self.actions.append(Save(incarnation))
 
     def tick(self, now: float) -> None:
@@ -243,13 +250,14 @@ class InvertSchedule(Schedule):
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
             del self._leaving[incarnation]
             self.evict(incarnation)
-        occupied = {incarnation.host for incarnation in self._saving}
+        self._resting = {host: until for host, until in self._resting.items() if now < until}
+        occupied = {incarnation.host for incarnation in self._saving} | self._resting.keys()
         for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
             incarnation = self.facets.current[facet]
             wanted = self._is_unsaved(facet) and not self._is_whole(facet)
             if wanted and now >= self._due(facet) and incarnation.host not in occupied:
                 occupied.add(incarnation.host)
-                self._save(incarnation)
+                self._save(incarnation, now)
 
     def _due(self, facet: int) -> float:
         return self._save_due[facet]

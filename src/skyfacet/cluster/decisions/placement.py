@@ -23,6 +23,7 @@ class Demand:
     homeless: Sequence[int]  # facets that need a place, in order
     held: Mapping[Worker, int]  # how many of its facets each worker has already
     shunned: Collection[Worker] = ()  # found slow or cut off
+    alone: bool = False  # it is suspected of using more memory than it states
 
     def housed(self, homes: Homes) -> "Demand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
@@ -82,7 +83,8 @@ def admit(
         if not demand.homeless:
             continue
         others = [other for name, other in demands.items() if name != run and other.held]
-        if not demand.held and len(others) >= MOST_RUNS:
+        exclusive = others and any(each.alone for each in (demand, *others))
+        if not demand.held and (exclusive or len(others) >= MOST_RUNS):
             break
         if found := place(demand, others, workers):
             homes[run] = found

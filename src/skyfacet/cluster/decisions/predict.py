@@ -94,7 +94,7 @@ class PredictSchedule(Schedule):
         if self.facets.is_current(incarnation):
             self.facets.away.remove(incarnation.facet)
 
-    def move(self, host: Worker, now: float) -> None:
-        self._shun(host, now)
-        for incarnation in self.facets.on(host):
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        for incarnation in incarnations:
+            self.counts["facets_moved"] += 1
             self.evict(incarnation)

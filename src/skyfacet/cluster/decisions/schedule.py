@@ -22,8 +22,11 @@ OVERDUE = 3.0
 """A unit is given to a second gridder once it has taken this many times what was expected."""
 
 FACET_FAILURES = 4
-SHUN_SECONDS = 120.0
+SHUN_SECONDS = 120.0  # doubled each time
 STORE_PAUSE = 1.0
+REBALANCE_SECONDS = 5.0
+NEARLY_STREAMED = 0.9
+"""From this share on, a move that is only a precaution costs more than it saves."""
 
 
 @dataclass(frozen=True)
@@ -71,6 +74,8 @@ class Schedule(ABC):
         self.running: dict[int, Attempt] = {}
         self.held: Counter[Worker] = Counter()
         """Bytes of each gridder's outbox that are filled or promised."""
+        self.lost_hosts: set[Worker] = set()
+        """Facet workers that died with some of our facets."""
         self.counts: Counter[str] = Counter()
         self.first_begun: float | None = None
         self.last_succeeded: float | None = None
@@ -83,6 +88,8 @@ class Schedule(ABC):
         self._by_unit: dict[int, list[Attempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
         self._shunned: dict[Worker, float] = {}
+        self._offences: Counter[Worker] = Counter()
+        self._rebalance_due = now + REBALANCE_SECONDS
         self._facet_failures: Counter[int] = Counter()
 
     @property
@@ -100,8 +107,8 @@ class Schedule(ABC):
         """Whether the unit must be computed (again), were no attempt under way."""
 
     @abstractmethod
-    def move(self, host: Worker, now: float) -> None:
-        """Take the facets off a worker that is alive, but slow or cut off."""
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        """Take these facets off workers that are alive, to be placed again."""
 
     # Handing out units
 
@@ -201,13 +208,10 @@ class Schedule(ABC):
 
     # Keeping facets resident
 
-    def demand(self, now: float, leaving: Worker | None = None) -> Demand:
-        """What the run needs now, or would need if one worker gave up its facets."""
-        held = self.facets.counts()
-        homeless = set(self.facets.homeless)
-        if leaving:
-            homeless |= {incarnation.facet for incarnation in self.facets.on(leaving)}
-            del held[leaving]
+    def demand(self, now: float, leaving: Collection[Incarnation] = ()) -> Demand:
+        """What the run needs now, or would need if these facets gave up their places."""
+        held = self.facets.counts() - Counter(incarnation.host for incarnation in leaving)
+        homeless = self.facets.homeless | {incarnation.facet for incarnation in leaving}
         shunned = {host for host, until in self._shunned.items() if now < until}
         plan = self.plan
         return Demand(plan.facet_bytes, plan.overhead_bytes, sorted(homeless), held, shunned)
@@ -217,20 +221,38 @@ class Schedule(ABC):
             self.actions.extend(Load(self.facets.place(facet, host)) for facet in facets)
 
     def relieve_straggler(
-        self, others: Collection[Demand], workers: set[Worker], gridders: int, now: float
+        self,
+        others: Collection[Demand],
+        workers: set[Worker],
+        gridders: int,
+        now: float,
+        sluggish: Collection[Worker] = (),
     ) -> None:
         """Move the facets of a worker that is slow or cut off, if the rest have room for them."""
-        hosts = list(self.facets.by_host())
-        for host in (*self.cuts.cut_off(gridders, now), self.pace.laggard(hosts, gridders, now)):
+        hosts = self.facets.by_host()
+        laggard = self.pace.laggard(list(hosts), gridders, now)
+        foreseen = sluggish if sluggish and self.streamed < NEARLY_STREAMED else ()
+        for host in (*self.cuts.cut_off(gridders, now), laggard, *foreseen):
             if host and host in hosts and not self.facets.away:
-                demand = self.demand(now, leaving=host)
-                if place(demand, others, workers - {host, *demand.shunned}):
-                    self.move(host, now)
+                demand = self.demand(now, hosts[host])
+                if place(demand, others, workers - {host, *demand.shunned, *sluggish}):
+                    self._shunned[host] = now + SHUN_SECONDS * 2 ** self._offences[host]
+                    self._offences[host] += 1
+                    self.cuts.forget(host)
+                    self.move(hosts[host], now)
 
-    def _shun(self, host: Worker, now: float) -> None:
-        self._shunned[host] = now + SHUN_SECONDS
-        self.cuts.forget(host)
-        self.counts["facets_moved"] += len(self.facets.on(host))
+    def rebalance(self, others: Collection[Demand], workers: set[Worker], now: float) -> None:
+        """Spread crowded facets over workers that have come since, if the busiest gains by it."""
+        if self.facets.away or now < self._rebalance_due or self.streamed >= NEARLY_STREAMED:
+            return
+        self._rebalance_due = now + REBALANCE_SECONDS
+        usable, hosts = workers - set(self.demand(now).shunned), self.facets.by_host().values()
+        fair = math.ceil(len(self.facets.current) / max(len(usable), 1))
+        surplus = [incarnation for facets in hosts for incarnation in facets[fair:]]
+        demand = self.demand(now, surplus)
+        homes = place(demand, others, usable)
+        if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
+            self.move(surplus, now)
 
     def evict(self, incarnation: Incarnation) -> None:
         """Give up a facet's memory. It is placed again, and loaded from what is durable."""
@@ -250,6 +272,7 @@ class Schedule(ABC):
         for attempt in list(self.attempts_on(worker)):
             self.failed(attempt, "Its gridder dies, perhaps for lack of memory.", now, died=True)
         for incarnation in self.facets.on(worker):
+            self.lost_hosts.add(worker)
             self.evict(incarnation)
         self.cuts.forget(worker)
         self._by_gridder.pop(worker, None)

@@ -8,6 +8,40 @@ from skyfacet.cluster.messages import Worker
 STARVED_SHARE = 0.25
 SLOWER = 3.0
 FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
+SLUGGISH, PROBES, PEERS = 4.0, 3, 3
+"""Sluggish is this many times the median, in so many probes in a row, among so many others."""
+
+
+class Speeds:
+    """How long each facet worker takes over one small, fixed task.
+
+    This finds a slow worker before it is given facets, and before it holds anyone up: one that
+    just keeps pace with the stream would still take many times as long to finish.
+    """
+
+    def __init__(self) -> None:
+        self._seconds: dict[Worker, float] = {}
+        self._slow_in_a_row: Counter[Worker] = Counter()
+
+    @property
+    def sluggish(self) -> set[Worker]:
+        return {worker for worker, count in self._slow_in_a_row.items() if count >= PROBES}
+
+    def in_doubt(self, worker: Worker) -> bool:
+        """Whether another probe is wanted soon."""
+        return 0 < self._slow_in_a_row[worker] < PROBES
+
+    def record(self, worker: Worker, seconds: float) -> None:
+        others = [last for each, last in self._seconds.items() if each != worker]
+        self._seconds[worker] = seconds
+        if len(others) >= PEERS and seconds > SLUGGISH * median(others):
+            self._slow_in_a_row[worker] += 1
+        else:
+            del self._slow_in_a_row[worker]
+
+    def forget(self, worker: Worker) -> None:
+        self._seconds.pop(worker, None)
+        del self._slow_in_a_row[worker]
 
 
 class Pace:

@@ -122,6 +122,10 @@ class Pass(ABC, Generic[S]):
     def streaming(self) -> bool:
         return not self._outcome.done()
 
+    @property
+    def progress(self) -> float:
+        return self._fenced.run.progress
+
     def begin(self, unit: int, gridder: Worker) -> None:
         self._spawn(self._attempt(self.schedule.begin(unit, gridder, self._now())))
 

@@ -11,7 +11,8 @@ from skyfacet.cluster.passes.base import CONTROL_SECONDS, Context, FacetError, P
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.storage.commits import FencedRun
-from skyfacet.storage.records import Checkpoint, Manifest, StoredImage
+from skyfacet.storage.records import Manifest, StoredImage
+from skyfacet.storage.store import Ref
 
 
 class InvertPass(Pass[InvertSchedule]):
@@ -61,27 +62,26 @@ class InvertPass(Pass[InvertSchedule]):
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
-        try:
-            await self._restore(incarnation, checkpoint)
-        except FacetError as error:
-            if not (checkpoint and isinstance(error.__cause__, DamagedError)):
-                raise
+        for copy in checkpoint.copies if checkpoint else ():
+            try:
+                return await self._restore(incarnation, copy)
+            except FacetError as error:
+                if not isinstance(error.__cause__, DamagedError):
+                    raise
             async with self._committing:
-                await persist(self._fenced.discard_checkpoint, checkpoint.ref)
-            await self._restore(incarnation, None)
+                await persist(self._fenced.discard_copy, incarnation.facet, copy)
+        return await self._restore(incarnation, None)
 
-    async def _restore(self, incarnation: Incarnation, checkpoint: Checkpoint | None) -> None:
-        ref = checkpoint.ref if checkpoint else None
-        ledger = await self._call_host(incarnation, "restore", self.job, incarnation, ref)
-        self.schedule.counts["facets_restored"] += bool(checkpoint)
+    async def _restore(self, incarnation: Incarnation, checkpoint: Ref | None) -> None:
+        ledger = await self._call_host(incarnation, "restore", self.job, incarnation, checkpoint)
         self.schedule.loaded(incarnation, ledger)
 
     async def _save(self, incarnation: Incarnation) -> None:
-        """Write the object, name it, and only then delete the one that it replaces."""
-        ref, ledger = await self._call_host(incarnation, "save", self.job.id, incarnation)
-        garbage = [ref]
+        """Write the copies, name them, and only then delete those that they replace."""
+        copies, ledger = await self._call_host(incarnation, "save", self.job.id, incarnation)
+        garbage = copies
         async with self._committing:
-            if checkpoint := self.schedule.checkpoint(incarnation, ref, ledger):
+            if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
                 facet, count = incarnation.facet, self.job.layout.facet_count
                 garbage = await persist(self._fenced.name_checkpoint, facet, checkpoint, count)
                 self.schedule.counts["checkpoints"] += 1

@@ -1,0 +1,28 @@
+"""Finding the run whose facets do not fit where its plan says that they do.
+
+A supervisor reports which facet worker it has killed for passing its cap, so no other death counts
+here. If several runs shared that worker, any may be to blame. So each then has the cluster to
+itself until it has saved more work, and only what happens while it is alone is held against it.
+"""
+
+from collections.abc import Mapping
+
+OVERFLOWS = 3
+
+
+class Overflows:
+    def __init__(self) -> None:
+        self._strikes: dict[str, tuple[float, int]] = {}  # by run: its progress, and how many
+
+    def is_suspect(self, run: str, progress: float) -> bool:
+        return run in self._strikes and self._strikes[run][0] >= progress
+
+    def record(self, tenants: Mapping[str, float]) -> str | None:
+        """Takes the progress of each run that the worker served. Returns one that must fail."""
+        for run, progress in tenants.items():
+            before = self._strikes[run][1] if self.is_suspect(run, progress) else 0
+            self._strikes[run] = progress, before + (len(tenants) == 1)
+        return next((run for run in tenants if self._strikes[run][1] >= OVERFLOWS), None)
+
+    def forget(self, run: str) -> None:
+        self._strikes.pop(run, None)
