@@ -1,0 +1,200 @@
+"""Forty users offer a local cluster ten times what it can do. Exits with 1 if it does not cope.
+
+Capacity is first measured with a short queue of runs. Then all users ingest an observation at
+once, each with several uploads under way, while they submit runs at ten times that capacity in
+all. A refused upload is sent again when the service says; a refused run is given up. Every run
+that was accepted must complete with the right answer, and no process may pass its budget.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import sys
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+
+import httpx
+import psutil
+
+from benchmarks import setting
+from benchmarks.checks import PROMISED_ERROR, PredictCheck, WholeCheck, dense_model, generated
+from benchmarks.cycle import MIB, Cycle
+from skyfacet.client import Client, RunOptions, RunStatus
+from skyfacet.client.models import Model, upload_model
+from skyfacet.client.parallel import in_threads
+from skyfacet.errors import UnavailableError
+from skyfacet.schemas import NewObservation, SimulationRecipe
+from skyfacet.service.limits import Limits
+from tests.support.clusters import ROLES, LocalCluster
+
+UPLOADS = 8  # of each user, at once
+PREDICT_SHARE = 0.2
+CALIBRATION_RUNS = 16
+LIGHT_BYTES = 300 * MIB
+"""For a process that holds no data, and for an API process before it holds any."""
+
+
+class Answers(httpx.HTTPTransport):
+    """Notes every refusal, below the client's retries."""
+
+    def __init__(self) -> None:
+        super().__init__(limits=httpx.Limits(max_connections=None))
+        self.seen: list[str] = []
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        response = super().handle_request(request)
+        if response.status_code >= 400:
+            advice = "with" if "Retry-After" in response.headers else "WITHOUT"
+            what = request.url.path.split("/")[1]
+            self.seen.append(f"{response.status_code} {advice} Retry-After for {what}")
+        return response
+
+
+class Crowd:
+    """All users send the same data under their own names, so one reference checks every run."""
+
+    def __init__(self, cluster: LocalCluster, client: Client, recipe: SimulationRecipe) -> None:
+        self.answers = Answers()
+        self.offered = itertools.count()
+        self._home, self._client = cluster.home, client
+        self._cycle = cycle = Cycle(client, recipe, RunOptions())
+        self._chunks = list(generated(cycle.simulation))
+        pixels, self._image = dense_model(recipe), cycle.simulation.image
+        model = Model.from_array(pixels, self._image.pixel)
+        self._model = upload_model(client, model, cycle.simulation.pointing, None)
+        self._image_check = WholeCheck(recipe)
+        self._predict_check = PredictCheck(recipe, pixels, every_chunk=True)
+        self._ingest(client, "common")
+
+    def capacity(self) -> float:
+        """Runs/s, with enough under way to keep every core busy."""
+
+        def run(number: int) -> None:
+            self._client.wait(self._submit(self._client, "common", number / CALIBRATION_RUNS))
+
+        run(CALIBRATION_RUNS)
+        began = time.monotonic()
+        list(in_threads(run, range(CALIBRATION_RUNS), 8))
+        return CALIBRATION_RUNS / (time.monotonic() - began)
+
+    def user(self, rate: float, seconds: float, name: str) -> list[str]:
+        """Returns the runs that were acknowledged. The last reads what this user ingested."""
+        connect = partial(Client, home=self._home, owner=name, transport=self.answers)
+        patient, hasty, runs = connect(patience=600), connect(patience=0), []
+        with ThreadPoolExecutor(1) as background:
+            ingest = background.submit(self._ingest, patient, name)
+            due = began = time.monotonic()
+            while (due := due + random.expovariate(rate)) < began + seconds:
+                time.sleep(max(due - time.monotonic(), 0))
+                next(self.offered)
+                with suppress(UnavailableError):
+                    runs.append(self._submit(hasty, "common", random.random()))
+            ingest.result()
+        return [*runs, self._submit(patient, name, 1)]
+
+    def error(self, run: RunStatus) -> float:
+        cycle = self._cycle
+        if run.kind == "predict":
+            return self._predict_check.error(partial(cycle.predicted, run))
+        return self._image_check.error(cycle.image(run))
+
+    def _ingest(self, client: Client, name: str) -> None:
+        pointing = self._cycle.simulation.pointing
+        opened = client.open(name, NewObservation(owner=name, pointing=pointing, fingerprint=name))
+        numbered = enumerate(self._chunks)
+        list(in_threads(lambda each: client.put_chunk(opened, *each), numbered, UPLOADS))
+        client.seal(opened, len(self._chunks))
+
+    def _submit(self, client: Client, name: str, draw: float) -> str:
+        if draw < PREDICT_SHARE:
+            return client.predict(name, self._model).id
+        return client.invert(name, self._image).id
+
+
+@contextmanager
+def peak_memory(cluster: LocalCluster) -> Iterator[Counter[str]]:
+    """The most that any process of each role held. Raises if one of them ends."""
+    watched = [("supervisor", cluster.supervisor(node)) for node in cluster.nodes()]
+    for node, role in itertools.product(cluster.nodes(), ROLES):
+        watched += [(role, process) for process in cluster.processes(node, role)]
+    peaks, over = Counter[str](), threading.Event()
+
+    def watch() -> None:
+        while not over.wait(0.1):
+            for role, process in watched:
+                try:
+                    peaks[role] = max(peaks[role], process.memory_info().rss)
+                except psutil.NoSuchProcess:
+                    raise SystemExit(f"A process was lost under the load: {role}.") from None
+
+    with ThreadPoolExecutor(1) as pool:
+        watching = pool.submit(watch)
+        try:
+            yield peaks
+        finally:
+            over.set()
+    watching.result()
+
+
+def budgets(cluster: LocalCluster) -> dict[str, int]:
+    node, limits = next(iter(cluster.nodes().values())), Limits()
+    return dict.fromkeys([*ROLES, "supervisor"], LIGHT_BYTES) | {
+        "api": LIGHT_BYTES + limits.upload_bytes + limits.download_bytes,
+        "gridder": node.gridder_memory,
+        "facet_worker": node.facet_memory,
+    }
+
+
+def overload(
+    cluster: LocalCluster, recipe: SimulationRecipe, users: int, times: float, seconds: float
+) -> Iterator[str]:
+    """Prints the figures, and yields what went wrong."""
+    cluster.await_engine(cluster.nodes())
+    with Client(home=cluster.home) as client, peak_memory(cluster) as peaks:
+        crowd = Crowd(cluster, client, recipe)
+        capacity, began = crowd.capacity(), time.monotonic()
+        user = partial(crowd.user, times * capacity / users, seconds)
+        accepted = list(in_threads(user, (f"user{number}" for number in range(users)), users))
+        acknowledged = set(itertools.chain(*accepted))
+        # A submission that timed out may have been accepted too, so the service is asked.
+        runs = [client.wait(run.id) for run in client.runs()]
+        drained = time.monotonic() - began
+        error = max(in_threads(crowd.error, runs, 8))
+    print(f"capacity {capacity:.2g} runs/s; {next(crowd.offered)} offered in {seconds:g} s")
+    print(f"{len(acknowledged)} accepted, all complete after {drained:.0f} s, error {error:.0e}")
+    for answer, count in Counter(crowd.answers.seen).items():
+        print(f"{count} answers of {answer}")
+        if not answer.startswith(("429 with ", "503 with ")):
+            yield f"Users were answered {answer}."
+    for role, budget in budgets(cluster).items():
+        print(f"{role}: peak {peaks[role] / MIB:.0f} MiB of {budget / MIB:.0f}")
+        if peaks[role] > budget:
+            yield f"The {role} passed its budget."
+    if dropped := acknowledged - {run.id for run in runs}:
+        yield f"Accepted runs were dropped: {dropped}."
+    if not error <= PROMISED_ERROR:
+        yield "An answer is wrong."
+
+
+def main(arguments: argparse.Namespace) -> None:
+    for recipe in setting.recipes(arguments):
+        with setting.scratch(arguments) as home, setting.local_service(arguments, home):
+            load = arguments.users, arguments.times, arguments.seconds
+            problems = list(overload(LocalCluster(home), recipe, *load))
+        print(f"load average {os.getloadavg()[0]:.0f}", flush=True)
+        if problems:
+            sys.exit("\n".join(problems))
+
+
+if __name__ == "__main__":
+    parser = setting.parser(__doc__)
+    parser.add_argument("--users", type=int, default=40)
+    parser.add_argument("--times", type=float, default=10, help="the capacity")
+    parser.add_argument("--seconds", type=float, default=60)
+    main(parser.parse_args())
