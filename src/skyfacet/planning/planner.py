@@ -28,7 +28,8 @@ _VAST = 200_000
 
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
-_IMAGE_SHARE = 0.16
+_IMAGE_SHARE = 0.12
+_MOST_SCRATCH = 320 * MIB  # larger towers gain less from their margins than they lose in cache
 
 
 def make_plan(
@@ -171,9 +172,7 @@ class _Search:
         widest, trial = _widest(self._chunks, 64), units.thinned(300)
 
         def rank(layout: Layout) -> tuple[float, float]:
-            lone_chunk = memory.image_bytes(layout, widest).max() / (
-                1.5 * _IMAGE_SHARE * self._room
-            )
+            lone_chunk = memory.image_bytes(layout, widest).max() / (2 * _IMAGE_SHARE * self._room)
             seconds = costs.tower_seconds(layout, trial).mean() * len(units)
             seconds += costs.sample_seconds(layout, units).sum()
             seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
@@ -184,7 +183,7 @@ class _Search:
         return seconds, best
 
     def _tower_excess(self, layout: Layout) -> float:
-        return memory.tower_bytes(layout) / (_TOWER_SHARE * self._room)
+        return memory.tower_bytes(layout) / min(_TOWER_SHARE * self._room, _MOST_SCRATCH)
 
     def _cutter(self, layout: Layout) -> Cutter:
         # Units must leave room for the images of the largest chunk, which cannot be divided.
