@@ -15,6 +15,7 @@ from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, side_of, wit
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.sheaves import Sheaves
 from skyfacet.planning.units import Cutter, Partition
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
@@ -41,9 +42,13 @@ def make_plan(
     """The plan for a pass, in either direction, over chunks with these footprints."""
     if not len(footprints):
         raise BadInputError("There are no visibilities: give at least one chunk.")
-    plan = _nearest_fit(image, footprints, resources, options)
+    sheaves = Sheaves.tie(footprints)
+    plan = _nearest_fit(image, sheaves.footprints, resources, options)
     if _excess(plan, resources) <= 1:
-        return plan
+        units = sheaves.untie(Partition(plan.chunks, np.diff(plan.edges)))
+        return replace(
+            plan, chunks=units.order, edges=units.edges, visibilities=_visibilities(footprints)
+        )
     # A plan grows with the room that it has, so find caps that the next plan really fits.
     enough = resources
     while _excess(plan, enough) > 1:
@@ -52,7 +57,7 @@ def make_plan(
             gridder_memory=_cap_for(plan.gridder_bytes, enough.gridder_memory),
             facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
         )
-        plan = _nearest_fit(image, footprints, enough, options)
+        plan = _nearest_fit(image, sheaves.footprints, enough, options)
     raise _too_large(image, resources, enough)
 
 
@@ -84,10 +89,9 @@ def _plan_on(
     whole = Partition.whole(len(footprints))
     units = search(SUPPORTS[-1]).rough_units(whole)
     _, layout = min((search(support).best(units) for support in SUPPORTS), key=itemgetter(0))
-    visibilities = int(np.dot(footprints["rows"].astype(np.int64), footprints["channels"]))
     # Cutting a vast table takes too long to do twice.
     start = units if len(footprints) > _VAST else whole
-    return search(layout.support).plan(layout, start, visibilities)
+    return search(layout.support).plan(layout, start, _visibilities(footprints))
 
 
 class _Search:
@@ -212,6 +216,10 @@ class _Search:
         visits = float((last - first + 1).sum())
         missed = 1 - slots / wanted
         return slots, min(visits, layout.plane_count + missed * visits)
+
+
+def _visibilities(footprints: NDArray[np.void]) -> int:
+    return int(np.multiply(footprints["rows"], footprints["channels"], dtype=np.int64).sum())
 
 
 def _widest(boxes: Boxes, count: int) -> Boxes:
