@@ -49,9 +49,7 @@ def master(
 @app.command()
 def volume(directory: Path, address: str, masters: Masters, most_volumes: int = 0) -> None:
     """Keep objects. By default it makes as many volumes as its disk has room for."""
-    if any(directory.glob("*.dat")):
-        # Only the data files are synced, so a power cut may have left their indices short.
-        subprocess.run([WEED, "fix", directory], check=True)
+    _recover(directory)
     # Without this, servers refuse to copy volumes from a loopback address.
     on_loopback = ["-volume.allowUntrustedRemoteEndpoints"] if address.startswith("127.") else []
     _become(
@@ -149,6 +147,17 @@ def _volumes_behind(masters: str) -> set[int]:
     report = _shell(masters, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock")
     trouble = r"volume (\d+).*(?:under replicated|divergence|not resurrecting|missed [1-9])"
     return set(map(int, re.findall(trouble, report)))
+
+
+def _recover(directory: Path) -> None:
+    """A put syncs only its volume's data file, so a power cut may have damaged everything else."""
+    for data in directory.glob("*.dat"):
+        if data.stat().st_size == 0:  # made, but never written to
+            for file in directory.glob(f"{data.stem}.*"):
+                file.unlink()
+    if any(directory.glob("*.dat")):
+        # Rebuilds the indices. An error is a torn end, past all that was acknowledged.
+        subprocess.run([WEED, "fix", "-ignoreError", directory], check=True)
 
 
 @patiently
