@@ -23,9 +23,11 @@ single run on a busy machine: trust them to about 15%.
 | 119 | 2 | 4.48 | 0.11 | 0.13 | 4.72 | 46 | 1.1 |
 | 238 | 1 | 6.71 | 0.10 | 0.06 | 6.87 | 38 | 1.4 |
 
+A second run, on a busier machine, gave totals of 6.73, 6.12, 5.01, 4.78, 4.92, 4.53 and 6.98.
+
 The images agree to 1e-8, so thickness does not touch the accuracy.
 
-- Both extremes take nearly twice the best time, and the minimum is broad: 30 to 80 slabs are within 12%.
+- Both extremes take 1.5 to 1.9 times the best, and the minimum is broad: 30 to 80 slabs are within 12%.
 - One might expect wider margins to raise the exchange. It falls all the way, sixfold, because there
   are fewer contributions.
 - A spectrum grows slowly with thickness. A facet that kept every plane would need 24 MB at 8 slabs and
@@ -35,6 +37,6 @@ The images agree to 1e-8, so thickness does not touch the accuracy.
 ## The choice
 
 No one thickness suits every field, since the smear for each slab depends on it. So the planner tries
-several against its cost model, together with the width of a subgrid. Here its choice was 11% slower
-than the best, which is within the noise, and exchanged 16% less. The time for exchange in this table
+several against its cost model, together with the width of a subgrid. Here its choice was about 10%
+slower than the best in each run, which is within the noise. The time for exchange in this table
 has no network in it; the planner's has.
