@@ -236,6 +236,15 @@ class TestMoving:
         schedule.rebalance([], {A, B, *(w._replace(memory=1) for w in (self.C, self.D))}, 10.0)
         assert not schedule.facets.homeless
 
+    def test_probes_cannot_crowd_the_facets_onto_ever_fewer_workers(self) -> None:
+        schedule, workers = predicting(4), {A, B, self.C, self.D}
+        schedule.relieve_straggler([], workers, 2, 0.0, sluggish={B})
+        schedule.place({self.C: [2, 3]})
+        for facet in (2, 3):
+            schedule.loaded(schedule.facets.current[facet])
+        schedule.relieve_straggler([], workers, 2, 1.0, sluggish={self.C})
+        assert not schedule.facets.homeless
+
     def test_a_sluggish_worker_is_relieved_and_not_soon_used_again(self) -> None:
         schedule = predicting(4)
         schedule.relieve_straggler([], {A, B}, 2, 0.0, sluggish={B})

@@ -231,7 +231,9 @@ class Schedule(ABC):
         """Move the facets of a worker that is slow or cut off, if the rest have room for them."""
         hosts = self.facets.by_host()
         laggard = self.pace.laggard(list(hosts), gridders, now)
-        foreseen = sluggish if sluggish and self.streamed < NEARLY_STREAMED else ()
+        # Those that take the facets become busier, which must not make them the next to go.
+        few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
+        foreseen = sluggish if few and self.streamed < NEARLY_STREAMED else ()
         for host in (*self.cuts.cut_off(gridders, now), laggard, *foreseen):
             if host and host in hosts and not self.facets.away:
                 demand = self.demand(now, hosts[host])
