@@ -81,7 +81,15 @@ def test_gridders_finish_together_under_skew(preset):
 
 @pytest.mark.parametrize(
     ("size", "degrees", "facets"),
-    [(100, 1, -1), (100, 1, 0), (100, 1, 10), (100, 1, 64), (32, 1, 1600), (100, 60, 1)],
+    [
+        (100, 1, -1),
+        (100, 1, 0),
+        (100, 1, 10),
+        (100, 1, 64),
+        (32, 1, 1600),
+        (32, 1, 50),
+        (100, 60, 1),
+    ],
 )
 def test_suggested_counts_of_facets_work(size, degrees, facets):
     samples = Samples.scattered(geometry(size, degrees), 10, band(1))
@@ -110,7 +118,7 @@ def test_suggested_accuracies_work(accuracy):
         samples.plan(Options(float(limit)))
 
 
-@pytest.mark.parametrize("size", [32, 100, 1000])
+@pytest.mark.parametrize("size", [32, 34, 100, 1000])
 def test_the_suggested_field_works(size):
     with pytest.raises(BadInputError, match="horizon") as refusal:
         Samples.scattered(geometry(size, 80.5), 10, band(1)).plan()

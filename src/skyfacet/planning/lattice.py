@@ -53,23 +53,14 @@ def with_support(lattice: Lattice, support: int, accuracy: float) -> Lattice:
     return replace(lattice, support=support, period=period, window_bins=window_bins)
 
 
-def side_of(number: int, what: str) -> int:
-    """Facets or subgrids along one axis, from their number in all."""
-    side = math.isqrt(max(number, 1))
-    if side**2 != number:
-        raise BadInputError(
-            f"The number of {what} must be a square: use {side**2} or {(side + 1) ** 2}."
-        )
-    return side
-
-
 def _as_asked(image: ImageGeometry, facets: int, accuracy: float) -> Lattice:
-    lattice = _lattice(image, side_of(facets, "facets"), accuracy)
+    side = math.isqrt(max(facets, 1))
+    lattice = _lattice(image, side, accuracy) if side**2 == facets else None
     if lattice is None:
         counts = ", ".join(str(other.facet_count) for other in _usable(image, accuracy)[:6])
         raise BadInputError(
-            f"With {facets} facets, some would be empty or their padding would pass the horizon: "
-            f"use one of {counts}."
+            f"This image cannot be cut into {facets} facets, which must form a square with none "
+            f"empty and none padded past the horizon: use one of {counts}."
         )
     return lattice
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import Boxes, chunk_boxes
-from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, side_of, with_support
+from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Options, Resources
@@ -152,7 +152,7 @@ class _Search:
         slabs = high[2] - slab + 1
         widths: tuple[int, ...] = _SUBGRID_TILES
         if self._subgrids is not None:
-            side = side_of(self._subgrids, "subgrids")
+            side = _side_of(self._subgrids)
             widths = (math.ceil(self._lattice.cells / side / TILE),)
         for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
             for tiles in widths:
@@ -216,6 +216,15 @@ class _Search:
         visits = float((last - first + 1).sum())
         missed = 1 - slots / wanted
         return slots, min(visits, layout.plane_count + missed * visits)
+
+
+def _side_of(subgrids: int) -> int:
+    side = math.isqrt(max(subgrids, 1))
+    if side**2 != subgrids:
+        raise BadInputError(
+            f"The number of subgrids must be a square: use {side**2} or {(side + 1) ** 2}."
+        )
+    return side
 
 
 def _visibilities(footprints: NDArray[np.void]) -> int:
