@@ -6,15 +6,14 @@ Both are whole commands, confined to the same cores. The cluster is already up.
 import argparse
 import math
 import os
-import subprocess
 import sys
-import time
 from pathlib import Path
 
 from astropy.io import fits
 
 from benchmarks import setting
 from benchmarks.checks import WholeCheck
+from benchmarks.commands import timed
 from benchmarks.cycle import Timing
 from skyfacet.client.ingest import simulation_of
 from skyfacet.formats.ms import write_simulation
@@ -41,22 +40,11 @@ def compare(recipe: SimulationRecipe, arguments: argparse.Namespace, folder: Pat
     size, scale = simulation.image.size, f"{math.degrees(simulation.image.pixel)!r}deg"
     write_simulation(simulation, folder / "data.ms")
     os.sync()
-    environment = os.environ | {"SKYFACET_URL": "", "SKYFACET_HOME": str(folder / "home")}
-    environment["OPENBLAS_NUM_THREADS"] = "1"  # WSClean refuses to start otherwise
-
-    def timed(command: str, *program: str) -> float:
-        began, words = time.monotonic(), [*program, *command.split()]
-        with setting.confined(cores):
-            subprocess.run(
-                words, cwd=folder, env=environment, stdout=subprocess.DEVNULL, check=True
-            )
-        return time.monotonic() - began
-
-    skyfacet = sys.executable, "-m", "skyfacet"
     with setting.local_service(arguments, folder / "home"):
-        ingest = timed("ingest data.ms --name data", *skyfacet)
-        invert = timed(f"invert data --size {size} --scale {scale} -o ours.fits", *skyfacet)
-    theirs = timed(WSCLEAN.format(cores=cores, size=size, scale=scale))
+        ingest = timed("skyfacet ingest data.ms --name data", folder, cores)
+        image = f"--size {size} --scale {scale} -o ours.fits"
+        invert = timed(f"skyfacet invert data {image}", folder, cores)
+    theirs = timed(WSCLEAN.format(cores=cores, size=size, scale=scale), folder, cores)
     check = WholeCheck(recipe)
 
     def timing(step: str, seconds: float, name: str) -> Timing:

@@ -19,11 +19,18 @@ from skyfacet.simulate import PRESETS
 
 
 def parser(description: str | None) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description)
-    add, size = parser.add_argument, TypeAdapter(ByteSize).validate_python
+    parser = cluster_parser(description)
+    add = parser.add_argument
     add("preset", choices=PRESETS)
     add("--seed", type=int, help="of the first repeat (default: a new one)")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the preset")
+    return parser
+
+
+def cluster_parser(description: str | None) -> argparse.ArgumentParser:
+    """For a benchmark that brings its own data."""
+    parser = argparse.ArgumentParser(description=description)
+    add, size = parser.add_argument, TypeAdapter(ByteSize).validate_python
     add("--repeats", type=int, default=1)
     add("--nodes", type=int, default=min(4, usable_cores()), help="of a local cluster")
     add("--cores-per-node", type=int, help="(default: share out the machine)")

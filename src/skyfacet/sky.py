@@ -1,6 +1,7 @@
 """The image's pixels and where they lie on the sky."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from skyfacet.errors import BadInputError
@@ -54,3 +55,14 @@ class Pointing:
     bandwidth: float
     start: float = 0.0  # seconds since MJD 0, as in a Measurement Set
     telescope: str = ""
+
+    @property
+    def direction(self) -> tuple[float, float]:
+        return self.right_ascension, self.declination
+
+
+def separation(one: Sequence[float], other: Sequence[float]) -> float:
+    """Between two directions, each as (right ascension, declination), in radians."""
+    east, north = (math.sin((a - b) / 2) ** 2 for a, b in zip(one, other, strict=True))
+    haversine = north + math.cos(one[1]) * math.cos(other[1]) * east
+    return 2 * math.asin(math.sqrt(min(abs(haversine), 1)))

@@ -4,8 +4,10 @@ from functools import partial
 import numpy as np
 import pytest
 
-from skyfacet.client.ingest import Batch, ingest
+from skyfacet.client.ingest import Batch, Source, ingest
 from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats.ms import MeasurementSet, reading, selection
+from tests.support.measurement_sets import all_chunks, build, edit
 from tests.support.service import NEW, SIMULATION, SMALL
 
 COUNT = SIMULATION.chunk_count
@@ -16,7 +18,8 @@ def send(service, make_chunk):
         return [(index, make_chunk(index))]
 
     batches = [Batch(range(index, index + 1), partial(read, index)) for index in range(COUNT)]
-    return ingest(service.client, "obs", NEW, batches, COUNT, 1, None)
+    source = Source(COUNT, range(COUNT), lambda _: [batches])
+    return ingest(service.client, "obs", NEW, source, 1, None)
 
 
 def test_an_interrupted_ingest_is_kept_and_resumed(service):
@@ -32,6 +35,32 @@ def test_an_interrupted_ingest_is_kept_and_resumed(service):
     sealed = send(service, lambda index: read.append(index) or SIMULATION.chunk(index))
     assert read == list(range(2, COUNT))
     assert (sealed.state, sealed.accepted.visibilities) == ("sealed", SIMULATION.visibilities)
+
+
+@pytest.mark.parametrize("processes", [1, 2])
+def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
+    service, tmp_path, monkeypatch, processes
+):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    def negate_one_row():
+        with edit(path) as main:
+            main.putcell("DATA", 20, -main.getcell("DATA", 20))
+
+    monkeypatch.setattr(selection, "PROBE_SAMPLES", 1)
+    monkeypatch.setattr(reading, "BAND_SAMPLES", 240)
+    path = build(tmp_path / "a.ms", blemished=False)
+    with pytest.raises(KeyboardInterrupt):
+        service.client.ingest(path, "obs", progress=interrupt)
+    negate_one_row()
+    with pytest.raises(ConflictError, match="have changed"):
+        service.client.ingest(path, "obs", processes=processes)
+    assert service.client.observation("obs").state == "open"
+    negate_one_row()
+    assert service.client.ingest(path, "obs", processes=processes).state == "sealed"
+    for index, chunk in enumerate(all_chunks(MeasurementSet(path))):
+        assert np.array_equal(service.client.chunk("obs", index).visibilities, chunk.visibilities)
 
 
 @pytest.mark.parametrize("flaw", ["a bad chunk", "everything flagged"])

@@ -9,6 +9,7 @@ from astropy.wcs import WCS
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel, write_image
+from skyfacet.formats.fits_axes import Axes
 from skyfacet.sky import ImageGeometry, Pointing
 
 GEOMETRY = ImageGeometry(50, 3.1e-3)
@@ -113,6 +114,29 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
 def test_unusable_models_are_refused(path, change, message):
     with pytest.raises(BadInputError, match=message):
         FitsModel(rewrite(path, **change)).check_pointing(POINTING)
+
+
+@pytest.mark.filterwarnings("ignore::astropy.wcs.FITSFixedWarning")
+@pytest.mark.parametrize(
+    "keywords",
+    [
+        {},
+        {"CROTA2": 10.0, "CDELT2": 0.3},
+        {"PC1_1": 2.0, "PC1_2": 0.01, "CD1_1": 5.0, "CROTA2": 10.0},
+        {"PC001001": 2.0, "PC002001": 0.01},
+        {"CD1_1": -0.1, "CD2_2": 0.2, "CD2_1": 0.01},
+        {"CUNIT1": "arcsec", "CUNIT2": "rad", "CRVAL2": 0.5},
+        {"CUNIT1": "DEGREES", "CUNIT2": ""},
+        {"CRPIX4": 3.0, "CDELT4": -1.0},
+    ],
+)
+def test_axes_are_read_as_astropy_reads_them(path, keywords):
+    header = fits.getheader(path)
+    header.update(keywords)
+    ours, theirs = Axes.read(header), WCS(header)
+    np.testing.assert_allclose(ours.matrix[:2, :2], theirs.celestial.pixel_scale_matrix, 1e-14)
+    np.testing.assert_allclose(ours.values, theirs.wcs.crval, 1e-14)
+    assert ours.first_pixel[3] == theirs.sub([4]).wcs_pix2world([0], 0)[0]
 
 
 def test_right_ascension_wraps(path):

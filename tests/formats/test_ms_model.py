@@ -9,20 +9,19 @@ from casacore.tables import makearrcoldesc, maketabdesc, table
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_model_target, model, write_model_column
-from tests.support.measurement_sets import PLAIN, Setup, build, edit
+from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
 
 MIXED = [Setup(np.geomspace(1.7e9, 0.9e9, 70), "YY XY XX YX"), Setup(np.array([1e9, 2e9]), "LL RR")]
 
 
 def predictions(path, gain=1, field=None):
     """Each sample is predicted as gain x (row + i channel), with the chunks in reverse."""
-    source, predicted = MeasurementSet(path, field=field), []
-    for block in source.blocks():
-        for _, chunk in source.read(block):
-            sampling = chunk.sampling
-            channels = sampling.first_channel + np.arange(sampling.shape[1])
-            values = gain * (sampling.rows[:, None] + 1j * channels)
-            predicted.insert(0, (sampling, values.astype(np.complex64)))
+    predicted = []
+    for chunk in all_chunks(MeasurementSet(path, field=field)):
+        sampling = chunk.sampling
+        channels = sampling.first_channel + np.arange(sampling.shape[1])
+        values = gain * (sampling.rows[:, None] + 1j * channels)
+        predicted.insert(0, (sampling, values.astype(np.complex64)))
     return predicted
 
 

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 from casacore.tables import default_ms, table
 
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import MeasurementSet, reading, selection, stokes, write_model_column
-from tests.support.measurement_sets import PLAIN, Setup, build, edit, plain_stokes_i
+from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit, plain_stokes_i
 
 WIDE = np.geomspace(1.7e9, 0.9e9, 130)
 MIXED = [
@@ -19,12 +19,6 @@ MIXED = [
     Setup(np.array([1.4e9]), "RL RR LL LR", spectrum=0.5),
 ]
 MANAGERS = ["StandardStMan", "TiledShapeStMan", "TiledColumnStMan"]
-
-
-def all_chunks(source):
-    numbered = [pair for block in source.blocks() for pair in source.read(block)]
-    assert [index for index, _ in numbered] == list(range(source.chunk_count))
-    return [chunk for _, chunk in numbered]
 
 
 def samples_of(source):
@@ -55,7 +49,10 @@ def samples_of(source):
 )
 def test_chunks_hold_each_sample_once(tmp_path, monkeypatch, setups, manager, small_blocks):
     if small_blocks:
-        monkeypatch.setattr(reading, "BLOCK_SAMPLES", 500)
+        monkeypatch.setattr(reading, "BLOCK_SAMPLES", 2000)
+        monkeypatch.setattr(reading, "BAND_SAMPLES", 700)
+        monkeypatch.setattr(reading, "PART_SAMPLES", 100)
+        monkeypatch.setattr(reading, "_FEWEST_ROWS", 20)
         monkeypatch.setattr(stokes, "_PIECE_SAMPLES", 100)
     path = build(tmp_path / "a.ms", setups, rows=300, fields=2, manager=manager)
     source = pickle.loads(pickle.dumps(MeasurementSet(path, field=1)))
@@ -108,6 +105,15 @@ def test_fingerprint_notices_one_changed_cell(tmp_path, column):
         values[57] = 1
         main.putcol(column, values)
     assert MeasurementSet(path).fingerprint != before
+
+
+def test_a_write_between_two_reads_is_noticed(tmp_path):
+    source = MeasurementSet(build(tmp_path / "a.ms"))
+    assert all_chunks(source)
+    with edit(source.path) as main:
+        main.putcell("DATA", 57, main.getcell("DATA", 57) + 1)
+    with pytest.raises(ConflictError, match="was written to"):
+        all_chunks(source)
 
 
 def test_rows_without_coordinates_must_be_flagged(tmp_path):

@@ -7,6 +7,7 @@ from casacore.tables import table
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_model_target, write_simulation
 from skyfacet.simulate import Simulation
+from tests.support.measurement_sets import all_chunks
 
 
 def in_row_order(chunks, shape):
@@ -23,7 +24,7 @@ def test_a_simulation_reads_back_as_itself(tmp_path, flagged):
     simulation = Simulation("demo", 1, antennas=12, dumps=3, channels=70, flagged=flagged)
     write_simulation(simulation, tmp_path / "a.ms")
     source = MeasurementSet(tmp_path / "a.ms")
-    read = [chunk for block in source.blocks() for _, chunk in source.read(block)]
+    read = all_chunks(source)
     made = [simulation.chunk(index) for index in range(simulation.chunk_count)]
     np.testing.assert_array_equal(in_row_order(read, (198, 70)), in_row_order(made, (198, 70)))
     *numbers, telescope = dataclasses.astuple(source.pointing)

@@ -154,6 +154,28 @@ def test_sealing_needs_exactly_the_chunks_that_were_accepted(observations, store
         observations.seal("obs", 4)
 
 
+def test_sealing_reads_a_page_at_a_time(observations, catalog, store, monkeypatch):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 4)
+    begin(observations, 0, 1, 2, 3, 8, 9)
+    with pytest.raises(ConflictError, match=r"lacks 4 of its 10 chunks, starting with chunk 4"):
+        observations.seal("obs", 10)
+    assert not any("/table/" in key for key in store.keys(""))
+    begin(observations, 4, 5, 6, 7)
+    scan, sizes = catalog.scan, []
+    monkeypatch.setattr(catalog, "scan", lambda key: sizes.append(len(scan(key))) or scan(key))
+    assert observations.seal("obs", 10).accepted.chunks == 10
+    assert max(sizes) == 4
+
+
+@pytest.mark.parametrize("step", range(12))
+def test_a_sealer_overtaken_between_pages_agrees(observations, catalog, store, monkeypatch, step):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 2)
+    begin(observations, 0, 1, 2)
+    rival = at_step(step, lambda: observations.seal("obs", 3))
+    sealed = Observations(Watched(catalog, "scan", rival), store).seal("obs", 3)
+    assert len(ChunkSource(store, sealed).footprints()) == sealed.accepted.chunks == 3
+
+
 def test_an_observation_with_no_weight_leaves_nothing(observations, catalog, store):
     begin(observations)
     observations.accept("obs", 0, encoded(replace(noise_chunk(0), weights=np.zeros((5, 1)))))

@@ -1,6 +1,7 @@
 """Measurement Sets built by hand, and their Stokes I worked out one sample at a time."""
 
 import math
+import pickle
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -131,3 +132,11 @@ _COLUMNS = [
     *("ANTENNA1", "ANTENNA2", "DATA", "DATA_DESC_ID", "FIELD_ID"),
     *("FLAG", "FLAG_ROW", "UVW", "WEIGHT"),
 ]
+
+
+def all_chunks(source):
+    """Of a `MeasurementSet`, by way of pickled bands, as another process would have them."""
+    bands = [band for block in source.blocks() for band in source.stage(block)]
+    numbered = [pair for band in bands for pair in pickle.loads(pickle.dumps(band)).read()]
+    assert [index for index, _ in numbered] == list(range(source.chunk_count))
+    return [chunk for _, chunk in numbered]

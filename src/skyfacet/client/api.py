@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 
 _SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
 _WHOLE_RESULT = Manner(timeout=60, patience=120)
+_PLANNING_SECONDS = 6e-5  # for each chunk, on a slow machine
 
 
 def new_id() -> str:
@@ -79,6 +80,10 @@ class Api:
     def received(self, name: str) -> list[int]:
         return self._request("GET", f"{_observation(name)}/chunks", LABORIOUS).json()
 
+    def chunk_checksum(self, observation: ObservationInfo, index: int) -> str:
+        path = f"{_observation(observation.name)}/chunks/{index}/checksum?id={observation.id}"
+        return self._request("GET", path, BULK).json()
+
     def chunk(self, name: str, index: int) -> "Chunk":
         return self._chunk(f"{_observation(name)}/chunks/{index}")
 
@@ -97,11 +102,14 @@ class Api:
         answer = self._request("PUT", f"/models/{_escape(model)}", LABORIOUS, json=new.model_dump())
         return ImageInfo(**answer.json())
 
-    def estimate(self, request: PlanRequest) -> dict[str, float]:
-        return self._request("POST", "/plans", LABORIOUS, json=request.model_dump()).json()
+    def estimate(self, request: PlanRequest, chunks: int = 0) -> dict[str, float]:
+        manner = _planning(chunks)
+        return self._request("POST", "/plans", manner, json=request.model_dump()).json()
 
-    def submit(self, id: str, new: NewInvert | NewPredict) -> RunStatus:
-        return RunStatus(**self._request("PUT", _run(id), LABORIOUS, json=new.model_dump()).json())
+    def submit(self, id: str, new: NewInvert | NewPredict, chunks: int = 0) -> RunStatus:
+        """Say how many `chunks` a large observation has, to leave time for planning."""
+        manner = _planning(chunks)
+        return RunStatus(**self._request("PUT", _run(id), manner, json=new.model_dump()).json())
 
     def runs(self) -> list[RunStatus]:
         return [RunStatus(**each) for each in self._get("/runs")]
@@ -142,6 +150,12 @@ class Api:
         from skyfacet.storage.chunk_format import decode_chunk
 
         return decode_chunk(self._request("GET", path, BULK).content)
+
+
+def _planning(chunks: int) -> Manner:
+    """Giving up too soon would only start the same long calculation on another node."""
+    longer = 1 + chunks * _PLANNING_SECONDS / LABORIOUS.timeout
+    return Manner(longer * LABORIOUS.timeout, longer * LABORIOUS.patience)
 
 
 def _observation(name: str) -> str:

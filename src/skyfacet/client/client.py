@@ -7,7 +7,6 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -94,14 +93,13 @@ class Client(Api):
         progress: Progress | None = None,
     ) -> ObservationInfo:
         """Send a Measurement Set, or what is left of it after an interruption."""
-        from skyfacet.client.ingest import Batch, ingest, suitable_processes
+        from skyfacet.client.ingest import Source, ingest, suitable_processes
         from skyfacet.formats.ms import MeasurementSet
 
         ms = source if isinstance(source, MeasurementSet) else MeasurementSet(source)
         new = NewObservation(owner=self.owner, pointing=ms.pointing, fingerprint=ms.fingerprint)
-        batches = [Batch(block.indices, partial(ms.read, block)) for block in ms.blocks()]
         processes = processes or suitable_processes(ms.visibilities)
-        return ingest(self, name, new, batches, ms.chunk_count, processes, progress)
+        return ingest(self, name, new, Source.from_ms(ms), processes, progress)
 
     def simulate(
         self,
@@ -137,16 +135,16 @@ class Client(Api):
             fingerprint=f"simulated-{checksum(recipe.model_dump_json().encode())}",
             recipe=recipe,
         )
-        batches = ingest.simulated_batches(recipe, range(index, simulation.chunk_count, shards))
+        source = ingest.Source.from_recipe(recipe, index, shards)
         processes = processes or ingest.suitable_processes(simulation.visibilities // shards)
-        return ingest.ingest(self, name, new, batches, simulation.chunk_count, processes, progress)
+        return ingest.ingest(self, name, new, source, processes, progress)
 
     def plan(
         self, name: str, image: ImageGeometry, options: RunOptions | None = None
     ) -> dict[str, float]:
         """What a pass would need, without running it."""
         request = PlanRequest(observation=name, image=image, options=options or RunOptions())
-        return self.estimate(request)
+        return self.estimate(request, self.observation(name).accepted.chunks)
 
     def invert(
         self, name: str, image: ImageGeometry, options: RunOptions | None = None
@@ -253,9 +251,9 @@ class Client(Api):
         write_model_column(path, ((chunk.sampling, chunk.visibilities) for chunk in chunks))
 
     def _queue(self, new: NewInvert | NewPredict) -> RunStatus:
-        id = new_id()
+        id, chunks = new_id(), self.observation(new.observation).accepted.chunks
         try:
-            return self.submit(id, new)
+            return self.submit(id, new, chunks)
         except UnavailableError as error:
             sentence = f"{str(error).rstrip('.')} (if the run was queued after all, it is {id})."
             raise type(error)(sentence, error.retry_after) from error

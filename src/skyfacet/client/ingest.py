@@ -1,10 +1,15 @@
 """Sending the chunks that an observation still lacks, in parallel and through every node."""
 
+from __future__ import annotations
+
+import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import lru_cache, partial
+from itertools import chain
+from typing import TYPE_CHECKING, Any
 
 import psutil
 from threadpoolctl import threadpool_limits
@@ -13,7 +18,7 @@ from skyfacet.chunks import Chunk
 from skyfacet.client.address import Locator
 from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
-from skyfacet.client.parallel import Progress, in_processes, in_threads
+from skyfacet.client.parallel import Progress, in_pool, in_threads, one_ahead, process_pool
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -22,9 +27,15 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.schemas import NewObservation, ObservationInfo, SimulationRecipe
-from skyfacet.simulate import Simulation
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.store import checksum
 
-UPLOADS_PER_PROCESS = 3
+if TYPE_CHECKING:  # each sending process would pay for importing both
+    from skyfacet.formats.ms import MeasurementSet
+    from skyfacet.formats.ms.reading import Spread
+    from skyfacet.simulate import Simulation
+
+UPLOADS_PER_PROCESS = 4
 MOST_PROCESSES = 8
 PROCESS_BYTES = 2**30
 VISIBILITIES_PER_PROCESS = 2 * 10**7
@@ -41,10 +52,36 @@ class Batch:
     read: Callable[[], Iterable[tuple[int, Chunk]]]
 
 
-def simulated_batches(recipe: SimulationRecipe, indices: range) -> list[Batch]:
-    starts = range(0, len(indices), _CHUNKS_PER_BATCH)
-    parts = (indices[start : start + _CHUNKS_PER_BATCH] for start in starts)
-    return [Batch(part, partial(_generate, recipe, part)) for part in parts]
+Job = tuple[Batch, set[int]]
+"""A batch, and which of its chunks the service has already."""
+
+
+@dataclass(frozen=True)
+class Source:
+    """Where chunks come from. `batches` prepares them in groups, using the `map` it is given."""
+
+    chunk_count: int  # in the whole observation
+    indices: range  # those that are ours to send
+    batches: Callable[[Spread], Iterable[list[Batch]]]
+    on_disk: bool = False  # so it takes work to prepare, and may have been edited since a first try
+
+    @classmethod
+    def from_ms(cls, ms: MeasurementSet) -> Source:
+        def batches(spread: Spread) -> Iterator[list[Batch]]:
+            for block in ms.blocks():
+                yield [Batch(band.indices, band.read) for band in ms.stage(block, spread)]
+
+        return cls(ms.chunk_count, range(ms.chunk_count), batches, on_disk=True)
+
+    @classmethod
+    def from_recipe(cls, recipe: SimulationRecipe, shard: int, shards: int) -> Source:
+        count = simulation_of(recipe).chunk_count
+        indices = range(shard, count, shards)
+        starts = range(0, len(indices), _CHUNKS_PER_BATCH)
+        parts = [indices[start : start + _CHUNKS_PER_BATCH] for start in starts]
+        return cls(
+            count, indices, lambda _: ([Batch(p, partial(_generate, recipe, p))] for p in parts)
+        )
 
 
 def _generate(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, Chunk]]:
@@ -59,6 +96,8 @@ def simulation_of(recipe: SimulationRecipe) -> Simulation:
 
 @lru_cache(maxsize=1)
 def _simulation(preset: str, seed: int, options: tuple[tuple[str, float], ...]) -> Simulation:
+    from skyfacet.simulate import Simulation
+
     return Simulation(preset, seed, **dict(options))
 
 
@@ -77,12 +116,11 @@ def ingest(
     api: Api,
     name: str,
     new: NewObservation,
-    batches: Sequence[Batch],
-    chunk_count: int,
+    source: Source,
     processes: int,
     progress: Progress | None,
 ) -> ObservationInfo:
-    """Send the batches, and seal the observation if it then has all of its `chunk_count` chunks.
+    """Send the source's chunks, and seal the observation if it then has all.
 
     An interrupted ingest is left to be resumed. One whose input proves bad is abandoned.
     """
@@ -91,42 +129,70 @@ def ingest(
         raise _reused(observation)
     api.nodes()
     received = set(api.received(name))
-    jobs = [(batch, set(batch.indices) - received) for batch in batches]
-    jobs = [(batch, wanted) for batch, wanted in jobs if wanted]
-    total = sum(len(batch.indices) for batch in batches)
-    done = total - sum(len(wanted) for _, wanted in jobs)
-    if min(processes, len(jobs)) > 1:
-        connection = api.connection
-        send = partial(_send_apart, connection.locate, connection.patience, observation)
-        counts = in_processes(send, jobs, processes)
-    else:
-        counts = (_send(api, observation, job) for job in jobs)
+    done = 0 if source.on_disk else sum(index in source.indices for index in received)
     try:
-        for count in counts:
-            done += count
-            if progress:
-                progress(done, total)
+        with closing(_send_all(api, observation, source, received, processes)) as counts:
+            for count in counts:
+                done += count
+                if progress:
+                    progress(done, len(source.indices))
     except BadInputError:
         with suppress(SkyfacetError):
             api.abandon(name)
         raise
-    if total < chunk_count and len(api.received(name)) < chunk_count:
+    if len(source.indices) < source.chunk_count and len(api.received(name)) < source.chunk_count:
         return observation  # another shard will be the last
-    return api.seal(observation, chunk_count)
+    return api.seal(observation, source.chunk_count)
 
 
-def _send(api: Api, observation: ObservationInfo, job: tuple[Batch, set[int]]) -> int:
-    batch, wanted = job
-    chunks = ((index, chunk) for index, chunk in batch.read() if index in wanted)
-    sent = in_threads(lambda each: api.put_chunk(observation, *each), chunks, UPLOADS_PER_PROCESS)
-    return len(list(sent))
+def _send_all(
+    api: Api, observation: ObservationInfo, source: Source, received: set[int], processes: int
+) -> Generator[int, None, None]:
+    """Yields how many more chunks have been dealt with."""
+
+    def jobs(groups: Iterable[list[Batch]]) -> Iterator[Job]:
+        for batch in chain.from_iterable(groups):
+            there = received.intersection(batch.indices)
+            if source.on_disk or len(there) < len(batch.indices):
+                yield batch, there
+
+    if processes == 1:
+        yield from map(partial(_send, api, observation, source.on_disk), jobs(source.batches(map)))
+        return
+    connection = api.connection
+    send = partial(_send_apart, connection.locate, connection.patience, observation, source.on_disk)
+    with process_pool(processes) as pool:
+
+        def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
+            return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
+
+        # Senders mostly wait, so they must leave processes to read what they will send next.
+        senders = math.ceil(processes / 2) if source.on_disk else 2 * processes
+        yield from in_pool(pool, send, jobs(one_ahead(source.batches(spread))), senders)
+
+
+def _send(api: Api, observation: ObservationInfo, compare: bool, job: Job) -> int:
+    batch, there = job
+
+    def deliver(numbered: tuple[int, Chunk]) -> None:
+        index, chunk = numbered
+        if index not in there:
+            api.put_chunk(observation, index, chunk)
+        elif api.chunk_checksum(observation, index) != checksum(*encode_chunk(chunk)):
+            raise ConflictError(
+                f"The data have changed since the ingest of {observation.name} began: "
+                f"run `skyfacet abandon {observation.name}` and start again."
+            )
+
+    chunks = (each for each in batch.read() if compare or each[0] not in there)
+    return len(list(in_threads(deliver, chunks, UPLOADS_PER_PROCESS)))
 
 
 def _send_apart(
-    locate: Locator, patience: float, observation: ObservationInfo, job: tuple[Batch, set[int]]
+    locate: Locator, patience: float, observation: ObservationInfo, compare: bool, job: Job
 ) -> int:
     with threadpool_limits(1):
-        return _send(_api_of_this_process(locate, patience), observation, job)
+        return _send(_api_of_this_process(locate, patience), observation, compare, job)
 
 
 @lru_cache(maxsize=1)

@@ -6,8 +6,10 @@ import signal
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ProcessPoolExecutor, as_completed
+from concurrent.futures import Executor, Future, ProcessPoolExecutor, as_completed
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import contextmanager
+from itertools import islice
 from multiprocessing.connection import Connection, wait
 from typing import TypeVar
 
@@ -30,6 +32,19 @@ def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterat
         yield under_way.popleft().result()
 
 
+def one_ahead(items: Iterable[A]) -> Iterator[A]:
+    """The same items, each drawn in a thread while the caller works on the one before."""
+
+    def draw(rest: Iterator[A]) -> list[A]:
+        return list(islice(rest, 1))
+
+    rest = iter(items)
+    coming = _in_daemon_thread(draw, rest)
+    while drawn := coming.result():
+        coming = _in_daemon_thread(draw, rest)
+        yield drawn.pop()
+
+
 def _in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
     """A pool's threads would outlive Ctrl-C for as long as they were retrying."""
     future: Future[R] = Future()
@@ -46,12 +61,35 @@ def _in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
 
 def in_processes(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
     """`map`, in any order. The processes end with the iterator, or with this process."""
+    with process_pool(width) as pool:
+        yield from in_pool(pool, work, items, 2 * width)
+
+
+def in_pool(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
+    """`map`, in any order, with at most `width` items in the pool, so that others can share it."""
+    under_way: dict[Future[R], A] = {}  # an item may own files that its work needs
+
+    def finish_one() -> R:
+        done = next(as_completed(under_way))
+        del under_way[done]
+        return done.result()
+
+    for item in items:
+        under_way[pool.submit(work, item)] = item
+        if len(under_way) >= width:
+            yield finish_one()
+    while under_way:
+        yield finish_one()
+
+
+@contextmanager
+def process_pool(width: int) -> Iterator[Executor]:
+    """The processes end at once if the block fails, or if this process dies."""
     context = multiprocessing.get_context("spawn")  # casacore and threads do not survive a fork
     far_end, lifeline = context.Pipe(duplex=False)
     with far_end, lifeline, ProcessPoolExecutor(width, context, _hold_on, (far_end,)) as pool:
         try:
-            for future in as_completed([pool.submit(work, item) for item in items]):
-                yield future.result()
+            yield pool
         except BaseException as error:
             lifeline.close()
             if isinstance(error, BrokenProcessPool):

@@ -1,7 +1,5 @@
 """FITS images with WSClean's header, written and read a piece at a time."""
 
-from __future__ import annotations
-
 import math
 import os
 import warnings
@@ -9,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import numpy as np
 from astropy.io import fits
@@ -17,11 +15,9 @@ from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
+from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import Piece, atomic_output, covering
-from skyfacet.sky import ImageGeometry, Pointing
-
-if TYPE_CHECKING:  # slow to import, and not needed for writing
-    from astropy.wcs import WCS
+from skyfacet.sky import ImageGeometry, Pointing, separation
 
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
@@ -84,24 +80,20 @@ class FitsModel:
     """A model image whose header and pixels have all been checked. Pixels are taken as Jy."""
 
     def __init__(self, path: str | Path) -> None:
-        from astropy.wcs import WCS
-
         self.path = Path(path)
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
-            size, wcs = self._size(hdu.shape), WCS(hdu.header)
-            self.geometry = ImageGeometry(size, self._pixel(wcs, size))
+            size, axes = self._size(hdu.shape), Axes.read(hdu.header)
+            self.geometry = ImageGeometry(size, self._pixel(axes, size))
             self.dtype: Literal["float32", "float64"] = (
                 "float32" if hdu.header["BITPIX"] == -32 else "float64"
             )
-            self._centre = np.radians(wcs.wcs.crval[:2])
-            self._check_stokes(wcs)
+            self._centre = np.radians(axes.values[:2]).tolist()
+            self._check_stokes(axes)
             self._check_pixels()
 
     def check_pointing(self, pointing: Pointing) -> None:
-        from astropy.coordinates import angular_separation
-
-        wanted = pointing.right_ascension, pointing.declination
-        if angular_separation(*self._centre, *wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
+        wanted = pointing.direction
+        if separation(self._centre, wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
             raise self._refusal(
                 f"is centred on {_degrees(self._centre)}",
                 f"regrid it to the observation's phase centre, {_degrees(wanted)}",
@@ -139,22 +131,19 @@ class FitsModel:
             raise self._refusal(f"is {width} by {height} pixels", "pad it to a square")
         return width
 
-    def _pixel(self, wcs: WCS, size: int) -> float:
-        axes = list(wcs.wcs.ctype)[:2]
-        slanted = any(axis == 2 and value for axis, _, value in wcs.wcs.get_pv())
-        if axes != ["RA---SIN", "DEC--SIN"] or slanted:
+    def _pixel(self, axes: Axes, size: int) -> float:
+        if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:
             raise self._refusal(
-                "has a slant projection" if slanted else f"has the axes {axes}",
+                "has a slant projection" if axes.slanted else f"has the axes {axes.types[:2]}",
                 "regrid it to the plain projection RA---SIN, DEC--SIN",
             )
-        if not np.allclose(wcs.wcs.crpix[:2], size / 2 + 1, rtol=0, atol=1e-6) and size % 2 == 0:
+        if not np.allclose(axes.pixels[:2], size / 2 + 1, rtol=0, atol=1e-6) and size % 2 == 0:
             raise self._refusal(
-                f"has its reference pixel at {wcs.wcs.crpix[:2].tolist()}",
+                f"has its reference pixel at {axes.pixels[:2].tolist()}",
                 f"regrid it so that CRPIX1 = CRPIX2 = {size // 2 + 1}",
             )
-        (east, skew_x), (skew_y, north) = wcs.celestial.pixel_scale_matrix
-        turned = wcs.wcs.lonpole % 360 != 180 and abs(wcs.wcs.crval[1]) != 90
-        if turned or max(abs(skew_x), abs(skew_y)) > _SCALE_TOLERANCE * abs(north):
+        (east, skew_x), (skew_y, north) = axes.matrix[:2, :2]
+        if not axes.north_up or max(abs(skew_x), abs(skew_y)) > _SCALE_TOLERANCE * abs(north):
             raise self._refusal("is rotated", "regrid it with north up")
         if not (north > 0 and math.isclose(-east, north, rel_tol=_SCALE_TOLERANCE)):
             raise self._refusal(
@@ -163,10 +152,9 @@ class FitsModel:
             )
         return math.radians(north)
 
-    def _check_stokes(self, wcs: WCS) -> None:
-        for axis, name in enumerate(wcs.wcs.ctype):
-            steps = 1 - wcs.wcs.crpix[axis]
-            if name == "STOKES" and wcs.wcs.crval[axis] + steps * wcs.wcs.get_cdelt()[axis] != 1:
+    def _check_stokes(self, axes: Axes) -> None:
+        for name, value in zip(axes.types, axes.first_pixel, strict=True):
+            if name == "STOKES" and value != 1:
                 raise self._refusal("is not Stokes I", "give a Stokes I image")
 
     def _check_pixels(self) -> None:

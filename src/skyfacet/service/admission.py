@@ -1,13 +1,12 @@
 """Whether a run may join the queue, and with what plan."""
 
-import math
 from contextlib import suppress
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import Options, Plan, Resources, make_plan
 from skyfacet.schemas import BusyError, NewInvert, NewPredict, RunOptions
 from skyfacet.service.context import Context
-from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.sky import ImageGeometry, separation
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
 
@@ -71,17 +70,12 @@ def _model(context: Context, id: str, observation: Observation) -> StoredImage:
             model = context.runs.manifest(context.runs.get(id)).image
     if model is None:
         raise NotFoundError(f"There is no model {id}: name a FITS file or a complete invert run.")
-    if _separation(model.pointing, observation.pointing) > LARGEST_OFFSET * model.geometry.pixel:
+    offset = separation(model.pointing.direction, observation.pointing.direction)
+    if offset > LARGEST_OFFSET * model.geometry.pixel:
         raise BadInputError(
             f"The model is not centred on the phase centre of {observation.name}: use one that is."
         )
     return model
-
-
-def _separation(one: Pointing, other: Pointing) -> float:
-    """In radians, while it is small."""
-    east = math.remainder(one.right_ascension - other.right_ascension, math.tau)
-    return math.hypot(east * math.cos(one.declination), one.declination - other.declination)
 
 
 def _same_run(

@@ -7,6 +7,7 @@ from fastapi import APIRouter, Query, Request, Response
 
 from skyfacet.errors import NotFoundError
 from skyfacet.schemas import (
+    Checksum,
     Identifier,
     Index,
     NewObservation,
@@ -90,6 +91,14 @@ async def get_chunk(context: Shared, name: str, index: Index) -> Response:
         return encode_chunk(source.chunk(index))
 
     return Download(context.downloads, context.limits, CHUNK_COST, fetch)
+
+
+@router.get("/{name}/chunks/{index}/checksum")
+def get_chunk_checksum(
+    context: Shared, name: str, index: Index, id: ObservationId = None
+) -> Checksum:
+    """Of an accepted chunk, so that a resumed ingest can tell whether its source has changed."""
+    return context.observations.chunk_checksum(name, index, id)
 
 
 @router.get("/{name}/chunks")

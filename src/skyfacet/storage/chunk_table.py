@@ -4,6 +4,7 @@ The table is cut into pages, so that a gridder need not hold a vast observation'
 The catalog names the list of pages, which names each page, which names each chunk, all by checksum.
 """
 
+from collections.abc import Iterable
 from functools import lru_cache
 
 import numpy as np
@@ -73,12 +74,13 @@ def head_ref(observation_id: str, index: int, row: np.void) -> Ref:
     return Ref(key, size, row["head_checksum"].tobytes().hex())
 
 
-def write_table(store: Store, observation_id: str, rows: NDArray[np.void]) -> Ref:
+def write_table(store: Store, observation_id: str, pages: Iterable[NDArray[np.void]]) -> Ref:
+    """Every page but the last has `PAGE_ROWS` rows."""
+
     def save(data: bytes) -> Ref:
         return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
 
-    pages = [save(rows[i : i + PAGE_ROWS].tobytes()) for i in range(0, len(rows), PAGE_ROWS)]
-    return save(records.encode(pages))
+    return save(records.encode([save(rows.tobytes()) for rows in pages]))
 
 
 class ChunkTable:

@@ -3,12 +3,14 @@
 A chunk is accepted by a durable put and then a commit, which expects the observation to be
 unchanged and rewrites `chunks/ID/latest`. The commit that seals expects `latest` to be unchanged.
 So a chunk that races with sealing is either in the table or was never acknowledged.
+Rows are kept by pages of the chunk table, and only one page is ever in memory.
 """
 
 import re
 import uuid
+from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from fractions import Fraction
 from functools import cached_property
 from typing import TYPE_CHECKING
@@ -26,7 +28,7 @@ from skyfacet.errors import (
 )
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
-from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
+from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog, Entry
 from skyfacet.storage.chunk_format import decode_chunk, decode_sampling
 from skyfacet.storage.chunk_table import ROW, ChunkTable, chunk_ref, head_ref
 from skyfacet.storage.records import Observation, Recipe, decode, encode
@@ -48,13 +50,8 @@ def check_name(name: str) -> None:
         )
 
 
-@dataclass(frozen=True)
-class _Snapshot:
-    """An observation with the rows accepted so far, which stay true while `expect` holds."""
-
-    observation: Observation
-    rows: dict[int, bytes]  # in order of index; of no use once sealed
-    expect: dict[str, int]
+class _NoLongerOpenError(Exception):
+    """The observation was sealed or abandoned while its rows were being read."""
 
 
 class Observations:
@@ -120,7 +117,7 @@ class Observations:
         if observation.state == "open" and self._catalog.get(key) is None:
             self._store.put(ref.key, data)
             expect = {_key(name): version, key: ABSENT}
-            put = {key: row.tobytes(), _latest_key(observation.id): b""}
+            put = entries_for(observation.id, index, row.tobytes())
             if self._catalog.commit(expect, put) is not None:
                 return
         try:
@@ -133,19 +130,30 @@ class Observations:
         except DamagedError:
             self._store.put(ref.key, data)
 
+    def chunk_checksum(self, name: str, index: int, observation_id: str | None = None) -> str:
+        ref = self._accepted(self._load(name, observation_id)[0], index)
+        if ref is None:
+            raise NotFoundError(f"{name} has no chunk {index}: send it.")
+        return ref.checksum
+
     def received(self, name: str) -> list[int]:
         """The indices of the chunks accepted so far, in order."""
-        snapshot = self._snapshot(name)
-        if snapshot.observation.state == "sealed":
-            return list(range(snapshot.observation.accepted.chunks))
-        return list(snapshot.rows)
+        observation, version = self._load(name)
+        if observation.state == "sealed":
+            return list(range(observation.accepted.chunks))
+        try:
+            return [index for page, _ in self._pages(observation, version) for index in page]
+        except _NoLongerOpenError:
+            return self.received(name)
 
     def seal(self, name: str, chunk_count: int, observation_id: str | None = None) -> Observation:
         """End the ingest, which must have delivered exactly the chunks 0 to `chunk_count` - 1."""
-        snapshot = self._snapshot(name, observation_id)
-        observation = snapshot.observation
-        if observation.state == "open":
-            observation = self._close(snapshot, chunk_count)
+        observation, version = self._load(name, observation_id)
+        while observation.state == "open":
+            # If another sealer, an abandonment or one chunk too many comes first, look again.
+            with suppress(_NoLongerOpenError):
+                self._try_to_close(observation, version, chunk_count)
+            observation, version = self._load(name, observation.id)
         if observation.accepted.chunks != chunk_count:
             raise ConflictError(
                 f"{name} was sealed with {observation.accepted.chunks} chunks, not {chunk_count}: "
@@ -179,54 +187,58 @@ class Observations:
             raise ConflictError(f"This ingest of {name} was abandoned: begin it again.")
         return observation, entry.version
 
-    def _snapshot(self, name: str, observation_id: str | None = None) -> _Snapshot:
-        observation_id = observation_id or self.get(name).id
-        entries = self._catalog.scan(_rows_prefix(observation_id))
-        # Read after the scan: if it is open even now, nobody had begun to clear its rows.
-        observation, version = self._load(name, observation_id)
-        latest = entries.pop(_latest_key(observation_id), None)
-        return _Snapshot(
-            observation,
-            {int(key.rpartition("/")[2]): entry.value for key, entry in entries.items()},
-            {
-                _key(name): version,
-                _latest_key(observation_id): latest.version if latest else ABSENT,
-            },
-        )
+    def _pages(
+        self, observation: Observation, version: int
+    ) -> Iterator[tuple[list[int], NDArray[np.void]]]:
+        """The indices and rows accepted so far, in order. A row never changes while it is open."""
+
+        def scan(prefix: str) -> dict[str, Entry]:
+            entries = self._catalog.scan(prefix)
+            # Read after the scan: if it is open even now, nobody had begun to clear its rows.
+            record = self._catalog.get(_key(observation.name))
+            if record is None or record.version != version:
+                raise _NoLongerOpenError
+            return entries
+
+        for mark in scan(_marks_prefix(observation.id)):
+            entries = scan(_page_prefix(observation.id, _last_number(mark)))
+            rows = np.frombuffer(b"".join(entry.value for entry in entries.values()), ROW)
+            yield list(map(_last_number, entries)), rows
+
+    def _accepted(self, observation: Observation, index: int) -> Ref | None:
+        if entry := self._catalog.get(_row_key(observation.id, index)):
+            return chunk_ref(observation.id, index, np.frombuffer(entry.value, ROW)[0])
+        observation, _ = self._load(observation.name, observation.id)  # it may have been sealed
+        if observation.table is None or index >= observation.accepted.chunks:
+            return None
+        return chunk_ref(observation.id, index, ChunkTable(self._store, observation.table)[index])
 
     def _require_accepted(self, observation: Observation, index: int, ref: Ref) -> None:
         """Raise, unless the observation holds exactly this chunk at `index`."""
-        entry = self._catalog.get(_row_key(observation.id, index))
-        if entry:
-            row = np.frombuffer(entry.value, ROW)[0]
-        else:  # so it has been sealed or abandoned
-            observation, _ = self._load(observation.name, observation.id)
-            if observation.table is None or index >= observation.accepted.chunks:
-                raise ConflictError(f"{observation.name} is sealed: add data under a new name.")
-            row = ChunkTable(self._store, observation.table)[index]
-        if chunk_ref(observation.id, index, row) != ref:
+        found = self._accepted(observation, index)
+        if found is None:
+            raise ConflictError(f"{observation.name} is sealed: add data under a new name.")
+        if found != ref:
             raise ConflictError(
                 f"Chunk {index} of {observation.name} already holds other data: use a new name."
             )
 
-    def _close(self, snapshot: _Snapshot, chunk_count: int) -> Observation:
-        observation, name = snapshot.observation, snapshot.observation.name
-        _require_exactly(name, list(snapshot.rows), chunk_count)
-        rows = np.frombuffer(b"".join(snapshot.rows.values()), ROW)
-        accepted = _tally(rows)
-        if accepted.weight_sum == 0:
-            if self._discard(observation, snapshot.expect):
-                raise BadInputError(
-                    f"Every visibility of {name} is flagged or has no weight, so nothing was kept: "
-                    "check the flags and weights."
-                )
-        else:
-            table = chunk_table.write_table(self._store, observation.id, rows)
+    def _try_to_close(self, observation: Observation, version: int, chunk_count: int) -> None:
+        """The rows are read twice, so that a refusal leaves no pages in the store."""
+        name, latest_key = observation.name, _latest_key(observation.id)
+        latest = self._catalog.get(latest_key)
+        expect = {_key(name): version, latest_key: latest.version if latest else ABSENT}
+        accepted = _tally_exactly(name, self._pages(observation, version), chunk_count)
+        if accepted.weight_sum > 0:
+            pages = (rows for _, rows in self._pages(observation, version))
+            table = chunk_table.write_table(self._store, observation.id, pages)
             sealed = replace(observation, state="sealed", table=table, accepted=accepted)
-            if self._catalog.commit(snapshot.expect, {_key(name): encode(sealed)}) is not None:
-                return sealed
-        # Another sealer, an abandonment or one chunk too many came first. Each ends a new attempt.
-        return self.seal(name, chunk_count, observation.id)
+            self._catalog.commit(expect, {_key(name): encode(sealed)})
+        elif self._discard(observation, expect):
+            raise BadInputError(
+                f"Every visibility of {name} is flagged or has no weight, so nothing was kept: "
+                "check the flags and weights."
+            )
 
     def _discard(self, observation: Observation, expect: dict[str, int]) -> bool:
         if self._catalog.commit(expect, {}, [_key(observation.name)]) is None:
@@ -239,9 +251,11 @@ class Observations:
 
     def _clear_rows(self, observation_id: str) -> None:
         with suppress(UnavailableError):  # what is left costs only space
-            keys = list(self._catalog.scan(_rows_prefix(observation_id)))
-            for start in range(0, len(keys), MOST_KEYS):
-                self._catalog.commit({}, {}, keys[start : start + MOST_KEYS])
+            for mark in self._catalog.scan(_marks_prefix(observation_id)):
+                rows = self._catalog.scan(_page_prefix(observation_id, _last_number(mark)))
+                keys = [*rows, _latest_key(observation_id), mark]
+                for start in range(0, len(keys), MOST_KEYS):
+                    self._catalog.commit({}, {}, keys[start : start + MOST_KEYS])
 
 
 class ChunkSource:
@@ -276,19 +290,35 @@ class ChunkSource:
         return ChunkTable(self._store, self._observation.table)
 
 
-def _require_exactly(name: str, indices: list[int], chunk_count: int) -> None:
+def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]:
+    """What accepting a chunk puts in the catalog."""
+    return {
+        _row_key(observation_id, index): row,
+        _mark_key(observation_id, index): b"",
+        _latest_key(observation_id): b"",
+    }
+
+
+def _tally_exactly(
+    name: str, pages: Iterator[tuple[list[int], NDArray[np.void]]], chunk_count: int
+) -> Tally:
+    """Raise, unless the pages hold just the chunks 0 to `chunk_count` - 1."""
     if chunk_count < 1:
         raise BadInputError("An observation needs at least one chunk.")
-    if indices and indices[-1] >= chunk_count:
+    tally, unbroken, last = Tally(), 0, -1
+    for indices, rows in pages:
+        unbroken += sum(index == place for place, index in enumerate(indices, tally.chunks))
+        tally, last = tally + _tally(rows), indices[-1]
+    if last >= chunk_count:
         raise ConflictError(
-            f"{name} has accepted chunk {indices[-1]}: seal it with more than {chunk_count} chunks."
+            f"{name} has accepted chunk {last}: seal it with more than {chunk_count} chunks."
         )
-    if len(indices) < chunk_count:
-        first = next((i for i, index in enumerate(indices) if i != index), len(indices))
+    if tally.chunks < chunk_count:
         raise ConflictError(
-            f"{name} lacks {chunk_count - len(indices)} of its {chunk_count} chunks, "
-            f"starting with chunk {first}: send them first."
+            f"{name} lacks {chunk_count - tally.chunks} of its {chunk_count} chunks, "
+            f"starting with chunk {unbroken}: send them first."
         )
+    return tally
 
 
 def _tally(rows: NDArray[np.void]) -> Tally:
@@ -311,13 +341,25 @@ def _key(name: str) -> str:
     return f"observations/{name}"
 
 
-def _rows_prefix(observation_id: str) -> str:
-    return f"chunks/{observation_id}/"
+def _page_prefix(observation_id: str, page: int) -> str:
+    return f"chunks/{observation_id}/{page:09d}/"
 
 
 def _row_key(observation_id: str, index: int) -> str:
-    return f"{_rows_prefix(observation_id)}{index:09d}"
+    return f"{_page_prefix(observation_id, index // chunk_table.PAGE_ROWS)}{index:09d}"
+
+
+def _marks_prefix(observation_id: str) -> str:
+    return f"chunks/{observation_id}/pages/"
+
+
+def _mark_key(observation_id: str, index: int) -> str:
+    return f"{_marks_prefix(observation_id)}{index // chunk_table.PAGE_ROWS:09d}"
 
 
 def _latest_key(observation_id: str) -> str:
-    return f"{_rows_prefix(observation_id)}latest"
+    return f"chunks/{observation_id}/latest"
+
+
+def _last_number(key: str) -> int:
+    return int(key.rpartition("/")[2])

@@ -5,7 +5,8 @@ lease                   Lease        rewritten by the leader's supervisor to sho
 store                   (empty)      the store has been created, and must not be again
 nodes/NAME              Node
 observations/NAME       Observation
-chunks/ID/INDEX         (a row of the chunk table) until the observation is sealed
+chunks/ID/PAGE/INDEX    (a row of the chunk table) until the observation is sealed
+chunks/ID/pages/PAGE    (empty)      the page has rows
 chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
 models/ID               StoredImage
 runs/ID                 Run

@@ -1,27 +1,38 @@
 """A Measurement Set as numbered chunks, sorted in uvw a block at a time."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import product
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling, channel_blocks, partition_rows, rows_per_chunk
-from skyfacet.errors import BadInputError
+from skyfacet.chunks import channel_blocks, rows_per_chunk
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms.description import read_pointing
 from skyfacet.formats.ms.selection import Selection
+from skyfacet.formats.ms.staging import Band, ScratchFile, set_down, sort_rows
 from skyfacet.formats.ms.stokes import read_stokes_i
-from skyfacet.formats.ms.tables import Rows, Table, open_main, segments, select, tile_channels
+from skyfacet.formats.ms.tables import Rows, Table, file_stamps, open_main, segments, select, split
 
-BLOCK_SAMPLES = 2**25
-"""What one reader holds while it sorts, at 12 bytes each."""
+BLOCK_SAMPLES = 2**28
+"""What is in scratch files at once, at 8 bytes each, or 12 if weights vary along a row."""
+
+BAND_SAMPLES = 2**25
+"""What one process holds while it sorts, at as many bytes."""
+
+PART_SAMPLES = 2**22
+"""What one process reads at a time."""
 
 _BLOCK_ROWS = 2**20
 _FEWEST_ROWS = 2**16  # sorting fewer together costs each pass more than it saves the ingest
+
+Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
+"""`map`, perhaps over other processes."""
 
 Bands = tuple[slice, ...]
 """Adjacent runs of channels. A chunk has one."""
@@ -29,7 +40,7 @@ Bands = tuple[slice, ...]
 
 @dataclass(frozen=True)
 class Block:
-    """Samples that are read and sorted together, by one process."""
+    """Samples that are read together, and whose rows are sorted together."""
 
     indices: range  # of its chunks
     visibilities: int
@@ -54,6 +65,7 @@ class MeasurementSet:
         self._blocks: list[Block] = []
         digest, start, usable = xxhash.xxh3_128(), math.inf, False
         with open_main(self.path) as main:
+            self._stamps = file_stamps(main)
             self._selection = selection = Selection.make(main, column, field)
             for description, group, runs in self._groups(main):
                 selection.check(main, description, group)
@@ -85,30 +97,51 @@ class MeasurementSet:
     def blocks(self) -> list[Block]:
         return list(self._blocks)
 
-    def read(self, block: Block) -> Iterator[tuple[int, Chunk]]:
-        """The block's chunks with their indices, the same in every process and on every call."""
-        selection = self._selection
+    def stage(self, block: Block, spread: Spread = map) -> list[Band]:
+        """Read the block into scratch files. Its bands give the same chunks on every call."""
+        spans = split(block.span, math.ceil(block.visibilities / PART_SAMPLES))
+        parts = [(span, ScratchFile()) for span in spans]
+        offsets = spread(partial(self._stage_part, block), parts)
+        filled = [(scratch, at) for (_, scratch), at in zip(parts, offsets, strict=True) if at]
+        frequencies = self._selection.windows[block.description].frequencies
+        indices = split(block.indices, len(block.bands))
+        return [
+            Band(
+                indices[number],
+                frequencies[band],
+                band.start,
+                block.chunk_rows,
+                block.sorting,
+                [(scratch, at[number]) for scratch, at in filled],
+            )
+            for number, band in enumerate(block.bands)
+        ]
+
+    def _stage_part(self, block: Block, part: tuple[range, ScratchFile]) -> list[int]:
+        selection, (span, scratch) = self._selection, part
         window, first = selection.windows[block.description], block.bands[0].start
-        channels = slice(first, block.bands[-1].stop)
         with open_main(self.path) as main:
-            rows, uvw = _located(main, selection.rows(main, block.span, block.description))
-            groups, sorting = _sort(rows, uvw, block.chunk_rows)
-            if sorting != block.sorting:
-                raise BadInputError(f"{self.path} changed while it was being read: start again.")
+            if file_stamps(main) != self._stamps:
+                raise ConflictError(
+                    f"{self.path} was written to while it was being read: run the command again, "
+                    "which resumes only if what was sent is unchanged."
+                )
+            rows, uvw = _located(main, selection.rows(main, span, block.description))
+            if not len(rows):
+                return []
+            channels = slice(first, block.bands[-1].stop)
             visibilities, weights = read_stokes_i(main, selection.column, window, rows, channels)
-        for index, (band, group) in zip(block.indices, product(block.bands, groups), strict=True):
-            held = group, slice(band.start - first, band.stop - first)
-            sampling = Sampling(uvw[group], window.frequencies[band], rows[group], band.start)
-            yield index, Chunk(sampling, visibilities[held], _narrow(weights[held]))
+        bands = [slice(band.start - first, band.stop - first) for band in block.bands]
+        return set_down(scratch, rows, uvw, [(visibilities[:, b], weights[:, b]) for b in bands])
 
     def _groups(self, main: Table) -> Iterator[tuple[int, Rows, list[Bands]]]:
         """Rows of one data description that are sorted together, and their blocks' channels."""
         selection = self._selection
-        tile = tile_channels(main, selection.column)
         for description, window in selection.windows.items():
-            runs = _runs_of_bands(window.frequencies, selection.row_counts[description], tile)
-            widest = max(run[-1].stop - run[0].start for run in runs)
-            most_rows = min(_BLOCK_ROWS, max(1, BLOCK_SAMPLES // widest))
+            runs = _runs_of_bands(window.frequencies)
+            longest = max(run[-1].stop - run[0].start for run in runs)
+            limits = _BLOCK_ROWS, BLOCK_SAMPLES // longest, BAND_SAMPLES // _widest_band(runs)
+            most_rows = max(1, min(limits))
             for segment in segments(main):
                 if len(rows := selection.rows(main, segment, description)):
                     for group in np.array_split(rows, math.ceil(len(rows) / most_rows)):
@@ -117,9 +150,8 @@ class MeasurementSet:
     def _add_blocks(
         self, description: int, rows: Rows, uvw: NDArray[np.float64], runs: list[Bands]
     ) -> None:
-        widest = max(band.stop - band.start for run in runs for band in run)
-        chunk_rows = rows_per_chunk(widest, self._selection.samples)
-        groups, sorting = _sort(rows, uvw, chunk_rows)
+        chunk_rows = rows_per_chunk(_widest_band(runs), self._selection.samples)
+        groups, sorting = sort_rows(rows, uvw, chunk_rows)
         span = range(rows[0], rows[-1] + 1)
         for run in runs:
             indices = range(self.chunk_count, self.chunk_count + len(groups) * len(run))
@@ -129,36 +161,19 @@ class MeasurementSet:
             )
 
 
-def _runs_of_bands(frequencies: NDArray[np.float64], rows: int, tile: float) -> list[Bands]:
-    """Which of a window's bands are read together.
-
-    One at a time lets the most rows be sorted together, which makes the most compact chunks.
-    But if the column's tiles are wider than a band, each run costs a read of them all.
-    """
+def _runs_of_bands(frequencies: NDArray[np.float64]) -> list[Bands]:
+    """Which of a window's bands are read together: all, unless that leaves too few rows to sort."""
     bands = channel_blocks(frequencies)
-    width = max(band.stop - band.start for band in bands)
-    most = 1 if tile <= width else max(1, BLOCK_SAMPLES // min(rows, _FEWEST_ROWS) // width)
-    step = math.ceil(len(bands) / math.ceil(len(bands) / most))
-    return [tuple(bands[i : i + step]) for i in range(0, len(bands), step)]
+    runs = min(len(bands), math.ceil(len(frequencies) * _FEWEST_ROWS / BLOCK_SAMPLES))
+    return [tuple(bands[i] for i in run) for run in split(range(len(bands)), runs)]
+
+
+def _widest_band(runs: list[Bands]) -> int:
+    return max(band.stop - band.start for run in runs for band in run)
 
 
 def _located(main: Table, rows: Rows) -> tuple[Rows, NDArray[np.float64]]:
     """The rows that have a finite uvw, and that uvw. The others are on no grid."""
-    uvw = select(main, rows).getcol("UVW")
+    uvw = select(main, rows).getcol("UVW") if len(rows) else np.empty((0, 3))
     finite = np.isfinite(uvw).all(axis=1)
     return rows[finite], uvw[finite]
-
-
-def _sort(rows: Rows, uvw: NDArray[np.float64], chunk_rows: int) -> tuple[list[Rows], str]:
-    """Each chunk's places among the rows, and a checksum: processors may break ties differently."""
-    groups = list(partition_rows(uvw, chunk_rows))
-    digest = xxhash.xxh3_64()
-    for values in (rows, uvw, *groups):
-        digest.update(values.data)
-    return groups, digest.hexdigest()
-
-
-def _narrow(weights: NDArray[np.float32]) -> NDArray[np.float32]:
-    """[row, 1] if that loses nothing."""
-    first = weights[:, :1]
-    return first.copy() if (weights == first).all() else weights

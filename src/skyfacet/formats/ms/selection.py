@@ -14,11 +14,11 @@ from skyfacet.formats.ms.description import Window, choose_field, read_window
 from skyfacet.formats.ms.stokes import excluded_rows, read_stokes_i
 from skyfacet.formats.ms.tables import Rows, Table, filled, read_column, segments, select
 
-PROBE_SAMPLES = 2**22
-"""How many samples stand for all in a fingerprint."""
+PROBE_SAMPLES = 2**19
+"""How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
 
 _PROBE_RUNS = 64
-_SEARCH_SAMPLES = 2**20
+_SEARCH_SAMPLES = 2**17
 _REQUIRED_COLUMNS = [
     *("ANTENNA1", "ANTENNA2", "DATA_DESC_ID", "FIELD_ID"),
     *("FLAG", "FLAG_ROW", "TIME", "UVW", "WEIGHT"),

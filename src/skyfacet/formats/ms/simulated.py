@@ -21,11 +21,11 @@ _TOPOCENTRIC = 5
 _DISH_METRES = 13.5
 
 
-def write_simulation(simulation: Simulation, path: str | Path) -> None:
+def write_simulation(simulation: Simulation, path: str | Path, tiled: bool = True) -> None:
     """Write an unpolarised sky in linear correlations. The set appears only when whole."""
     with (
         atomic_output(path, replace=False) as draft,
-        closing(_create(draft, len(simulation.frequencies))) as main,
+        closing(_create(draft, len(simulation.frequencies), tiled)) as main,
     ):
         needed, free = simulation.visibilities * _BYTES_PER_SAMPLE, shutil.disk_usage(draft).free
         if needed > free:
@@ -50,7 +50,7 @@ def write_simulation(simulation: Simulation, path: str | Path) -> None:
         _describe(main, simulation)
 
 
-def _create(path: Path, channels: int) -> Table:
+def _create(path: Path, channels: int, tiled: bool) -> Table:
     shape = channels, len(_CORRELATIONS)
     columns = [
         makearrcoldesc(name, 0, shape=shape, valuetype=kind) for name, kind in _CELL_COLUMNS.items()
@@ -63,7 +63,7 @@ def _create(path: Path, channels: int) -> Table:
         f"*{number}": tiled_manager(f"Tiled{name}", shape) | {"COLUMNS": [name]}
         for number, name in enumerate(_CELL_COLUMNS, start=1)
     }
-    return default_ms(str(path), maketabdesc(columns), managers)
+    return default_ms(str(path), maketabdesc(columns), managers if tiled else {})
 
 
 def _append(table: Table, **columns: object) -> None:

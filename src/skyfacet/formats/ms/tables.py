@@ -15,7 +15,7 @@ from skyfacet.errors import BadInputError
 Rows = NDArray[np.int64]
 
 _SEGMENT_ROWS = 2**22
-_TILE_CHANNELS, _TILE_SAMPLES = 32, 2**11
+_TILE_SAMPLES = 2**15
 _SUBTABLES = {"DATA_DESCRIPTION", "FIELD", "POLARIZATION", "SPECTRAL_WINDOW"}
 
 
@@ -72,9 +72,19 @@ def select(table: Table, rows: Rows) -> Table:
 
 def segments(table: Table, most_rows: int = _SEGMENT_ROWS) -> list[range]:
     """Near-equal runs of rows, by default so few that their scalar columns fit in memory."""
-    total = table.nrows()
-    count = -(-total // most_rows)
-    return [range(total * i // count, total * (i + 1) // count) for i in range(count)]
+    return split(range(table.nrows()), math.ceil(table.nrows() / most_rows))
+
+
+def split(whole: range, count: int) -> list[range]:
+    """Near-equal runs, at most `count` of them, and none empty."""
+    total, count = len(whole), min(count, len(whole))
+    return [whole[total * i // count : total * (i + 1) // count] for i in range(count)]
+
+
+def file_stamps(table: Table) -> list[tuple[int, int]]:
+    """Changes with any write to the table's cells, or to those of the tables that it refers to."""
+    files = sorted(file for part in table.partnames() for file in Path(part).glob("table.f*"))
+    return [(file.stat().st_size, file.stat().st_mtime_ns) for file in files]
 
 
 def read_column(table: Table, name: str, rows: range) -> NDArray:
@@ -91,14 +101,7 @@ def filled(view: Table, column: str) -> NDArray[np.bool_]:
 
 
 def tiled_manager(name: str, cell_shape: tuple[int, int]) -> dict[str, object]:
-    """Storage for an array column, in tiles narrow enough that a band can be read alone."""
-    channels, correlations = min(cell_shape[0], _TILE_CHANNELS), cell_shape[1]
-    tile = np.array([correlations, channels, _TILE_SAMPLES // channels], np.int32)
+    """Storage for an array column in tiles of whole rows, as CASA makes them."""
+    channels, correlations = cell_shape
+    tile = np.array([correlations, channels, np.clip(_TILE_SAMPLES // channels, 1, 1024)], np.int32)
     return {"TYPE": "TiledShapeStMan", "NAME": name, "SPEC": {"DEFAULTTILESHAPE": tile}}
-
-
-def tile_channels(table: Table, column: str) -> float:
-    """The fewest channels of a column that can be read without reading others too."""
-    cubes = table.getdminfo(column)["SPEC"].get("HYPERCUBES", {}).values()
-    shapes = [cube["TileShape"] for cube in cubes]
-    return max((shape[1] for shape in shapes if len(shape) == 3), default=math.inf)

@@ -1,0 +1,85 @@
+"""Where a FITS header puts its axes, by papers I and II of the FITS WCS standard.
+
+Astropy's WCS would say the same, and the tests hold us to that, but importing it takes longer
+than a small run does. Models are never reprojected, so the linear part is all that is needed.
+"""
+
+import re
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from astropy import units
+from astropy.io.fits import Header
+from numpy.typing import NDArray
+
+_MATRIX_KEY = re.compile(r"(PC|CD)(?:(\d)_(\d)|00(\d)00(\d))")  # the second form is obsolete
+_SLANT_KEY = re.compile(r"PV2_\d+|PROJP\d")
+
+
+@dataclass(frozen=True)
+class Axes:
+    """world = values + matrix @ (pixel - pixels), with the first two axes in degrees."""
+
+    types: list[str]
+    pixels: NDArray[np.float64]  # counted from 1
+    values: NDArray[np.float64]
+    matrix: NDArray[np.float64]
+    slanted: bool
+    north_up: bool
+
+    @classmethod
+    def read(cls, header: Header) -> Self:
+        """Raises `TypeError` or `ValueError` for a keyword that makes no sense."""
+        numbers = range(1, max(header["NAXIS"], header.get("WCSAXES", 0), _last_axis(header)) + 1)
+
+        def each(name: str, default: float) -> NDArray[np.float64]:
+            return np.array([header.get(f"{name}{n}", default) for n in numbers], float)
+
+        degrees = np.ones(len(numbers))
+        degrees[:2] = [_in_degrees(header.get(f"CUNIT{n}")) for n in (1, 2)]
+        values = each("CRVAL", 0) * degrees
+        pole = header.get("PV1_3", header.get("LONPOLE", 180))
+        moved = header.get("PV1_1", 0) != 0 or header.get("PV1_2", 90) != 90
+        return cls(
+            types=[str(header.get(f"CTYPE{n}", "")) for n in numbers],
+            pixels=each("CRPIX", 0),
+            values=values,
+            matrix=_matrix(header, each("CDELT", 1)) * degrees[:, None],
+            slanted=moved or any(header[key] for key in header if _SLANT_KEY.fullmatch(key)),
+            north_up=pole % 360 == 180 or abs(values[1]) == 90,
+        )
+
+    @property
+    def first_pixel(self) -> NDArray[np.float64]:
+        """Its world coordinates, along the axes that are linear."""
+        return self.values + self.matrix @ (1 - self.pixels)
+
+
+def _last_axis(header: Header) -> int:
+    """A header may describe axes of length 1 that the array lacks."""
+    return max((int(key[5:]) for key in header if re.fullmatch(r"CTYPE\d", key)), default=0)
+
+
+def _in_degrees(unit: str | None) -> float:
+    name = (unit or "deg").lower()
+    return 1.0 if name.startswith("deg") else float(units.Unit(name).to(units.deg))
+
+
+def _matrix(header: Header, steps: NDArray[np.float64]) -> NDArray[np.float64]:
+    """From PC and CDELT if there is any PC, or else from CD, or else from CROTA2 and CDELT."""
+    given: dict[str, dict[tuple[int, ...], float]] = {"PC": {}, "CD": {}}
+    for match in filter(None, map(_MATRIX_KEY.fullmatch, header)):
+        place = tuple(int(digit) - 1 for digit in match.groups()[1:] if digit)
+        if max(place) < len(steps):
+            given[match[1]][place] = header[match[0]]
+    matrix = np.eye(len(steps))
+    for place, value in (given["PC"] or given["CD"]).items():
+        matrix[place] = value
+    if given["PC"]:
+        return matrix * steps[:, None]
+    if given["CD"]:
+        return matrix
+    turn = np.radians(header.get("CROTA2", 0))
+    matrix[:2, :2] = [[np.cos(turn), -np.sin(turn)], [np.sin(turn), np.cos(turn)]]
+    return matrix * steps
