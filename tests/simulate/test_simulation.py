@@ -68,7 +68,7 @@ def test_the_smallest_observation(preset):
     assert simulation.model(*EVERYWHERE).shape == (32, 32)
 
 
-@pytest.mark.parametrize("options", [{"dumps": 3}, {"antennas": 300, "dumps": 700, "size": 16384}])
+@pytest.mark.parametrize("options", [{"dumps": 2}, {"antennas": 300, "dumps": 700, "size": 16384}])
 def test_karoo_chunks_are_small_in_area_and_true_to_their_footprints(options):
     simulation = Simulation("karoo", 4, **options)
     table = simulation.footprints()
@@ -77,6 +77,22 @@ def test_karoo_chunks_are_small_in_area_and_true_to_their_footprints(options):
     assert (table["high"] - table["low"])[:, :2].max() * field < 3000
     for index in range(0, len(table), 67):
         assert_same_footprint(table[index], simulation.sampling(index))
+
+
+def test_squares_hold_each_row_once_and_within_its_footprint():
+    simulation = Simulation("karoo", 4, dumps=3, channels=256, bandwidth=0.005, size=16384)
+    table = simulation.footprints()
+    field = simulation.image.size * simulation.image.pixel
+    assert (table["high"] - table["low"])[:, :2].max() * field < 400
+    assert table["rows"].max() > 4000  # so some squares are shared between chunks
+    seen = np.zeros(simulation.tracks.rows, np.int8)
+    for index, stated in enumerate(table):
+        sampling = simulation.sampling(index)
+        np.add.at(seen, sampling.rows, 1)
+        (true,) = footprints(sampling.uvw, [sampling.frequencies])
+        assert stated["rows"] == true["rows"]
+        assert np.all((stated["low"] <= true["low"]) & (true["high"] <= stated["high"]))
+    assert np.all(seen == 1)
 
 
 @pytest.mark.parametrize("preset", ["karoo", "wide"])

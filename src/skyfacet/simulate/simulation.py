@@ -21,7 +21,7 @@ from skyfacet.chunks import (
 )
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
-from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups
+from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups, SquareGroups
 from skyfacet.simulate.presets import configure
 from skyfacet.simulate.receivers import Receivers
 from skyfacet.simulate.skies import Sky
@@ -32,6 +32,7 @@ _TRANSIT = 51624 * 86400.0  # seconds since MJD 0
 _GREENWICH_SIDEREAL_TIME = math.radians(178.82)
 
 _MOST_ROWS_TO_SORT = 2**22
+_FEW_DUMPS = 100
 _DUMP_VISIBILITIES = 2**22
 
 
@@ -149,7 +150,8 @@ class Simulation:
         most_rows = rows_per_chunk(channels, self.visibilities)
         if self.preset.streams or self.tracks.rows > _MOST_ROWS_TO_SORT:
             cell = SPEED_OF_LIGHT / self.frequencies[-1] / (self.image.size * self.image.pixel)
-            return BaselineGroups(self.tracks, most_rows, cell)
+            few_dumps = self.tracks.dumps <= _FEW_DUMPS and self.tracks.rows > _MOST_ROWS_TO_SORT
+            return (SquareGroups if few_dumps else BaselineGroups)(self.tracks, most_rows, cell)
         return RowGroups(self.tracks, most_rows)
 
     def _sample(self, rows: NDArray[np.int64], band: slice) -> Sampling:
