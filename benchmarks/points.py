@@ -1,0 +1,124 @@
+"""Checks by point sources, whose cost does not grow with the image or the number of channels."""
+
+from dataclasses import dataclass
+from functools import partial
+from itertools import product
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from skyfacet import reference
+from skyfacet.client import Client
+from skyfacet.client.ingest import simulation_of
+from skyfacet.client.models import Model
+from skyfacet.client.parallel import in_processes, in_threads
+from skyfacet.client.results import RemoteImage
+from skyfacet.cluster.machine import usable_cores
+from skyfacet.errors import BadInputError
+from skyfacet.schemas import SimulationRecipe
+from skyfacet.simulate import Simulation
+from skyfacet.simulate.skies import SOURCE, Sky
+
+_INSIDE = 4  # random pixels of each facet
+_ROWS_AT_ONCE = 2**18
+_CHUNKS, _ROWS_OF_CHUNK = 200, 4
+
+
+@dataclass(frozen=True)
+class FacetSample:
+    """Some pixels of one facet of a run, and what they should be. The last are the random ones."""
+
+    run: str
+    facet: int
+    facets: int
+    found: list[float]
+    truth: list[float]
+
+
+def landmarks(
+    simulation: Simulation, tile: int, facet: int, rng: np.random.Generator
+) -> np.ndarray:
+    """[(y, x), pixel]: a facet's sources, its corners, a pixel on two seams, and some inside."""
+    size = simulation.image.size
+    low = tile * np.array(divmod(facet, -(-size // tile)))
+    high = np.minimum(low + tile, size)
+    sources = np.column_stack(simulation.sky.points[:2])
+    sources = sources[((low <= sources) & (sources < high)).all(axis=1)]
+    corners = list(product(*zip(low, high - 1, strict=True)))
+    chosen = rng.integers(low, high, (2 + _INSIDE, 2))
+    chosen[0, 0], chosen[1, 1] = low[0], high[1] - 1
+    return np.concatenate([sources, corners, chosen]).T
+
+
+def sample_facets(client: Client, run: str, share: tuple[int, int]) -> list[FacetSample]:
+    """Share (i, n) is every n-th facet from facet i on, and only those tiles are fetched."""
+    recipe = client.observation(client.status(run).observation).recipe
+    if recipe is None or (preset := simulation_of(recipe).preset).noise or preset.extended:
+        raise BadInputError("The closed form needs a simulation with noise=0 and extended=0.")
+    simulation, image = simulation_of(recipe), RemoteImage(client, run)
+    count, tile = len(image.info.tiles), image.info.tile
+    facets = range(share[0], count, share[1])
+    if not facets:
+        return []
+    rng = np.random.default_rng([recipe.seed, *share])
+    pixels = [landmarks(simulation, tile, facet, rng) for facet in facets]
+    starts = range(0, simulation.tracks.rows, _ROWS_AT_ONCE)
+    sums = sum(in_processes(partial(_row_sums, recipe, np.hstack(pixels)), starts, usable_cores()))
+    truths = np.split(sums / simulation.tracks.rows, np.cumsum([len(y) for y, _ in pixels])[:-1])
+    samples = []
+    for facet, (y, x), truth in zip(facets, pixels, truths, strict=True):
+        found = image.tile(*divmod(facet, image.tiles_per_side))[y % tile, x % tile]
+        samples.append(FacetSample(run, facet, count, found.tolist(), truth.tolist()))
+    return samples
+
+
+def image_errors(samples: list[FacetSample]) -> tuple[float, float]:
+    """Over all of one run's pixels, and over the faint random ones, which sources would hide."""
+    if sorted(each.facet for each in samples) != list(range(samples[0].facets)):
+        raise BadInputError(f"Run {samples[0].run} needs one sample of every facet.")
+
+    def error(part: slice) -> float:
+        found = np.concatenate([each.found[part] for each in samples])
+        return reference.error(found, np.concatenate([each.truth[part] for each in samples]))
+
+    return error(slice(None)), error(slice(-_INSIDE, None))
+
+
+def _row_sums(recipe: SimulationRecipe, pixels: np.ndarray, start: int) -> np.ndarray:
+    simulation = simulation_of(recipe)
+    tracks, image = simulation.tracks, simulation.image
+    uvw = tracks.uvw(np.arange(start, min(start + _ROWS_AT_ONCE, tracks.rows)))
+    where = simulation.frequencies, simulation.sky.points, image.size, image.pixel
+    with threadpool_limits(1):
+        return len(uvw) * reference.closed_form_invert(uvw, *where, *pixels)
+
+
+class SparseModel:
+    """Points on the corners, on the seams and in the inside of every facet."""
+
+    def __init__(self, recipe: SimulationRecipe, facets: int, tile: int) -> None:
+        self._simulation = simulation = simulation_of(recipe)
+        self._rng = rng = np.random.default_rng(recipe.seed)
+        everywhere = [landmarks(simulation, tile, facet, rng) for facet in range(facets)]
+        y, x = np.unique(np.hstack(everywhere), axis=1)
+        sources = np.zeros(len(y), SOURCE)
+        sources["y"], sources["x"], sources["flux"] = y, x, rng.integers(1, 129, len(y)) / 128
+        self._sky = Sky(simulation.image, sources)
+        self.model = Model(simulation.image, self._sky.model)
+
+    def error(self, client: Client, run: str) -> float:
+        """Of a few rows of many chunks, by the direct sum."""
+        simulation, image = self._simulation, self._simulation.image
+
+        def compare(index: int) -> np.ndarray:
+            chunk, sampling = client.predicted_chunk(run, index), simulation.sampling(index)
+            if chunk is None:
+                raise SystemExit(f"WRONG: run {run} is complete but lacks chunk {index}.")
+            rows = slice(None, None, 1 + len(sampling.uvw) // _ROWS_OF_CHUNK)
+            where = sampling.uvw[rows], sampling.frequencies, image.size, image.pixel
+            truth = reference.direct_predict(*where, *self._sky.points)
+            return np.stack([chunk.visibilities[rows].ravel(), truth.ravel()])
+
+        chosen = np.unique(self._rng.integers(simulation.chunk_count, size=_CHUNKS)).tolist()
+        with threadpool_limits(1):
+            return reference.error(*np.hstack(list(in_threads(compare, chosen, usable_cores()))))
