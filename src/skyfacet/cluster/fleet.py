@@ -88,6 +88,7 @@ class Fleet:
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
         self._members: dict[Worker, _Member] = {}
         self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
+        self._node_of: dict[str, str] = {}  # the name of each
         self._expected: dict[str, float] = {}  # nodes with no facet worker yet, and since when
         self._known: set[str] = set()
 
@@ -113,10 +114,10 @@ class Fleet:
         for raylet in self._raylets.keys() - alive.keys():
             for worker in self._raylets.pop(raylet):
                 self._retire(worker, "its node has left")
-                self._expected.pop(worker.node, None)
+            self._expected.pop(self._node_of.pop(raylet), None)
         for raylet in alive.keys() - self._raylets.keys():
             if node := working.get(alive[raylet]):
-                self._raylets[raylet] = []
+                self._raylets[raylet], self._node_of[raylet] = [], node.name
                 self._spawn(self._employ(FacetWorker, raylet, node.name, node.facet_memory))
                 for _ in range(node.cores):
                     self._spawn(self._employ(Gridder, raylet, node.name, node.gridder_memory))
