@@ -1,0 +1,218 @@
+# Fault campaigns
+
+Every campaign is listed, failed ones too. [The promises](../docs/promises.md) says what is checked.
+
+## On one machine
+
+Each ran `python -m tests.faults campaign` from a copy of its commit, three or four at a time, on
+32 cores that other work kept at a load of 20 to 150. Campaign 5 also had harness changes
+that were committed a minute later. OUTSIDE is every kind but those at a step of a commit:
+`'kill-*,pause-[!b]*,restart*,isolate*,split*,cut*,*clock,*store,empty*,roll*,damage*'`.
+
+| | commit | seed | cluster | options | faults | runs complete/cancelled/failed | violations |
+|---|---|---|---|---|---|---|---|
+| 1 | c00e746 | 11 | directory | `--faults 41 --only OUTSIDE --rest 5` | 41 | 26/7/10 | **378** (A) |
+| 2 | c00e746 | 12 | seaweed | `--faults 46 --only OUTSIDE --rest 5` | 45 | 26/5/3 | **3** (B) |
+| 3 | c00e746 | 13 | directory | `--faults 51 --only 'crash-*,pause-before*' --rest 4 --overlap 3` | 47 | 45/6/0 | 0 |
+| 4 | c00e746 | 14 | up | `--faults 36 --rest 5` | 35 | 45/9/0 | 0 |
+| 5 | 35e62cb | 15 | directory | `--faults 2 --only 'unmount-store' --rest 3 --overlap 1 --settle 120` | 2 | 1/2/17 | **546** (A) |
+| 6 | c95b081 | 15 | directory | `--faults 2 --only 'unmount-store' --rest 3 --overlap 1 --settle 120` | 2 | 9/1/0 | 0 |
+| 7 | c95b081 | 11 | directory | `--faults 41 --only OUTSIDE --rest 5` | 41 | 25/14/2 | **1** (C) |
+| 8 | c95b081 | 16 | directory | `--faults 51 --only 'crash-*,pause-before*' --rest 4 --overlap 3` | 49 | 20/14/0 | 0 |
+| 9 | 5a3c33d | 12 | seaweed | `--faults 46 --only OUTSIDE --rest 5` | 46 | 25/20/3 | 0 |
+| 10 | 5a3c33d | 17 | seaweed | `--faults 70 --nodes 4 --rest 4 --overlap 3` | 67 | 27/16/1 | 0 |
+| 11 | b4f00d7 | 11 | directory | `--faults 41 --only OUTSIDE --rest 5` | 41 | 17/12/1 | 0 |
+| 12 | b4f00d7 | 18 | directory | `--faults 10 --nodes 2 --only '*clock' --rest 3 --overlap 1` | 10 | 9/10/0 | 0 |
+| 13 | b4f00d7 | 19 | directory | `--faults 60 --nodes 5 --cores 2 --only 'kill-[gfrcn]*,pause-[gfn]*,cut-w*,cut-one*,split*,*checkpoint*,*tile*,restart-cl*' --rest 5 --overlap 3` | 57 | 12/19/0 | 0 |
+| 14 | 30936be | 20 | directory | `--faults 36 --rest 5` | 35 | 32/18/2 | 0 |
+| 15 | 30936be | 21 | seaweed | `--faults 30 --rest 5` | 30 | 20/15/0 | 0 |
+| 16 | 30936be | 22 | up | `--faults 30 --rest 5` | 30 | 41/20/0 | 0 |
+
+In all, 578 faults of all 97 kinds, 578 of them begun while a run was under way;
+449 were in the 12 campaigns with no violation. The histories hold 237,731 requests,
+18,300 acknowledged chunks, 24,907 reads of predicted chunks, 13,937 reports of progress
+held against the store, and 39 inverts that resumed after every node was killed. Outside campaigns
+1 and 5, each failed run named a chunk that the harness had damaged. A trap that no process reached
+in 45 s is not counted as a fault.
+
+Before these came eight trial runs of the harness, of two faults each with seed 1. Five never
+started, through mistakes in its `ip` commands; the other three, one on each cluster, were clean.
+The share in the test suite was run twice, and was clean: with the seeded bugs it took 234 s on two
+busy cores, and its two larger campaigns took 126 s side by side.
+
+### What they found
+
+**A. A node that restarted while the directory store was unmounted lost acknowledged data.**
+Opening the store created it, so the node made a new, empty one on the bare mount point. Every
+other process then took that for the store: runs failed on "lost" plans, and chunks accepted
+meanwhile vanished under the next mount. The store's own test had unmounted it only under a process
+that was already running. Now the catalog records that its store exists, and nothing creates it
+again (c95b081; `test_a_catalog_creates_its_store_only_once`). Campaigns 6 and 7 repeat 5 and 1.
+
+**B. SeaweedFS's repair could not succeed under load.** It had restored every copy, but its
+confirmation wanted one look at which all volumes agreed, and a put under way makes its volume's
+copies differ: each of its two looks found one object missing, in a different volume. Now a volume
+lacks a copy only if it differs at every look (5a3c33d; `test_seaweed_repair.py`). The error ended
+the campaign before its runs could finish, and those are its three violations. A fault that will
+not heal is now a violation in itself, and the campaign goes on. Campaign 9 repeats 2.
+
+**C. The harness was wrong.** One request got HTTP 500 on a node with a skewed clock, because
+libfaketime 0.9.10 makes Python 3.11's `time.sleep` fail with EINVAL, and our wrapper slept. Faking
+the monotonic clock too made timed waits hang instead. The hooks now sleep by a timed wait on such
+a node (b4f00d7); the checker is unchanged. Campaign 11 repeats 7.
+
+### What they do not show
+
+- Under libfaketime, Ray's workers abort at a timed wait as they start, probably because the kernel
+  does not share their idea of the time. So `skew-clock` gives a wrong clock to a working supervisor,
+  API, head and coordinator, but not to working gridders. `jump-clock` reaches those, in Python only.
+- A kill drops no unsynced writes, and the store's disk is a tmpfs. Power cuts need real machines.
+- Faults on etcd's members never overlap each other, nor do those on the store's servers.
+- The runs are small: 512 pixels, 60 chunks, one w-plane.
+
+### Choices in the harness
+
+- **Slow reads instead of large data.** The first workload was planned as 2 units, which left no
+  middle for a fault to land in. A wider field and 256 subgrids gave 9, and 1,024 subgrids no more,
+  at 2.4 times the estimated cost. The hooks instead delay each chunk read by 0.25 s and ask the
+  planner for smaller units.
+- **A user who only ingests.** With three users in step, 4 of campaign 3's 51 traps were never
+  reached, and its faults seldom met an ingest.
+- **The store is consulted at once.** Waiting for a crash to expose a false claim catches it only
+  by luck. Four of the five seeded bugs are caught with no fault at all.
+- **One sandbox for each campaign** (network, mount and process namespaces) instead of unique names
+  and clean-up code, which a SIGKILL of the harness would skip.
+
+### Faults by kind
+
+- **1.** cut-from-etcd, cut-one-way, cut-workers, damage-checkpoints, damage-chunk, empty-etcd-disk,
+  empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum, isolate-node, jump-clock,
+  kill-api x2, kill-coordinator, kill-etcd-leader, kill-etcd-quorum, kill-facet-worker,
+  kill-gridder, kill-head, kill-node, kill-raylet, kill-supervisor, pause-api, pause-coordinator,
+  pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder, pause-head, pause-node,
+  pause-raylet, pause-supervisor, restart-cluster, restart-everything, roll-back-etcd-disk,
+  roll-back-node-disk, skew-clock, slow-store, split-nodes, unmount-store
+- **2.** cut-from-etcd, cut-from-store, cut-one-way, cut-workers, damage-checkpoints, damage-chunk,
+  empty-etcd-disk, empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum,
+  isolate-gateways, isolate-node, isolate-store-server x2, jump-clock, kill-api, kill-coordinator,
+  kill-etcd-leader, kill-etcd-quorum, kill-facet-worker, kill-gridder, kill-head, kill-node,
+  kill-raylet, kill-store-server, kill-supervisor, pause-api, pause-coordinator, pause-etcd-leader,
+  pause-etcd-quorum, pause-facet-worker, pause-gridder, pause-head, pause-node, pause-raylet,
+  pause-store-server, pause-supervisor, restart-cluster, restart-everything, roll-back-etcd-disk,
+  roll-back-node-disk, skew-clock, slow-store, split-nodes
+- **3.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-checkpoint-delete,
+  crash-after-checkpoint-put, crash-after-complete-commit, crash-after-ingest-commit,
+  crash-after-manifest-put, crash-after-predicted-put, crash-after-receipt-commit,
+  crash-after-seal-clear, crash-after-seal-commit, crash-after-seal-put, crash-after-submit-commit,
+  crash-after-submit-put, crash-after-sweep-commit, crash-after-tile-put,
+  crash-before-checkpoint-commit, crash-before-checkpoint-delete, crash-before-checkpoint-put,
+  crash-before-complete-commit, crash-before-ingest-commit, crash-before-manifest-put,
+  crash-before-predicted-put, crash-before-receipt-commit, crash-before-seal-clear,
+  crash-before-seal-put, crash-before-submit-commit, crash-before-submit-put,
+  crash-before-sweep-commit, crash-before-tile-put, pause-before-cancel-commit,
+  pause-before-checkpoint-commit, pause-before-checkpoint-delete, pause-before-checkpoint-put,
+  pause-before-complete-commit, pause-before-ingest-commit, pause-before-ingest-put,
+  pause-before-manifest-put, pause-before-predicted-put, pause-before-receipt-commit,
+  pause-before-seal-clear, pause-before-seal-commit, pause-before-seal-put,
+  pause-before-submit-commit, pause-before-submit-put, pause-before-sweep-commit,
+  pause-before-tile-put
+- **4.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-manifest-put,
+  crash-after-predicted-put, crash-after-receipt-commit, crash-after-seal-commit,
+  crash-after-submit-commit, crash-before-cancel-commit, crash-before-checkpoint-commit,
+  crash-before-complete-commit, crash-before-ingest-put, crash-before-predicted-put,
+  crash-before-receipt-commit, crash-before-seal-clear, crash-before-seal-commit,
+  crash-before-submit-commit, crash-before-submit-put, damage-checkpoints, empty-node-disk,
+  kill-coordinator, kill-gridder, kill-head, kill-node, pause-api, pause-before-ingest-put,
+  pause-before-manifest-put, pause-before-predicted-put, pause-before-receipt-commit,
+  pause-before-seal-clear, pause-before-seal-commit, pause-before-submit-put, pause-before-tile-put,
+  pause-gridder, pause-raylet, pause-supervisor
+- **5.** unmount-store x2
+- **6.** unmount-store x2
+- **7.** cut-from-etcd, cut-one-way, cut-workers, damage-checkpoints, damage-chunk, empty-etcd-disk,
+  empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum, isolate-node, jump-clock,
+  kill-api x2, kill-coordinator, kill-etcd-leader, kill-etcd-quorum, kill-facet-worker,
+  kill-gridder, kill-head, kill-node, kill-raylet, kill-supervisor, pause-api, pause-coordinator,
+  pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder, pause-head, pause-node,
+  pause-raylet, pause-supervisor, restart-cluster, restart-everything, roll-back-etcd-disk,
+  roll-back-node-disk, skew-clock, slow-store, split-nodes, unmount-store
+- **8.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-checkpoint-delete,
+  crash-after-checkpoint-put, crash-after-complete-commit, crash-after-ingest-commit,
+  crash-after-ingest-put, crash-after-manifest-put, crash-after-predicted-put,
+  crash-after-receipt-commit, crash-after-seal-clear, crash-after-seal-commit, crash-after-seal-put,
+  crash-after-submit-commit, crash-after-submit-put, crash-after-sweep-commit, crash-after-tile-put,
+  crash-before-cancel-commit, crash-before-checkpoint-commit, crash-before-checkpoint-delete,
+  crash-before-checkpoint-put, crash-before-complete-commit, crash-before-ingest-commit,
+  crash-before-ingest-put, crash-before-predicted-put, crash-before-receipt-commit,
+  crash-before-seal-clear, crash-before-seal-commit, crash-before-seal-put,
+  crash-before-submit-commit, crash-before-submit-put, crash-before-sweep-commit,
+  crash-before-tile-put, pause-before-cancel-commit, pause-before-checkpoint-commit,
+  pause-before-checkpoint-delete, pause-before-checkpoint-put, pause-before-complete-commit,
+  pause-before-ingest-commit, pause-before-ingest-put, pause-before-manifest-put,
+  pause-before-predicted-put, pause-before-receipt-commit, pause-before-seal-clear,
+  pause-before-seal-commit, pause-before-seal-put, pause-before-submit-commit,
+  pause-before-submit-put, pause-before-tile-put
+- **9.** cut-from-etcd, cut-from-store, cut-one-way, cut-workers, damage-checkpoints, damage-chunk,
+  empty-etcd-disk, empty-node-disk, empty-volume-disk, fill-store, isolate-etcd-leader,
+  isolate-etcd-quorum, isolate-gateways, isolate-node, isolate-store-server x2, jump-clock,
+  kill-api, kill-coordinator, kill-etcd-leader, kill-etcd-quorum, kill-facet-worker, kill-gridder,
+  kill-head, kill-node, kill-raylet, kill-store-server, kill-supervisor, pause-api,
+  pause-coordinator, pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder,
+  pause-head, pause-node, pause-raylet, pause-store-server, pause-supervisor, restart-cluster,
+  restart-everything, roll-back-etcd-disk, roll-back-node-disk, skew-clock, slow-store, split-nodes
+- **10.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-checkpoint-delete,
+  crash-after-checkpoint-put, crash-after-ingest-put, crash-after-receipt-commit,
+  crash-after-seal-clear, crash-after-seal-put, crash-after-submit-commit, crash-after-submit-put,
+  crash-after-sweep-commit, crash-before-cancel-commit, crash-before-checkpoint-delete,
+  crash-before-checkpoint-put, crash-before-complete-commit, crash-before-ingest-commit,
+  crash-before-ingest-put, crash-before-predicted-put, crash-before-receipt-commit,
+  crash-before-seal-put, crash-before-submit-put, cut-from-etcd, cut-from-store, cut-one-way,
+  cut-workers, damage-chunk, empty-etcd-disk, empty-node-disk, empty-volume-disk, fill-store,
+  isolate-etcd-leader, isolate-etcd-quorum, isolate-gateways, jump-clock, kill-coordinator,
+  kill-etcd-leader, kill-etcd-quorum, kill-facet-worker, kill-head, kill-node, kill-store-server,
+  pause-api, pause-before-cancel-commit, pause-before-checkpoint-commit,
+  pause-before-checkpoint-delete, pause-before-checkpoint-put, pause-before-complete-commit,
+  pause-before-ingest-commit, pause-before-ingest-put, pause-before-predicted-put,
+  pause-before-seal-clear, pause-before-seal-put, pause-before-submit-commit,
+  pause-before-sweep-commit, pause-before-tile-put, pause-coordinator, pause-etcd-leader,
+  pause-etcd-quorum, pause-facet-worker, pause-head, pause-node, pause-raylet, pause-supervisor,
+  restart-cluster, restart-everything, roll-back-etcd-disk, roll-back-node-disk
+- **11.** cut-from-etcd, cut-one-way, cut-workers, damage-checkpoints, damage-chunk,
+  empty-etcd-disk, empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum,
+  isolate-node, jump-clock, kill-api x2, kill-coordinator, kill-etcd-leader, kill-etcd-quorum,
+  kill-facet-worker, kill-gridder, kill-head, kill-node, kill-raylet, kill-supervisor, pause-api,
+  pause-coordinator, pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder,
+  pause-head, pause-node, pause-raylet, pause-supervisor, restart-cluster, restart-everything,
+  roll-back-etcd-disk, roll-back-node-disk, skew-clock, slow-store, split-nodes, unmount-store
+- **12.** jump-clock x5, skew-clock x5
+- **13.** crash-after-checkpoint-commit x2, crash-after-checkpoint-delete x2,
+  crash-after-checkpoint-put x3, crash-after-tile-put, crash-before-checkpoint-commit x2,
+  crash-before-checkpoint-delete x2, crash-before-checkpoint-put x2, crash-before-tile-put,
+  cut-one-way x3, cut-workers x2, damage-checkpoints x3, kill-coordinator x2, kill-facet-worker x2,
+  kill-gridder x2, kill-node x3, kill-raylet x2, pause-before-checkpoint-commit x3,
+  pause-before-checkpoint-delete x3, pause-before-checkpoint-put x3, pause-before-tile-put x2,
+  pause-facet-worker x3, pause-gridder x2, pause-node x2, restart-cluster x2, split-nodes x3
+- **14.** crash-after-complete-commit, crash-after-ingest-put, crash-after-seal-clear,
+  crash-after-seal-commit, crash-after-submit-commit, crash-after-submit-put, crash-after-tile-put,
+  crash-before-checkpoint-put, crash-before-complete-commit, crash-before-ingest-put,
+  crash-before-predicted-put, crash-before-seal-clear, crash-before-tile-put, cut-one-way,
+  damage-chunk, fill-store, jump-clock, kill-gridder, kill-supervisor, pause-api,
+  pause-before-cancel-commit, pause-before-checkpoint-commit, pause-before-complete-commit,
+  pause-before-ingest-put, pause-before-receipt-commit, pause-before-tile-put, pause-coordinator,
+  pause-etcd-leader, pause-head, restart-cluster, restart-everything, roll-back-etcd-disk,
+  slow-store, split-nodes, unmount-store
+- **15.** crash-after-checkpoint-commit, crash-after-ingest-put, crash-after-seal-commit,
+  crash-after-seal-put, crash-after-submit-commit, crash-before-predicted-put,
+  crash-before-receipt-commit, crash-before-seal-commit, crash-before-submit-commit,
+  crash-before-submit-put, cut-from-etcd, isolate-etcd-leader, isolate-node, kill-etcd-leader,
+  kill-facet-worker, kill-node, kill-supervisor, pause-api, pause-before-cancel-commit,
+  pause-before-manifest-put, pause-before-seal-commit, pause-before-seal-put,
+  pause-before-submit-commit, pause-before-submit-put, pause-before-sweep-commit, pause-coordinator,
+  pause-gridder, pause-head, pause-node, split-nodes
+- **16.** crash-after-cancel-commit, crash-after-ingest-commit, crash-after-predicted-put,
+  crash-after-seal-clear, crash-before-cancel-commit, crash-before-checkpoint-put,
+  crash-before-receipt-commit, crash-before-seal-clear, crash-before-seal-commit,
+  crash-before-submit-put, crash-before-sweep-commit, crash-before-tile-put, empty-node-disk,
+  kill-gridder, kill-head, kill-raylet, pause-before-cancel-commit, pause-before-ingest-commit,
+  pause-before-ingest-put, pause-before-seal-clear, pause-before-seal-put, pause-before-submit-put,
+  pause-before-tile-put, pause-coordinator, pause-facet-worker, pause-gridder, pause-head,
+  pause-node, pause-supervisor, slow-store
