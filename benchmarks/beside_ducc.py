@@ -21,8 +21,8 @@ from skyfacet.client import RunOptions
 def parse() -> argparse.Namespace:
     parser = setting.parser(__doc__)
     tunings = {"type": Tuning.parse, "nargs": "*", "metavar": "TUNING", "help": Tuning.__doc__}
-    parser.add_argument("--invert", default=[Tuning("double", 4e-6)], **tunings)
-    parser.add_argument("--predict", default=[Tuning("double", 2e-6)], **tunings)
+    parser.add_argument("--invert", default=[Tuning("mixed", 4e-6)], **tunings)
+    parser.add_argument("--predict", default=[Tuning("single", 4e-6)], **tunings)
     parser.add_argument("--full-check", action="store_true", help="as for the main job")
     return parser.parse_args()
 
