@@ -55,7 +55,7 @@ visibilities and 8 cores, WSClean was the faster: 4.2 s against our 11.3 s.
 
 ## Being fair to ducc0
 
-- Its epsilon is cautious, and its errors were 3 to 12 times smaller. Asking for 1e-6 in double
+- Its epsilon is cautious, and its errors were 2 to 18 times smaller. Asking for 1e-6 in double
   precision would have flattered us. Of 13 tunings for invert and 9 for predict, tried at 1,024
   pixels, the loosest that passed were 4e-6 (mixed) and 8e-6 (double) for invert, and 4e-6 (single)
   and 2e-6 (double) for predict. Those went on to the table above, and its winner to the full size.
