@@ -96,6 +96,7 @@ FOOTPRINT = np.dtype(
         ("low", "<f4", 3),  # a box around the folded (u, v, w), in wavelengths
         ("high", "<f4", 3),
         ("track", "<f4"),  # a row's mean |du| + |dv| from first to last channel, in wavelengths
+        ("span", "<f4"),  # of the frequencies, as a share of the highest
         ("rows", "<u4"),
         ("channels", "<u4"),
     ]
@@ -143,6 +144,7 @@ def spread_over_bands(
         own["low"] = np.nextafter(np.minimum(low * least, low * most).astype(np.float32), -np.inf)
         own["high"] = np.nextafter(np.maximum(high * least, high * most).astype(np.float32), np.inf)
         own["track"] = np.multiply(lengths, most - least)
+        own["span"] = 1 - least / most
         own["rows"], own["channels"] = rows, len(band)
     return out
 

@@ -25,8 +25,7 @@ def test_nodes_stand_for_every_channel_within_the_error(frequencies, length, err
     phasors = np.exp(1j * np.pi * length * np.outer(np.linspace(-1, 1, 2001), positions))
     assert np.abs(phasors[:, found.nodes] @ found.matrix.T - phasors).max() <= error
     assert (np.diff(found.nodes) > 0).all()
-    planned = condense.most_nodes(np.array(length), error) / condense.WORTHWHILE
-    assert len(found.nodes) <= planned
+    assert len(found.nodes) <= condense.most_nodes(np.array(length), error)
 
 
 def test_short_tracks_condense_well_and_long_ones_are_left_alone():

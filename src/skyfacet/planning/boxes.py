@@ -14,6 +14,8 @@ from skyfacet.transform.layout import Lattice
 
 MOST_SLABS = 2**16
 
+Floats = NDArray[np.float64]
+
 _BLOCK = 2**18  # footprints converted at a time, so that a vast table needs little scratch
 
 
@@ -90,14 +92,21 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     rows, channels = footprints["rows"].astype(float), footprints["channels"].astype(float)
     blocks = np.ceil(channels / MOST_CHANNELS)
     across = footprints["track"] * lattice.cells_per_wavelength[0]  # cells, along a mean row
-    up = high[2] - low[2] + 1
-    nodes = channels
-    if lattice.condensing_error:
-        lengths = (across / lattice.kernel.oversampling + 2 * up / lattice.w_oversampling) / blocks
-        bound = blocks * condense.most_nodes(lengths, lattice.condensing_error)
-        plain = crosses_edge | (rows < condense.FEWEST_ROWS)
-        nodes = np.where(plain, channels, np.minimum(channels, bound / condense.WORTHWHILE))
+    longest = np.abs(ends).max(axis=0) * footprints["span"]  # a bound on any row's, along each axis
+    up = longest[2]
+
+    def most_nodes(cells: Floats) -> Floats:
+        lengths = cells / lattice.kernel.oversampling + 2 * up / lattice.w_oversampling
+        return blocks * condense.most_nodes(lengths / blocks, lattice.condensing_error)
+
+    # Rows that would keep most of their channels keep all.
+    all_condense = (blocks == 1) & (
+        most_nodes(longest[0] + longest[1]) < condense.WORTHWHILE * channels
+    )
+    nodes = most_nodes(across) / np.where(all_condense, 1, condense.WORTHWHILE)
+    plain = crosses_edge | (rows < condense.FEWEST_ROWS)
+    nodes = np.where(plain, channels, np.minimum(channels, nodes))
     nodes = nodes * on_grid
-    runs = np.minimum(nodes, blocks + 2 + across / TILE + up + nodes / 16)
+    runs = np.minimum(nodes, blocks + 3 + across / TILE + up + nodes / 16)
     counts = (rows * np.array([channels, blocks, nodes, runs])).astype(np.float32)
     return Boxes(low.astype(np.int32), high.astype(np.int32), *counts)

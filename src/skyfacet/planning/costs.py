@@ -8,13 +8,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.planning.boxes import Boxes
+from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.transform._native import LANES, TILE
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
 
 VISIBILITY = 6e-9  # read, checksum and condense
-SAMPLE = 20e-9  # for each that the planner's bound allows, which is about 1.3 for each real one
-TAP = 0.7e-9  # for each cell of u and v that a sample touches
+SAMPLE = 22e-9  # for each that the planner's bound allows, which is about 1.15 for each real one
+TAP = 0.8e-9  # for each cell of u and v that a sample touches
 RUN = 25e-9
 FFT_POINT = 4e-9  # of a layer along one axis, with the copies on either side
 FOLD_POINT = 12e-9  # of a facet, likewise
@@ -23,8 +23,6 @@ LAYER = 10e-6
 SCREEN_POINT = 20e-9
 EXCHANGED_BIN = 90e-9  # two FFTs, the wire and the sum
 CONTRIBUTION = 80e-6
-
-Floats = NDArray[np.float64]
 
 
 @dataclass(frozen=True)

@@ -5,8 +5,7 @@ import math
 import numpy as np
 
 from skyfacet.planning import costs
-from skyfacet.planning.boxes import Boxes
-from skyfacet.planning.costs import Floats
+from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, Subgrid, fast_size
 from skyfacet.transform.towers import scratch_bytes

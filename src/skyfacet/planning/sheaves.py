@@ -54,8 +54,8 @@ class Sheaves:
         both["low"] = np.minimum(first["low"], second["low"])
         both["high"] = np.maximum(first["high"], second["high"])
         both["rows"] += second["rows"]
-        both["channels"] = np.maximum(first["channels"], second["channels"])
-        both["track"] = np.maximum(first["track"], second["track"])
+        for name in ("channels", "track", "span"):
+            both[name] = np.maximum(first[name], second[name])
         tied = np.flatnonzero(_area(both) <= _GROWTH * np.maximum(_area(first), _area(second)))
         footprints[2 * tied] = both[tied]
         sizes[2 * tied] += sizes[2 * tied + 1]

@@ -13,8 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning import costs, memory
-from skyfacet.planning.boxes import Boxes
-from skyfacet.planning.costs import Floats
+from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Layout
 from skyfacet.transform.towers import MOST_TO_SORT

@@ -39,7 +39,7 @@ def grade(lengths: NDArray[np.float64]) -> NDArray[np.int64]:
 def most_nodes(lengths: NDArray[np.floating], error: float) -> NDArray[np.float64]:
     """A bound on a condenser's nodes. It is concave, so it also bounds a mean over rows."""
     rounded_up = (np.sqrt(lengths) + 1 / _GRADES_PER_ROOT) ** 2
-    return rounded_up + 2 + (2 - math.log(error)) * (0.27 + 0.17 * np.log1p(rounded_up))
+    return rounded_up + 4 + (2 - math.log(error)) * (0.27 + 0.17 * np.log1p(rounded_up))
 
 
 def condenser(frequencies: NDArray[np.float64], grade: int, error: float) -> Condenser | None:
