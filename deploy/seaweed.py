@@ -47,8 +47,16 @@ def master(
 
 
 @app.command()
-def volume(directory: Path, address: str, masters: Masters, most_volumes: int = 0) -> None:
+def volume(
+    directory: Path,
+    address: str,
+    masters: Masters,
+    most_volumes: int = 0,
+    allow_unsynced: Annotated[bool, typer.Option(help="For tests, on any file system.")] = False,
+) -> None:
     """Keep objects. By default it makes as many volumes as its disk has room for."""
+    if not _sync_every_write(directory) and not allow_unsynced:
+        sys.exit(f"`chattr +S` fails on {directory}: use a folder of your own, on ext4 or XFS.")
     _recover(directory)
     # Without this, servers refuse to copy volumes from a loopback address.
     on_loopback = ["-volume.allowUntrustedRemoteEndpoints"] if address.startswith("127.") else []
@@ -149,8 +157,19 @@ def _volumes_behind(masters: str) -> set[int]:
     return set(map(int, re.findall(trouble, report)))
 
 
+def _sync_every_write(directory: Path) -> bool:
+    """Have the kernel do it, for every file that is in the folder or will be made there.
+
+    SeaweedFS syncs only when a gateway asks. One that starts while etcd is ailing, as after a
+    power cut, fails to read its settings and never asks.
+    """
+    directory.mkdir(parents=True, exist_ok=True)
+    chattr = shutil.which("chattr")
+    return chattr is not None and subprocess.run([chattr, "-R", "+S", directory]).returncode == 0
+
+
 def _recover(directory: Path) -> None:
-    """A put syncs only its volume's data file, so a power cut may have damaged everything else."""
+    """Mend what a power cut caught half written."""
     for data in directory.glob("*.dat"):
         if data.stat().st_size == 0:  # made, but never written to
             for file in directory.glob(f"{data.stem}.*"):

@@ -234,7 +234,14 @@ class NetworkCluster(Cluster):
         flags = "--s3-port=8333", f"--etcd={self._etcd_addresses}"
         self.gateways = [server("gateway", f"gateway{i}", self.root, 8888, *flags) for i in (0, 1)]
         self.volumes = [
-            server("volume", f"volume{i}", self.store_disk, 8080, "--most-volumes=64")
+            server(
+                "volume",
+                f"volume{i}",
+                self.store_disk,
+                8080,
+                "--most-volumes=64",
+                "--allow-unsynced",
+            )
             for i in range(3)
         ]
         self.seaweed = [server("master", "master", self.root, 9333, "--volume-mb=256")]

@@ -159,7 +159,10 @@ class Seaweed:
         self._filers = [fresh() for _ in range(gateways)]
         metadata = f"--etcd={etcd.addresses if etcd else ''}"
         self.master = server("master", 0, address, "--volume-mb=256")
-        self.volumes = [server("volume", i, fresh(), "--most-volumes=64") for i in range(volumes)]
+        self.volumes = [
+            server("volume", i, fresh(), "--most-volumes=64", "--allow-unsynced")
+            for i in range(volumes)
+        ]
         self.gateways = [
             server("gateway", i, self._filers[i], f"--s3-port={s3_ports[i]}", metadata)
             for i in range(gateways)
