@@ -9,6 +9,7 @@ from skyfacet import errors
 from skyfacet.sky import ImageGeometry, Pointing
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
+MOST_CHUNKS_AT_ONCE = 16  # in one request, and so in one commit
 """XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
 
 LARGEST_TILE = 2048

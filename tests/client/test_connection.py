@@ -50,12 +50,12 @@ def test_uploads_are_spread_over_the_nodes_that_the_first_names(service, tmp_pat
     ports = set()
 
     def note(request, response):
-        if "/chunks/" in request.url.path:
+        if request.method == "PUT" and request.url.path.endswith("/chunks"):
             ports.add(request.url.port)
 
     with running_service(tmp_path) as other, Client(service.url, TOKEN, transport=Wire(note)) as c:
         service.add_node(url=other.url)
-        c.simulate("standin", "obs", options=SMALL)
+        c.simulate("standin", "obs", options=SMALL | {"channels": 2000})
     assert len(ports) == 2
 
 
@@ -65,9 +65,10 @@ def test_a_lost_answer_to_a_submit_makes_one_run(service):
     answers = []
 
     def lose_the_first(request, response):
-        answers.append(response.status_code)
-        if len(answers) == 1:
-            raise httpx.ReadError("lost")
+        if request.method == "PUT":
+            answers.append(response.status_code)
+            if len(answers) == 1:
+                raise httpx.ReadError("lost")
 
     with Client(service.url, TOKEN, transport=Wire(lose_the_first)) as client:
         run = client.invert("obs", SIMULATION.image)
@@ -98,8 +99,9 @@ def test_a_refusal_is_retried_until_there_is_room(service):
     statuses = []
 
     def bring_a_node(request, response):
-        statuses.append(response.status_code)
-        service.add_node()
+        if request.method == "PUT":
+            statuses.append(response.status_code)
+            service.add_node()
 
     with Client(service.url, TOKEN, transport=Wire(bring_a_node)) as client:
         client.invert("obs", SIMULATION.image)

@@ -93,10 +93,10 @@ def test_the_last_shard_seals(service):
 
 
 def test_several_processes_send_what_one_would(service):
-    options = SMALL | {"channels": 5000}
+    options = SMALL | {"channels": 9000}
     for name, processes in (("one", 1), ("two", 2)):
         observation = service.client.simulate("standin", name, options=options, processes=processes)
-    assert observation.accepted.chunks > 16
+    assert observation.accepted.chunks > 32
     for index in range(observation.accepted.chunks):
         one, two = (service.client.chunk(name, index).visibilities for name in ("one", "two"))
         assert np.array_equal(one, two)

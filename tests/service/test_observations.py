@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.schemas import MOST_CHUNKS_AT_ONCE
 from skyfacet.storage.chunk_format import encode_chunk
+from tests.support.encoded_chunks import noise_chunk
 from tests.support.service import NEW, SIMULATION
 
 COUNT = SIMULATION.chunk_count
@@ -45,6 +47,24 @@ def test_bad_chunks_change_nothing(service):
     assert service.put_chunk("obs", 0, whole).json()["error"] == "conflict"
     assert service.put_chunk("other", 1).json()["error"] == "not_found"
     assert service.contents() == before
+
+
+def test_chunks_may_travel_together_and_overlap_earlier_requests(service):
+    client, observation = service.client, service.client.open("obs", NEW)
+    chunks = {index: noise_chunk(index, rows=1 + index % 3) for index in range(MOST_CHUNKS_AT_ONCE)}
+    before = service.contents()
+    spoilt = replace(chunks[1], weights=-chunks[1].weights)
+    for bad in (chunks | {1: spoilt}, chunks | {99: chunks[0]}):
+        with pytest.raises(BadInputError):
+            client.put_chunks(observation, bad)
+    assert service.contents() == before
+    client.put_chunk(observation, 3, chunks[3])
+    client.put_chunks(observation, chunks)
+    with pytest.raises(ConflictError, match="other data"):
+        client.put_chunks(observation, chunks | {5: chunks[6]})
+    client.seal(observation, len(chunks))
+    for index, chunk in chunks.items():
+        assert np.array_equal(client.chunk("obs", index).visibilities, chunk.visibilities)
 
 
 def test_a_late_chunk_cannot_stray_into_a_later_use_of_the_name(service):

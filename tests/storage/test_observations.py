@@ -200,6 +200,23 @@ def test_a_chunk_overtaken_by_sealing_is_not_acknowledged(observations, catalog,
     assert list(catalog.scan("")) == ["observations/obs"]
 
 
+def test_several_chunks_are_all_kept_when_a_rival_names_one_first(observations, catalog, store):
+    begin(observations)
+    slow = Observations(catalog, Watched(store, "put", at_step(0, lambda: begin(observations, 1))))
+    slow.accept_several("obs", {index: encoded(noise_chunk(index)) for index in range(3)})
+    assert observations.received("obs") == [0, 1, 2]
+
+
+def test_several_chunks_overtaken_by_an_abandonment_leave_nothing(observations, catalog, store):
+    begin(observations)
+    hook = at_step(0, lambda: observations.abandon("obs"))
+    with pytest.raises(NotFoundError):
+        Observations(catalog, Watched(store, "put", hook)).accept_several(
+            "obs", {index: encoded(noise_chunk(index)) for index in range(3)}
+        )
+    assert list(catalog.scan("")) == list(store.keys("")) == []
+
+
 def test_a_stale_sender_cannot_reach_a_new_observation_of_the_name(observations, store):
     old = begin(observations, 0)
     observations.abandon("obs")

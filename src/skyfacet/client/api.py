@@ -2,7 +2,7 @@
 
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
@@ -76,6 +76,15 @@ class Api:
 
         path = f"{_observation(observation.name)}/chunks/{index}?id={observation.id}"
         self._request("PUT", path, BULK, body=encode_chunk(chunk))
+
+    def put_chunks(self, observation: ObservationInfo, chunks: Mapping[int, "Chunk"]) -> None:
+        """As `put_chunk`, for up to `MOST_CHUNKS_AT_ONCE` small ones."""
+        from skyfacet.storage.chunk_format import encode_chunk
+
+        indices = "".join(f"&index={index}" for index in chunks)
+        path = f"{_observation(observation.name)}/chunks?id={observation.id}{indices}"
+        body = [part for chunk in chunks.values() for part in encode_chunk(chunk)]
+        self._request("PUT", path, BULK, body=body)
 
     def received(self, name: str) -> list[int]:
         return self._request("GET", f"{_observation(name)}/chunks", LABORIOUS).json()

@@ -26,7 +26,7 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.schemas import NewObservation, ObservationInfo, SimulationRecipe
+from skyfacet.schemas import MOST_CHUNKS_AT_ONCE, NewObservation, ObservationInfo, SimulationRecipe
 from skyfacet.storage.chunk_format import encode_chunk
 from skyfacet.storage.store import checksum
 
@@ -41,7 +41,8 @@ PROCESS_BYTES = 2**30
 VISIBILITIES_PER_PROCESS = 2 * 10**7
 """Fewer are sent sooner than a new process starts."""
 
-_CHUNKS_PER_BATCH = 16
+_CHUNKS_PER_BATCH = 32
+_PARCEL_SAMPLES = 2**19  # a request of this many costs the service more in bytes than in overheads
 
 
 @dataclass(frozen=True)
@@ -174,18 +175,33 @@ def _send_all(
 def _send(api: Api, observation: ObservationInfo, compare: bool, job: Job) -> int:
     batch, there = job
 
-    def deliver(numbered: tuple[int, Chunk]) -> None:
-        index, chunk = numbered
-        if index not in there:
-            api.put_chunk(observation, index, chunk)
-        elif api.chunk_checksum(observation, index) != checksum(*encode_chunk(chunk)):
-            raise ConflictError(
-                f"The data have changed since the ingest of {observation.name} began: "
-                f"run `skyfacet abandon {observation.name}` and start again."
-            )
+    def deliver(parcel: dict[int, Chunk]) -> int:
+        for index in there.intersection(parcel):
+            if api.chunk_checksum(observation, index) != checksum(*encode_chunk(parcel[index])):
+                raise ConflictError(
+                    f"The data have changed since the ingest of {observation.name} began: "
+                    f"run `skyfacet abandon {observation.name}` and start again."
+                )
+        if new := {index: chunk for index, chunk in parcel.items() if index not in there}:
+            api.put_chunks(observation, new)
+        return len(parcel)
 
     chunks = (each for each in batch.read() if compare or each[0] not in there)
-    return len(list(in_threads(deliver, chunks, UPLOADS_PER_PROCESS)))
+    return sum(in_threads(deliver, _parcels(chunks), UPLOADS_PER_PROCESS))
+
+
+def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
+    """Small chunks travel together, and large ones alone."""
+    parcel: dict[int, Chunk] = {}
+    samples = 0
+    for index, chunk in chunks:
+        samples += chunk.visibilities.size
+        if parcel and (samples > _PARCEL_SAMPLES or len(parcel) == MOST_CHUNKS_AT_ONCE):
+            yield parcel
+            parcel, samples = {}, chunk.visibilities.size
+        parcel[index] = chunk
+    if parcel:
+        yield parcel
 
 
 def _send_apart(

@@ -16,7 +16,7 @@ from skyfacet.storage.chunk_format import LARGEST_ENCODED
 
 LARGEST_JSON = MIB // 4
 
-_UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks/[^/]+|/models/[^/]+/tiles")
+_UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
 
 
 class Gatekeeper:

@@ -5,8 +5,9 @@ from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
 
-from skyfacet.errors import NotFoundError
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.schemas import (
+    MOST_CHUNKS_AT_ONCE,
     Checksum,
     Identifier,
     Index,
@@ -25,7 +26,7 @@ from skyfacet.service.transfers import (
     upload,
 )
 from skyfacet.service.views import observation_info
-from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.chunk_format import encode_chunk, split_chunks
 from skyfacet.storage.records import Recipe
 from skyfacet.storage.store import Bytes
 
@@ -76,6 +77,26 @@ async def put_chunk(
 ) -> None:
     """Acknowledged only once durable. Sending the same chunk again is harmless."""
     keep = partial(context.observations.accept, name, index, observation_id=id)
+    await upload(request, context.uploads, checksum, keep)
+
+
+@router.put("/{name}/chunks", status_code=204, openapi_extra=BINARY_REQUEST)
+async def put_chunks(
+    context: Shared,
+    request: Request,
+    name: str,
+    index: Annotated[list[Index], Query(min_length=1, max_length=MOST_CHUNKS_AT_ONCE)],
+    checksum: ChecksumHeader,
+    id: ObservationId = None,
+) -> None:
+    """Several small chunks end to end, with an `index` for each. They share one commit."""
+
+    def keep(body: memoryview) -> None:
+        chunks = dict(zip(index, split_chunks(body, len(index)), strict=True))
+        if len(chunks) < len(index):
+            raise BadInputError("Give each chunk an index of its own.")
+        context.observations.accept_several(name, chunks, id)
+
     await upload(request, context.uploads, checksum, keep)
 
 

@@ -62,6 +62,16 @@ def encode_chunk(chunk: Chunk) -> list[Bytes]:
     ]
 
 
+def split_chunks(data: Bytes, count: int) -> list[Bytes]:
+    """Encoded chunks that lie end to end. The last takes whatever is left."""
+    rest, chunks = memoryview(data), list[Bytes]()
+    for _ in range(count - 1):
+        size = _encoded_size(*_read_header(rest)[:3])
+        chunks.append(rest[:size])
+        rest = rest[size:]
+    return [*chunks, rest]
+
+
 def decode_chunk(data: Bytes) -> Chunk:
     rows, channels, weight_columns, _ = _read_header(data)
     size = _encoded_size(rows, channels, weight_columns)

@@ -8,7 +8,7 @@ Rows are kept by pages of the chunk table, and only one page is ever in memory.
 
 import re
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from fractions import Fraction
@@ -104,31 +104,44 @@ class Observations:
         )
 
     def accept(self, name: str, index: int, data: Bytes, observation_id: str | None = None) -> None:
-        """Keep an encoded chunk for good. Sending it again is harmless, and mends a damaged copy.
+        self.accept_several(name, {index: data}, observation_id)
+
+    def accept_several(
+        self, name: str, chunks: Mapping[int, Bytes], observation_id: str | None = None
+    ) -> None:
+        """Keep encoded chunks for good. Sending one again is harmless, and mends a damaged copy.
 
         A sender that gives the id from `open` cannot stray into a later observation of that name.
         """
-        if not 0 <= index < MOST_CHUNKS:
+        if not all(0 <= index < MOST_CHUNKS for index in chunks):
             raise BadInputError(f"Number the chunks from 0 to at most {MOST_CHUNKS - 1}.")
         observation, version = self._load(name, observation_id)
-        row = chunk_table.describe(data)
-        ref = chunk_ref(observation.id, index, row)
-        key = _row_key(observation.id, index)
-        if observation.state == "open" and self._catalog.get(key) is None:
-            self._store.put(ref.key, data)
-            expect = {_key(name): version, key: ABSENT}
-            put = entries_for(observation.id, index, row.tobytes())
-            if self._catalog.commit(expect, put) is not None:
-                return
-        try:
-            self._require_accepted(observation, index, ref)
-        except (ConflictError, NotFoundError):
-            self._store.delete(ref.key)  # the catalog can never come to name it
-            raise
-        try:
-            read(self._store, ref)
-        except DamagedError:
-            self._store.put(ref.key, data)
+        rows = {index: chunk_table.describe(data) for index, data in chunks.items()}
+        refs = {index: chunk_ref(observation.id, index, row) for index, row in rows.items()}
+        keys = {index: _row_key(observation.id, index) for index in chunks}
+
+        def commit(indices: list[int]) -> bool:
+            expect, put = {_key(name): version}, dict[str, bytes]()
+            for index in indices:
+                expect[keys[index]] = ABSENT
+                put |= entries_for(observation.id, index, rows[index].tobytes())
+            return self._catalog.commit(expect, put) is not None
+
+        is_open = observation.state == "open"
+        new = [index for index in chunks if is_open and self._catalog.get(keys[index]) is None]
+        for index in new:
+            self._store.put(refs[index].key, chunks[index])
+        if new and not commit(new):  # an earlier try may have named just some of them
+            new = [index for index in new if commit([index])]
+        refusal = None
+        for index in chunks.keys() - new:
+            try:
+                self._confirm(observation, index, refs[index], chunks[index])
+            except (ConflictError, NotFoundError) as error:
+                self._store.delete(refs[index].key)  # the catalog can never come to name it
+                refusal = error
+        if refusal:
+            raise refusal
 
     def chunk_checksum(self, name: str, index: int, observation_id: str | None = None) -> str:
         ref = self._accepted(self._load(name, observation_id)[0], index)
@@ -213,8 +226,8 @@ class Observations:
             return None
         return chunk_ref(observation.id, index, ChunkTable(self._store, observation.table)[index])
 
-    def _require_accepted(self, observation: Observation, index: int, ref: Ref) -> None:
-        """Raise, unless the observation holds exactly this chunk at `index`."""
+    def _confirm(self, observation: Observation, index: int, ref: Ref, data: Bytes) -> None:
+        """Raise, unless the observation holds exactly this chunk at `index`. Mend it if need be."""
         found = self._accepted(observation, index)
         if found is None:
             raise ConflictError(f"{observation.name} is sealed: add data under a new name.")
@@ -222,6 +235,10 @@ class Observations:
             raise ConflictError(
                 f"Chunk {index} of {observation.name} already holds other data: use a new name."
             )
+        try:
+            read(self._store, ref)
+        except DamagedError:
+            self._store.put(ref.key, data)
 
     def _try_to_close(self, observation: Observation, version: int, chunk_count: int) -> None:
         """The rows are read twice, so that a refusal leaves no pages in the store."""

@@ -38,7 +38,7 @@ class ScratchFile:
     @contextmanager
     def open(self) -> Iterator[BinaryIO]:
         try:
-            with self._path.open("r+b") as file:
+            with self._path.open("r+b", buffering=0) as file:
                 if not os.path.samestat(os.fstat(file.fileno()), self._status):
                     raise FileNotFoundError("its owner has closed it")
                 yield file
