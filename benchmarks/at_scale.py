@@ -123,11 +123,11 @@ def _measure(cycle: Cycle, plan: dict[str, float], submit: Callable[[], RunStatu
     trace: list[tuple[float, int, float]] = []
 
     def watch(status: RunStatus | None) -> None:
-        now = time.monotonic() - began
-        if status and (live := status.live) and (not trace or now > trace[-1][0] + _TRACE_SECONDS):
-            trace.append(
-                (round(live.updated - submitted, 1), live.gridded, round(live.streamed, 4))
-            )
+        if not (status and (live := status.live)):
+            return
+        now = round(live.updated - submitted, 1)
+        if not trace or now >= trace[-1][0] + _TRACE_SECONDS:
+            trace.append((now, live.gridded, round(live.streamed, 4)))
             say(
                 f"{now:6.0f} s  {live.rate:.2e}/s  streamed {live.streamed:.1%}, durable "
                 f"{status.progress:.1%}, on {len(live.placement)} nodes; {live.waiting_for}"

@@ -14,6 +14,10 @@ from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest, StoredImage
 from skyfacet.storage.store import Ref
 
+UNPACED_HOSTS = 16
+PAUSE_PER_HOST = 0.01
+"""Seconds between calls to a facet worker, for each host beyond those, so that calls stay few."""
+
 
 class InvertPass(Pass[InvertSchedule]):
     def __init__(self, context: Context, fenced: FencedRun, plan: Plan) -> None:
@@ -55,6 +59,8 @@ class InvertPass(Pass[InvertSchedule]):
                 for delivery in await call:
                     self.schedule.delivered(host, delivery, self._now())
                 self.act()
+                if (many := len(self._collecting) - UNPACED_HOSTS) > 0:
+                    await asyncio.sleep(many * PAUSE_PER_HOST)
         self._collecting.remove(host)
 
     async def _load(self, incarnation: Incarnation) -> None:
