@@ -16,9 +16,9 @@ VISIBILITY = 6e-9  # read, checksum and condense
 SAMPLE = 22e-9  # for each that the planner's bound allows, which is about 1.15 for each real one
 TAP = 0.8e-9  # for each cell of u and v that a sample touches
 RUN = 25e-9
-FFT_POINT = 4e-9  # of a layer along one axis, with the copies on either side
+FFT_POINT = 3.8e-9  # of a layer along one axis, with the copies on either side
 FOLD_POINT = 12e-9  # of a facet, likewise
-LAYER_CELL = 14e-9
+LAYER_CELL = 8e-9
 LAYER = 10e-6
 SCREEN_POINT = 20e-9
 EXCHANGED_BIN = 90e-9  # two FFTs, the wire and the sum
@@ -74,9 +74,8 @@ def tower_seconds(layout: Layout, boxes: Boxes) -> Floats:
     found = towers(layout, boxes)
     orders = found.orders + 0.5
     lengths, points = orders * layout.period, orders * layout.covered_quanta
-    overlap = (TILE + layout.support - 1) / TILE  # of neighbouring strips
     layer = (
-        (found.cells[0] * overlap * lengths[1] + points[1] * lengths[0]) * FFT_POINT
+        (found.cells[0] * lengths[1] + points[1] * lengths[0]) * FFT_POINT
         + found.cells.prod(axis=0) * LAYER_CELL
         + LAYER
     )

@@ -7,6 +7,7 @@ import numpy as np
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.transform._native import TILE
+from skyfacet.transform.fourier import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, Subgrid, fast_size
 from skyfacet.transform.towers import scratch_bytes
 
@@ -24,7 +25,7 @@ SLACK = 0.92
 _SAMPLE = 16
 _ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeeping
 _RUN = 8
-_FOLD_SCRATCH = 32 * MIB
+_SPARE = 24 * MIB  # what the allocator keeps
 
 
 def image_bytes(layout: Layout, units: Boxes) -> Floats:
@@ -57,13 +58,13 @@ def spectrum_bytes(layout: Layout) -> int:
 
 
 def pixel_bytes(layout: Layout) -> int:
-    """A facet's pixels, and the copy of them that is being saved or loaded."""
-    return 2 * 8 * layout.facet_size**2
+    """A facet's pixels, the copy of them that is being saved or loaded, and a fold's scratch."""
+    return 2 * 8 * layout.facet_size**2 + 64 * min(BLOCK_POINTS, layout.padded_size**2)
 
 
 def overhead_bytes(credit: int) -> int:
     """A message in flight exists in the sender's or receiver's array and in transport buffers."""
-    return 3 * credit + _FOLD_SCRATCH
+    return 3 * credit + _SPARE
 
 
 def _largest_tower(layout: Layout) -> tuple[Subgrid, int, int]:

@@ -21,7 +21,7 @@ from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
 
-_SUBGRID_TILES = (8, 16, 24, 32, 48)
+_SUBGRID_TILES = (8, 16, 24, 32, 40, 48, 64)
 _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
 _STOREY_SLABS = (73, 57, 41, 33, 25, 17, 9)  # with the kernel's 7 layers, multiples of 8
 _TRIAL_CHUNKS = 10_000
@@ -30,7 +30,7 @@ _VAST = 200_000
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
 _IMAGE_SHARE = 0.12
-_MOST_SCRATCH = 320 * MIB  # larger towers gain less from their margins than they lose in cache
+_MOST_SCRATCH = 640 * MIB  # it is allocated afresh for each unit
 
 
 def make_plan(
@@ -212,9 +212,10 @@ class _Search:
         # Leave a quarter of the room, for other runs and for the facets of a worker that is lost.
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
         each = 0.75 * spare / self._facets_each - memory.pixel_bytes(layout)
-        slots = int(np.clip(each // memory.spectrum_bytes(layout), 1, wanted))
+        useful = min(layout.plane_count, wanted + wanted // 2)  # units do not end in order
+        slots = int(np.clip(each // memory.spectrum_bytes(layout), 1, useful))
         visits = float((last - first + 1).sum())
-        missed = 1 - slots / wanted
+        missed = max(0, 1 - slots / wanted)
         return slots, min(visits, layout.plane_count + missed * visits)
 
 

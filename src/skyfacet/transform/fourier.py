@@ -7,20 +7,21 @@ from numpy.typing import NDArray
 
 Lines = NDArray[np.complex128]
 
-_POINTS_IN_CACHE = 20_000
+BLOCK_POINTS = 150_000
+"""Smaller blocks are no faster, and leave threads that fold facets queueing for the GIL."""
 
 
 def blocks(count: int, length: int) -> Iterator[slice]:
-    """Cut `count` lines of `length` points into blocks that stay in cache."""
-    step = max(8, _POINTS_IN_CACHE // length // 4 * 4)
+    """Cut `count` lines of `length` points into blocks, to bound the scratch."""
+    step = max(8, BLOCK_POINTS // length // 4 * 4)
     return (slice(first, min(first + step, count)) for first in range(0, count, step))
 
 
 class PrunedTransform:
     """image[line, s] = sum_j grid[line, j] exp(2 pi i j points[s] / size).
 
-    Lines are padded, transformed and cropped a block at a time, which is twice as fast as doing
-    each to a whole array. Either side may be a transposed view, and the two may share memory.
+    Lines are padded, transformed and cropped a block at a time.
+    Either side may be a transposed view, and the two may share memory.
     """
 
     def __init__(self, size: int, points: slice) -> None:

@@ -39,7 +39,7 @@ def scratch_bytes(layout: Layout, subgrid: Subgrid, tiles_u: int, tiles_v: int, 
     """For one storey: its layers once transformed along v, two strips, and two lines."""
     groups = math.ceil((min(slabs, layout.storey_slabs) + LANES - 1) / LANES)
     u, v, span = (tiles * TILE + WIDEST for tiles in (tiles_u, tiles_v, 1))
-    half = groups * u * (layout.covered_quanta * subgrid.y.order + 1)
+    half = groups * (u * layout.covered_quanta * subgrid.y.order + WIDEST * v)
     lines = 2 * layout.period * max(subgrid.x.order, subgrid.y.order)
     return 16 * LANES * (half + 2 * span * v + lines + 1)
 

@@ -126,9 +126,8 @@ struct Storey {
   Complex* image;
 
   int groups() const { return (slabs + 2 * (LANES - 1)) / LANES; }
-  size_t column_cells() const { return v.points | 1; }  // odd, to spread a row over the cache's sets
   size_t scratch_cells() const {
-    return groups() * u.cells * column_cells() + 2 * (TILE + WIDEST) * v.cells +
+    return groups() * (size_t(u.cells) * v.points + WIDEST * v.cells) + 2 * (TILE + WIDEST) * v.cells +
            std::max(u.fft.size, v.fft.size) + u.points;
   }
 };

@@ -44,6 +44,17 @@ inline Part phasor(const Vector& turns) {
   return {cosine * cosine - sine * sine, 2 * sine * cosine};
 }
 
+void phasors(const double* __restrict turns, double scale, size_t count, double* __restrict out) {
+  for (size_t first = 0; first < count; first += WIDTH) {
+    const size_t lanes = std::min<size_t>(WIDTH, count - first);
+    Vector some = {};
+    if (lanes == WIDTH) some = *(const Unaligned*)(turns + first);
+    else std::copy_n(turns + first, lanes, (double*)&some);
+    const Part found = phasor(some * scale);
+    for (size_t i = 0; i < lanes; ++i) *out++ = found.real[i], *out++ = found.imaginary[i];
+  }
+}
+
 inline double sum_lanes(const Vector& vector) {
   typedef double Pair __attribute__((vector_size(16), may_alias));
   Pair sum = *(const Pair*)&vector;
@@ -56,11 +67,21 @@ inline void clear(Cell* cells, size_t count) {
     for (int lane = 0; lane < LANES; lane += WIDTH) Part{}.store(cells[c], lane);
 }
 
-inline void assign(Cell& to, const Cell& from, bool add) {
-  for (int lane = 0; lane < LANES; lane += WIDTH) {
-    const auto part = Part::load(from, lane);
-    (add ? part + Part::load(to, lane) : part).store(to, lane);
-  }
+inline void copy(Cell& to, const Cell& from) {
+  for (int lane = 0; lane < LANES; lane += WIDTH) Part::load(from, lane).store(to, lane);
+}
+
+inline void move(Cell& to, Cell& from) { copy(to, from), clear(&from, 1); }
+
+inline void add(Cell& to, const Cell& from) {
+  for (int lane = 0; lane < LANES; lane += WIDTH)
+    (Part::load(to, lane) + Part::load(from, lane)).store(to, lane);
+}
+
+// A copy that does not first read the old contents into the cache.
+inline void stream(Cell& to, const Cell& from) {
+  for (int part = 0; part < 2 * LANES / WIDTH; ++part)
+    store_past_cache((double*)&to + part * WIDTH, ((const Vector*)&from)[part]);
 }
 
 template <int Radix>

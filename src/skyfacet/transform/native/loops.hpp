@@ -1,5 +1,5 @@
 // The hot loops. module.cpp includes this once for each instruction set, in a namespace that
-// defines NAME and WIDTH.
+// defines NAME, WIDTH and store_past_cache.
 
 #include "lanes.hpp"
 #include "spreader.hpp"
@@ -49,17 +49,6 @@ void widen(const float* __restrict samples, const float* __restrict weights, boo
 void narrow(const double* __restrict values, int count, float* __restrict out) {
   for (int c = 0; c < count; ++c)
     out[2 * c] = float(values[c]), out[2 * c + 1] = float(values[count + c]);
-}
-
-void phasors(const double* __restrict turns, double scale, size_t count, double* __restrict out) {
-  for (size_t first = 0; first < count; first += WIDTH) {
-    const size_t lanes = std::min<size_t>(WIDTH, count - first);
-    Vector some = {};
-    if (lanes == WIDTH) some = *(const Unaligned*)(turns + first);
-    else std::copy_n(turns + first, lanes, (double*)&some);
-    const Part found = phasor(some * scale);
-    for (size_t i = 0; i < lanes; ++i) *out++ = found.real[i], *out++ = found.imaginary[i];
-  }
 }
 
 const Loops LOOPS{NAME, build<true>, build<false>, cut, widen, narrow, phasors};

@@ -7,9 +7,14 @@
 
 #include <array>
 #include <climits>
+#include <cstring>
 #include <memory>
 #include <string>
 #include <vector>
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
 
 #include "data.hpp"
 
@@ -20,6 +25,8 @@ namespace {
 namespace portable {
 constexpr auto NAME = "portable";
 constexpr int WIDTH = 2;
+template <typename Vector>
+void store_past_cache(double* to, const Vector& value) { std::memcpy(to, &value, sizeof value); }
 #include "loops.hpp"
 }  // namespace portable
 
@@ -29,12 +36,14 @@ constexpr int WIDTH = 2;
 namespace avx2 {
 constexpr auto NAME = "avx2";
 constexpr int WIDTH = 4;
+inline void store_past_cache(double* to, __m256d value) { _mm256_stream_pd(to, value); }
 #include "loops.hpp"
 }  // namespace avx2
 #pragma GCC target("avx512f,avx512dq,avx512vl")
 namespace avx512 {
 constexpr auto NAME = "avx512";
 constexpr int WIDTH = 8;
+inline void store_past_cache(double* to, __m512d value) { _mm512_stream_pd(to, value); }
 #include "loops.hpp"
 }  // namespace avx512
 #pragma GCC pop_options
