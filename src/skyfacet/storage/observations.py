@@ -7,6 +7,7 @@ Rows are kept by pages of the chunk table, and only one page is ever in memory.
 """
 
 import re
+import threading
 import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -60,6 +61,8 @@ class Observations:
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = catalog
         self._store = store
+        # Dozens of short NumPy calls, each of which gives up the GIL, are quicker in turns.
+        self._describing = threading.Lock()
 
     def get(self, name: str) -> Observation:
         return self._load(name)[0]
@@ -116,7 +119,8 @@ class Observations:
         if not all(0 <= index < MOST_CHUNKS for index in chunks):
             raise BadInputError(f"Number the chunks from 0 to at most {MOST_CHUNKS - 1}.")
         observation, version = self._load(name, observation_id)
-        rows = {index: chunk_table.describe(data) for index, data in chunks.items()}
+        with self._describing:
+            rows = {index: chunk_table.describe(data) for index, data in chunks.items()}
         refs = {index: chunk_ref(observation.id, index, row) for index, row in rows.items()}
         keys = {index: _row_key(observation.id, index) for index in chunks}
 
@@ -127,8 +131,7 @@ class Observations:
                 put |= entries_for(observation.id, index, rows[index].tobytes())
             return self._catalog.commit(expect, put) is not None
 
-        is_open = observation.state == "open"
-        new = [index for index in chunks if is_open and self._catalog.get(keys[index]) is None]
+        new = self._unnamed(keys) if observation.state == "open" else []
         for index in new:
             self._store.put(refs[index].key, chunks[index])
         if new and not commit(new):  # an earlier try may have named just some of them
@@ -217,6 +220,12 @@ class Observations:
             entries = scan(_page_prefix(observation.id, _last_number(mark)))
             rows = np.frombuffer(b"".join(entry.value for entry in entries.values()), ROW)
             yield list(map(_last_number, entries)), rows
+
+    def _unnamed(self, keys: dict[int, str]) -> list[int]:
+        """The indices whose keys are absent. Neighbours are looked up ten at a time."""
+        prefixes = {key[:-1] for key in keys.values()}
+        present = {key for prefix in prefixes for key in self._catalog.scan(prefix)}
+        return [index for index, key in keys.items() if key not in present]
 
     def _accepted(self, observation: Observation, index: int) -> Ref | None:
         if entry := self._catalog.get(_row_key(observation.id, index)):
