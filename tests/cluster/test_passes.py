@@ -262,3 +262,18 @@ def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Pa
         assert all(key in " ".join(invert.warnings) for key in rotten)
         assert predict.statistics["gridded_visibilities"] < simulation_of(LONG).visibilities
         assert bytes(service.runs.predicted_chunk(predict, first)) == readable
+
+
+def test_a_run_planned_for_larger_gridders_waits_aside_and_the_next_cluster_gets_them(
+    tmp_path: Path,
+) -> None:
+    greedy = replace(plan_of(TINY), gridder_bytes=2500 * 2**20)  # above any derived cap
+    with local_cluster(tmp_path, nodes=1) as cluster:
+        service = Service(cluster)
+        waiting = service.submit("invert", TINY, greedy)
+        live = wait_for(lambda: service.runs.live(waiting), "a reason")
+        assert "--gridder-memory" in live.waiting_for
+        service.checked(service.submit("invert", TINY), TINY)
+        assert service.runs.get(waiting).state == "queued"
+    with local_cluster(tmp_path, nodes=1) as cluster:
+        Service(cluster).checked(waiting, TINY)

@@ -7,6 +7,7 @@ What it decides is in `decisions`, and what it commits is in `skyfacet.storage.c
 import argparse
 import asyncio
 import logging
+import math
 import os
 import time
 from collections.abc import Coroutine
@@ -30,6 +31,7 @@ from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.invert import InvertPass
 from skyfacet.cluster.passes.predict import PredictPass
 from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError, check_fence
 from skyfacet.storage.nodes import live_nodes
@@ -149,7 +151,9 @@ class Coordinator:
                 await persist(fenced.fail, explain(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
-        entry.wants = await persist(self._demand_of, fenced.run)
+        demand, gridder_bytes = await persist(self._needs_of, fenced.run)
+        await self._await_gridder(fenced, gridder_bytes)
+        entry.wants = demand
         try:
             homes = await self._await_admission(fenced, entry)
             await persist(fenced.start)
@@ -166,16 +170,29 @@ class Coordinator:
             self._passes.remove(active)
             self._admit()
 
-    def _demand_of(self, run: Run) -> Demand:
+    def _needs_of(self, run: Run) -> tuple[Demand, int]:
         """The plan is read again on admission, because a long queue's plans would fill memory."""
         plan = self._runs.plan(run)
-        return Demand(plan.facet_bytes, plan.overhead_bytes, range(plan.layout.facet_count), {})
+        facets = range(plan.layout.facet_count)
+        return Demand(plan.facet_bytes, plan.overhead_bytes, facets, {}), plan.gridder_bytes
+
+    async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
+        """A run that was planned for larger gridders than any here holds nothing while it waits."""
+        told = False
+        while not any(each.memory >= size for each in self._fleet.gridders):
+            if self._fleet.gridders and not told:
+                wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
+                await self._say_waiting(fenced, wanted)
+                told = True
+            await asyncio.sleep(0.2)
+
+    async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
+        await persist(fenced.publish, Live(fenced.run.progress, 0.0, 0, reason, time.time()))
 
     async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
         self._admit()
         if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
-            live = Live(fenced.run.progress, 0.0, 0, "memory on the facet workers", time.time())
-            await persist(fenced.publish, live)
+            await self._say_waiting(fenced, "memory on the facet workers")
         return await asyncio.shield(entry.admitted)
 
     async def _new_pass(self, fenced: FencedRun) -> Pass[Any]:

@@ -11,6 +11,7 @@ nodes/NAME/       each node's scratch folder and logs
 """
 
 import json
+import math
 import os
 import secrets
 import subprocess
@@ -40,12 +41,14 @@ from skyfacet.cluster.processes import (
 from skyfacet.cluster.pulses import HTTP_GREETING, Reply
 from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
 from skyfacet.cluster.tether import tethered
-from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
+from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.planning.memory import SLACK
 from skyfacet.storage.backends import establish_store, open_catalog, open_store
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.catalog_socket import serve_catalog
 from skyfacet.storage.nodes import all_nodes, withdraw
 from skyfacet.storage.records import decode, encode
+from skyfacet.storage.runs import Runs
 
 _START_SECONDS = 180.0
 _WARM_SECONDS = 10.0
@@ -78,7 +81,7 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
         address_file.unlink(missing_ok=True)
         stopping = stack.enter_context(guardianship())
         catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
-        nodes = _lay_out(home, settings, catalog_url, stack)
+        nodes = _lay_out(home, settings, catalog, catalog_url, stack)
         establish_store(nodes[0].store, catalog)
         cluster = _Supervisors(home, nodes)
         stack.callback(cluster.stop)
@@ -200,7 +203,7 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
 
 
 def _lay_out(
-    home: Path, settings: LocalSettings, catalog: str, stack: ExitStack
+    home: Path, settings: LocalSettings, catalog: Catalog, catalog_url: str, stack: ExitStack
 ) -> list[NodeSettings]:
     """Divide the machine between the nodes. Their ports stay reserved as long as the stack."""
 
@@ -214,11 +217,8 @@ def _lay_out(
             return reserve()
 
     store = settings.store or str(home / "store")
-    open_store(store, create=False)  # so that a bad URL is refused here, and not in every log
-    cores = settings.cores_per_node or max(usable_cores() // settings.nodes, 1)
-    gridder_memory, facet_memory = memory_caps(
-        usable_memory() // settings.nodes, cores, settings.gridder_memory, settings.facet_memory
-    )
+    runs = Runs(catalog, open_store(store, create=False))  # a bad URL is refused here, not in logs
+    cores, gridder_memory, facet_memory = _size_nodes(settings, runs)
     api_ports = [reserve(settings.port)] if settings.port else []
     earlier = _earlier_ports(home / "ports.json")
     for index in range(len(api_ports), settings.nodes):
@@ -228,7 +228,7 @@ def _lay_out(
     return [
         NodeSettings(
             name=f"node{index}",
-            catalog=catalog,
+            catalog=catalog_url,
             store=store,
             scratch=str(home / "nodes" / f"node{index}"),
             host=LOOPBACK,
@@ -240,6 +240,26 @@ def _lay_out(
         )
         for index, api_port in enumerate(api_ports)
     ]
+
+
+def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
+    """Each node's cores, and its caps on a gridder and on the facet worker.
+
+    A run keeps its plan for life, and may have been planned for a cluster with fewer, larger
+    gridders. Unless the user says otherwise, this one gets gridders that can finish it.
+    """
+    memory = usable_memory() // settings.nodes
+    cores = settings.cores_per_node or max(usable_cores() // settings.nodes, 1)
+    gridder, facet = memory_caps(memory, cores, settings.gridder_memory, settings.facet_memory)
+    needed = 0
+    with suppress(UnavailableError):
+        for id in runs.waiting():
+            with suppress(DamagedError):  # the coordinator will fail that run
+                needed = max(needed, math.ceil(runs.plan(runs.get(id)).gridder_bytes / SLACK))
+    if settings.gridder_memory or needed <= gridder:
+        return cores, gridder, facet
+    cores = settings.cores_per_node or max(cores * gridder // needed, 1)
+    return cores, *memory_caps(memory, cores, needed, settings.facet_memory)
 
 
 def _earlier_ports(path: Path) -> list[int]:
