@@ -17,14 +17,13 @@ import numpy as np
 import ray
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk
+from skyfacet.chunks import Chunk, Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
 from skyfacet.cluster.messages import GoneError, Gridded, Incarnation, Job, Piece, Predicted, Worker
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.peers import MESSAGE_BYTES
 from skyfacet.planning.memory import IO_BYTES
-from skyfacet.storage.image_log import Gridding, recall, record
 from skyfacet.storage.observations import ChunkSource
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.runs import folder
@@ -33,6 +32,7 @@ from skyfacet.transform import (
     InvertUnit,
     Layout,
     PredictUnit,
+    Subgrid,
     cut_contributions,
     join_contributions,
 )
@@ -41,11 +41,18 @@ READ_THREADS = 4
 WRITE_THREADS = 6
 
 
+@dataclass(frozen=True)
+class _Gridding:
+    subgrids: list[Subgrid]
+    images: list[NDArray[np.complex128]]
+    tally: Tally
+
+
 @dataclass
 class _State:
     layout: Layout
     source: ChunkSource
-    outbox: dict[int, Gridding] = field(default_factory=dict)
+    outbox: dict[int, _Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     running: set[int] = field(default_factory=set)
 
@@ -67,16 +74,6 @@ class _Turn:
         return time.monotonic() - self._start - self.waited
 
 
-def _gridded(job: Job, gridding: Gridding, busy: float) -> Gridded:
-    return Gridded(
-        image_bytes=sum(image.nbytes for image in gridding.images),
-        contribution_bytes=sum(map(job.layout.contribution_bytes, gridding.subgrids)),
-        subgrids=len(gridding.images),
-        visibilities=gridding.tally.visibilities,
-        busy=busy,
-    )
-
-
 class Gridder(Actor[_State]):
     THREADS = 4  # two units, and two that were called off and are giving up
     GROUPS = (("control", 2), ("serve", 2))
@@ -94,9 +91,6 @@ class Gridder(Actor[_State]):
     def grid(self, job: Job, attempt: int, chunks: list[int]) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released."""
         with self._attempt(job, attempt) as (state, check):
-            if logged := recall(self._store, job.run, chunks[0]):
-                state.outbox[attempt] = logged
-                return _gridded(job, logged, 0.0)
             first = state.source.chunk(chunks[0])
             with self._core:
                 turn = _Turn()
@@ -107,11 +101,14 @@ class Gridder(Actor[_State]):
                 for index in range(len(unit.subgrids)):
                     check()
                     images.append(unit.grid(index))
-                gridding = state.outbox[attempt] = Gridding(unit.subgrids, images, unit.tally)
-                busy = turn.busy()
-                del unit  # the next unit needs its memory
-            record(self._store, job.run, chunks[0], gridding)
-            return _gridded(job, gridding, busy)
+                state.outbox[attempt] = _Gridding(unit.subgrids, images, unit.tally)
+                return Gridded(
+                    image_bytes=sum(image.nbytes for image in images),
+                    contribution_bytes=sum(map(job.layout.contribution_bytes, unit.subgrids)),
+                    subgrids=len(images),
+                    visibilities=unit.tally.visibilities,
+                    busy=turn.busy(),
+                )
 
     @ray.method(concurrency_group="serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
