@@ -67,3 +67,23 @@ Contributions, folds, condensing, sorting and planning stay in Python.
   a stall that took a quarter of the second FFT's time. It is now written on vectors.
 - A `std::vector` of tracks cost 160 ns a row in page faults, more than gridding the row. NumPy's
   allocator asks for huge pages, so the tracks live in an array.
+
+## A second round
+
+One tower of 512 x 512 cells and 64 layers, sparsely filled, eight processes at once, old and new
+alternately. Nanoseconds for each cell of each layer:
+
+| | grid | degrid |
+|---|---|---|
+| before | 17.1 to 20.5 | 16.5 to 21.2 |
+| after | 13.3 to 14.8 | 12.3 to 14.6 |
+
+Three changes went in together. The nine columns that two strips share are carried over instead of
+being transformed twice. The half-transformed layers are written past the cache, in the order that
+they will be read. The w-screen is evaluated once for each point, and then stepped by Horner's rule.
+Towers of 768 cells were a little cheaper for each cell than those of 512, where I had expected
+them to lose in cache, so the planner may now choose up to 1,024.
+
+Folding facets stayed in NumPy, but in larger blocks. With blocks of 20,000 points, chosen to fit
+the cache, four threads took 1.76 s over four facets that one thread folds in 0.15 s each: they
+queued for the GIL between calls. With 150,000 points one thread is no slower, and four take 0.31 s.
