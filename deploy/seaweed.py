@@ -80,7 +80,7 @@ def gateway(
     masters: Masters,
     s3_port: Annotated[int, typer.Option()],
     etcd: Annotated[
-        str, typer.Option(help="Members' addresses. Needed for several gateways.")
+        str, typer.Option(help="One member's address. Needed for several gateways.")
     ] = "",
 ) -> None:
     """Run a filer and its S3 gateway, which accepts the key in this process's AWS_* variables."""

@@ -17,6 +17,8 @@ import typer
 
 from deploy import seaweed
 from skyfacet.cluster.tether import tethered
+from skyfacet.errors import UnavailableError
+from skyfacet.storage.s3_store import S3Store
 
 RESTART_SECONDS = 1.0
 
@@ -49,16 +51,18 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def catalog(self) -> str:
-        return f"etcd://{self._member_addresses}"
+        return "etcd://" + ",".join(f"{host}:{self.etcd_port}" for host in self.members)
 
     @property
     def store(self) -> str:
-        endpoints = ",".join(f"http://{host}:{self._s3_port}" for host in self.gateways)
-        return f"s3://{self.bucket}?endpoint={endpoints}"
+        return f"s3://{self.bucket}?endpoint={','.join(map(self.endpoint, self.gateways))}"
 
     @property
     def master_addresses(self) -> str:
         return ",".join(f"{host}:{self.seaweed_port}" for host in self.masters)
+
+    def endpoint(self, host: str) -> str:
+        return f"http://{host}:{self._s3_port}"
 
     def filer(self, host: str) -> str:
         return f"{host}:{self.seaweed_port + 2}"
@@ -80,13 +84,17 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if host in self.volumes:
             found["volume"] = weed("volume", f"{host}:{self.seaweed_port + 1}")
         if host in self.gateways:
-            options = f"--s3-port={self._s3_port}", f"--etcd={self._member_addresses}"
+            options = f"--s3-port={self._s3_port}", f"--etcd={self._member_for(host)}"
             found["gateway"] = weed("gateway", self.filer(host), *options)
         return found
 
-    @property
-    def _member_addresses(self) -> str:
-        return ",".join(f"{host}:{self.etcd_port}" for host in self.members)
+    def _member_for(self, gateway: str) -> str:
+        """Only one. A gateway takes its members in turn, and keeps asking one that has gone silent.
+
+        If each had all of them, the loss of any one machine would stall every gateway.
+        """
+        in_turn = self.members[self.gateways.index(gateway) % len(self.members)]
+        return f"{gateway if gateway in self.members else in_turn}:{self.etcd_port}"
 
     @property
     def _s3_port(self) -> int:
@@ -128,10 +136,16 @@ def serve(site: Path, host: str, directory: Path, bootstrap: bool = False) -> No
 
 @app.command()
 def prepare(site: Path) -> None:
-    """Make the bucket, with every write synced. Run once, when every gateway has been started."""
+    """Make the bucket. Run once, after every gateway has been started and before any node."""
     found = Site.read(site)
     filers = [found.filer(host) for host in found.gateways]
     seaweed.prepare(found.bucket, filers, found.master_addresses, found.copies)
+    for host in found.gateways:
+        try:
+            S3Store(found.bucket, "", [found.endpoint(host)]).put("ready", b"yes")
+        except UnavailableError:
+            # One that was asked for the bucket too early remembers that there was none.
+            sys.exit(f"The bucket is made, but {host} cannot write to it: restart `serve` there.")
 
 
 @app.command()

@@ -93,6 +93,39 @@ def test_a_volume_server_is_replaced(cluster, disk):
     check(store, refs)
 
 
+def test_volumes_that_a_power_cut_left_empty_or_torn_do_not_stop_their_servers(cluster):
+    store = open_store(cluster.url)
+    refs = fill(store)
+    for server in cluster.volumes:
+        server.kill()
+        for data in server.directory.glob("*.dat"):
+            with data.open("ab") as file:
+                file.write(b"\xf0" * 4096)
+        (server.directory / "999.dat").touch()
+    wait_until(lambda: cluster.volume_servers_known() == 0)
+    for server in cluster.volumes:
+        server.start()
+    cluster.wait_until_whole()
+    for gateway in cluster.gateways:  # so that no cache can answer
+        gateway.kill()
+        gateway.start()
+    wait_until(lambda: store.get("ready"))
+    check(store, refs + fill(store))
+
+
+def test_the_kernel_syncs_volumes_whatever_a_gateway_asks(cluster, tmp_path):
+    (tmp_path / "trial").touch()
+    if (
+        not shutil.which("chattr")
+        or subprocess.run(["chattr", "+S", tmp_path / "trial"]).returncode
+    ):
+        pytest.skip("this file system has no synchronous files")
+    files = [data for server in cluster.volumes for data in server.directory.glob("*.dat")]
+    listing = subprocess.check_output(["lsattr", *files], text=True).splitlines()
+    assert files
+    assert all("S" in line.split()[0] for line in listing)
+
+
 def test_a_missing_bucket_or_a_wrong_key_is_not_a_lost_object(seaweed, monkeypatch):
     with pytest.raises(UnavailableError):
         S3Store("no-such-bucket", "", seaweed.endpoints, timeout=1).get("ready")

@@ -1,0 +1,98 @@
+# On separate machines
+
+Virtual machines with AMD EPYC cores, 4 GiB a core and ext4 disks, brought up by the steps in
+[operations.md](../docs/operations.md). Their network is a tunnel that uses their own cores, and
+their processors differ by up to a factor of two, so the speeds are only a guide.
+
+## The main job
+
+Five machines of 8 cores. Each ran a node (6 gridders, every worker capped at 1000 MiB), a volume
+server and a gateway; three also ran etcd and a master. There were no other storage machines. Every
+object had two synced copies. A sixth machine ran `benchmarks.main_job standin` (2.04e9 visibilities,
+16.3 GB, 8,192 pixels). These are all the runs:
+
+| code | step | seconds | MB/s | error | gridder peak / plan, MiB | facet worker | gridders busy |
+|---|---|---|---|---|---|---|---|
+| 64d98c0 | ingest, generated on all five | 46 | 354 | | | | |
+| | invert | 27.7 | 589 | 7.7e-8, some pixels of every facet | 430 / 920 | 575 / 786 | 52% |
+| | predict | 38.5 | 423 | 1.1e-7, rows of some chunks | 619 / 920 | 637 / 786 | 40% |
+| | invert | 27.1 | 601 | 4.8e-8, every pixel | 545 / 920 | 587 / 786 | 53% |
+| | invert | 24.1 by its own status | 677 | not checked | | | |
+| a62ca80 and the fixes below | ingest | 36 | 448 | | | | |
+| | invert | 19.0 | 857 | 5.0e-8, some pixels of every facet | 443 / 920 | 561 / 801 | 54% |
+| | predict | 28.7 | 568 | 6.4e-8, rows of some chunks | 649 / 920 | 607 / 801 | 35% |
+
+The manifests' counts were exact in every checked run. The gridders wait for half of the time or more.
+We did not find out for what; the store, the tunnels and the workers share the same cores.
+
+## Fault campaigns
+
+Four nodes of 2 cores, and three storage machines of 2 cores, each with an etcd member, a master, a
+volume server and a gateway. A power cut kills every process and drops the writes that were not
+synced. An eighth machine, never faulted, ran the users and the checker:
+
+    python -m tests.faults load --url ... --store ... --seconds S --seed N --pixels 512 --chunks 60
+
+The harness's hooks added 0.25 s to each read of a chunk, so that faults land inside runs.
+
+| | code | faults | outcome |
+|---|---|---|---|
+| 0 | 5a3c33d | 0 | no violation |
+| 1 | 5a3c33d | 9 of 22 | **failed**: the store stayed down after a power cut of all machines |
+| 2 | a62ca80 | the same 22 | **failed: acknowledged objects were lost**, and three runs never ended |
+| 3 | a62ca80 | 4 | **failed**: all work stalled while a storage machine was gone; stopped after 4 minutes |
+| 4 | a62ca80 and fixes 2 and 3 | those 22, then 12 more | no violation |
+| 5 | the same | 16 | no violation, but the gateways needed a restart (4, below) |
+
+| | campaign 4 | campaign 5 |
+|---|---|---|
+| power cuts (of every machine at once) | 12 (2) | 5 (1) |
+| machines destroyed | | the leader, a worker, two storage machines |
+| partitions (one-way) | 7 (3) | |
+| pauses; kills | 5; 2 | 2; 1 |
+| clocks stepped, by 3 to 60 minutes | 4 | 2 |
+| slow disks; lossy or disordered links | 2; 2 | 1; 1 |
+| requests (unanswered or refused) | 36,288 (748) | 37,852 (905) |
+| chunks acknowledged; predicted chunks read | 4,200; 6,020 | 3,360; 4,845 |
+| runs complete; cancelled by their users; other | 130; 34; 0 | 108; 24; 0 |
+
+In campaign 5 the first storage machine was replaced and repaired under load (47 s), and every machine
+lost power a second later. Then a second storage machine was destroyed, and never replaced. Both had
+led the masters. Work resumed within a minute, and everything was read back from the other two.
+With the times of the power cuts added to history 4, the checker found two inverts that had saved work
+before one, and both had resumed from it.
+
+## What failed
+
+All four were in how we ran SeaweedFS, and no test on one machine had shown them.
+
+1. **An empty volume stopped its server for good.** A volume that had been made but never written to
+   had an empty data file after the cut, and `weed fix` exits on that. So it does on garbage at the end
+   of a file, as we found by hand. The launcher now removes empty volumes and passes `-ignoreError`.
+   We feared that a torn volume would be appended to, and the new objects lost at the next rebuild. With
+   ends that were cut, zeroed or holed, it became read-only each time, and every object survived.
+   The fix brought campaign 1's store back with no chunk lost. We restarted its nodes on newer code,
+   and one run then failed with "the chunks lie outside the footprints that the plan was made from".
+   Its plan came from the older planner, which is the likely cause: plans carry no version.
+2. **A gateway that cannot read its settings starts anyway, and does not sync.** After a cut of all
+   machines, two gateways asked an etcd learner for `filer.conf`, logged the refusal, and served. They
+   acknowledged unsynced puts for over two minutes, and the next cut took both copies of chunks,
+   predicted chunks and a manifest. Waiting for etcd first would only narrow the race. Instead the
+   launcher marks a volume server's folder `chattr +S`, so that the kernel syncs every write, whoever
+   asked for it. That also covers the files that `repair` copies, of which we had seen some empty after a cut.
+3. **One silent etcd member stalled every gateway.** A gateway that is given three members takes them in
+   turn, and kept its connection to the destroyed one. Three minutes later no request succeeded. Each
+   gateway now has one member, its own machine's if there is one, and Skyfacet moves to another gateway.
+   The checker also called two of campaign 3's predicts "complete without" some chunks. We had cut the
+   history short while their users were stalled, before they could list the chunks again.
+4. **A gateway that is asked for the bucket before it exists keeps refusing it.** We started campaign 5's
+   nodes during `prepare`. Two gateways were useless from the start, which showed only when the third was
+   destroyed: work stopped for over three minutes, and resumed 50 s after we restarted them with a
+   power cut. `prepare` now writes through each gateway, and names one that must be restarted.
+
+## What is still slow or untested
+
+- SeaweedFS's master took 80 s to drop a volume server that had gone silent. Puts to its volumes wait.
+- A node whose clock was an hour out had its S3 signatures refused until the clock was put back.
+- A torn volume stays read-only, so many power cuts use up a small disk's volumes.
+- No campaign lasted the 14 minutes after which SeaweedFS first vacuums, so none cut the power during that.
