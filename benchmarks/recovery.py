@@ -15,6 +15,7 @@ import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from itertools import product
+from pathlib import Path
 
 import numpy as np
 
@@ -100,7 +101,8 @@ class Trace:
         return np.inf
 
     def caught_up(self, streamed: float) -> float:
-        return max(live.updated for live in self.reports if live.streamed <= streamed) + 1
+        behind = max(live.updated for live in self.reports if live.streamed <= streamed)
+        return min((each for each in self.times if each > behind), default=behind)
 
 
 def lose_a_node(
@@ -125,6 +127,17 @@ def lose_a_node(
     )
 
 
+@contextmanager
+def network_cluster(root: Path, setup: Setup) -> Iterator[NetworkCluster]:
+    """Its store is unmounted afterwards, so that the folder can be deleted."""
+    cluster = NetworkCluster(root, setup)
+    try:
+        with cluster:
+            yield cluster
+    finally:
+        sandbox.run("umount", "--lazy", cluster.mount_point, cluster.store_disk)
+
+
 def main() -> None:
     parser = setting.parser(__doc__)
     add = parser.add_argument
@@ -141,7 +154,7 @@ def main() -> None:
     setup = Setup("directory", arguments.nodes, arguments.cores_per_node or 1, *caps)
     with (
         setting.scratch(arguments) as root,
-        NetworkCluster(root, setup) as cluster,
+        network_cluster(root, setup) as cluster,
         Client(locate=cluster.locate) as client,
     ):
         nodes = Nodes(open_catalog(cluster.catalog_url))

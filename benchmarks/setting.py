@@ -54,7 +54,7 @@ def local_cores(arguments: argparse.Namespace) -> int:
 @contextmanager
 def scratch(arguments: argparse.Namespace) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="skyfacet-", dir=arguments.scratch) as folder:
-        yield Path(folder)
+        yield Path(folder).absolute()
 
 
 @contextmanager

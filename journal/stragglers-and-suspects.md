@@ -23,8 +23,8 @@ facet worker stopped for 0.45 s of every 0.5.
 | predict | 14.1 s | 23.1 s | moved; the units under way were done again |
 
 That is 44% and 64% more, against a target of 25% for one worker in 16. These passes are so short
-that the window and the finish weigh heavily. A longer pass has not been measured, and nothing yet
-hurries a facet that is slow to finish.
+that the window and the finish weigh heavily. Workers have since been given a probe, which finds
+a slow one sooner: see [recovery and overload](recovery-and-overload.md).
 
 In the same setting, checkpoints every 2 s (85 of them) made the invert take 17.2 s.
 
