@@ -16,6 +16,7 @@ from skyfacet.transform import (
     FacetModel,
     InvertUnit,
     PredictUnit,
+    Workspace,
     cut_contributions,
     join_contributions,
 )
@@ -48,9 +49,10 @@ def invert(
     pieces, plan = _plan(whole, image, options, memory)
     layout, everyone = plan.layout, range(plan.layout.facet_count)
     facets = [FacetAccumulator(layout, facet, plan.slots) for facet in everyone]
+    workspace = Workspace()
 
     def invert_unit(members: NDArray[np.uint32]) -> float:
-        unit = InvertUnit(layout, (pieces[i].chunk(data) for i in members))
+        unit = InvertUnit(layout, (pieces[i].chunk(data) for i in members), workspace)
         for i, subgrid in enumerate(unit.subgrids):
             contributions = cut_contributions(layout, subgrid, unit.grid(i), everyone)
             for facet, contribution in zip(facets, contributions, strict=True):
@@ -89,9 +91,10 @@ def predict(
         for facet in range(layout.facet_count)
     ]
     out = np.empty(whole.shape, np.complex64)
+    workspace = Workspace()
 
     def predict_unit(members: NDArray[np.uint32]) -> None:
-        unit = PredictUnit(layout, (pieces[i].sampling(whole) for i in members))
+        unit = PredictUnit(layout, (pieces[i].sampling(whole) for i in members), workspace)
         for i, subgrid in enumerate(unit.subgrids):
             contributions = [facet.extract([subgrid])[0] for facet in facets]
             unit.degrid(i, join_contributions(layout, subgrid, contributions))

@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 
 from skyfacet.chunks import Tally
+from skyfacet.errors import ConflictError
 from skyfacet.planning import Options
-from skyfacet.transform import InvertUnit, PredictUnit, _native
+from skyfacet.transform import FacetAccumulator, InvertUnit, PredictUnit, Workspace, _native
 from tests.support.samples import Samples, band, geometry, noise
 
 SAMPLES = Samples.scattered(geometry(128, 10), 300, band(40, 0.05), reach=0.5)
@@ -120,3 +121,31 @@ def test_the_native_loops_release_the_gil(step, monkeypatch):
     finally:
         sys.setswitchinterval(interval)
     assert seen.is_set()
+
+
+def test_a_workspace_carries_nothing_from_one_unit_to_the_next():
+    samples = Samples.scattered(geometry(128, 10), 300, band(4))
+    layout, chunk = samples.plan().layout, samples.chunk()
+    workspace = Workspace()
+    workspace.scratch(2**26)[:] = 0xFF  # every float in it is a NaN
+    fresh, reused = InvertUnit(layout, [chunk]), InvertUnit(layout, [chunk], workspace)
+    predicted = []
+    for unit in (
+        PredictUnit(layout, [chunk.sampling]),
+        PredictUnit(layout, [chunk.sampling], workspace),
+    ):
+        for index in range(len(unit.subgrids)):
+            assert np.array_equal(fresh.grid(index), reused.grid(index))
+            workspace.scratch(0)[:] = 0xFF
+            unit.degrid(index, fresh.grid(index))
+        predicted.append(next(unit.visibilities()))
+    assert np.array_equal(*predicted)
+
+
+def test_a_layout_from_another_edition_is_refused():
+    samples = Samples.scattered(geometry(64, 1), 10, band(1))
+    layout = replace(samples.plan().layout, edition=0)
+    with pytest.raises(ConflictError, match="another version"):
+        InvertUnit(layout, [samples.chunk()])
+    with pytest.raises(ConflictError, match="another version"):
+        FacetAccumulator(layout, 0, 1)

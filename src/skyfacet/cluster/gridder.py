@@ -33,6 +33,7 @@ from skyfacet.transform import (
     Layout,
     PredictUnit,
     Subgrid,
+    Workspace,
     cut_contributions,
     join_contributions,
 )
@@ -55,6 +56,7 @@ class _State:
     outbox: dict[int, _Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     running: set[int] = field(default_factory=set)
+    workspace: Workspace = field(default_factory=Workspace)
 
 
 class _Turn:
@@ -96,7 +98,7 @@ class Gridder(Actor[_State]):
                 turn = _Turn()
                 stream = self._read_ahead(state.source, first, chunks[1:], turn, check)
                 del first
-                unit = InvertUnit(job.layout, stream)
+                unit = InvertUnit(job.layout, stream, self._sole_workspace(state))
                 images = []
                 for index in range(len(unit.subgrids)):
                     check()
@@ -141,7 +143,8 @@ class Gridder(Actor[_State]):
             with self._core:
                 turn = _Turn()
                 check()
-                unit = PredictUnit(job.layout, (samplings.popleft() for _ in chunks))
+                stream = (samplings.popleft() for _ in chunks)
+                unit = PredictUnit(job.layout, stream, self._sole_workspace(state))
                 model = ModelReader(job, hosts, unit.subgrids)
                 for index, subgrid in enumerate(unit.subgrids):
                     check()
@@ -175,6 +178,13 @@ class Gridder(Actor[_State]):
             raise
         finally:
             state.running.discard(attempt)
+
+    def _sole_workspace(self, state: _State) -> Workspace:
+        """The coordinator leaves room for one job's workspace at a time."""
+        for other in list(self._jobs.values()):
+            if other is not state:
+                other.workspace.release()
+        return state.workspace
 
     def _read_ahead(
         self,

@@ -11,7 +11,7 @@ from skyfacet.planning.request import Options, Resources
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import LANES, WIDEST
 from skyfacet.transform.kernel import Kernel
-from skyfacet.transform.layout import FACET_QUANTA, Lattice, fast_size
+from skyfacet.transform.layout import EDITION, FACET_QUANTA, Lattice, fast_size
 
 FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
@@ -100,6 +100,7 @@ def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None
             w_oversampling=_oversampling(LANES, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             condensing_error=_CONDENSING_SHARE * allowed,
+            edition=EDITION,
         )
         if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:
             return lattice

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import FOOTPRINT, footprints
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.sky import SPEED_OF_LIGHT
 from skyfacet.storage import records
 from skyfacet.storage.chunk_format import decode_chunk, head_size
@@ -26,6 +26,9 @@ ROW = np.dtype(
         ("head_checksum", "V16"),
     ]
 )
+
+EDITION = 1
+"""Raise this with any change to a row, or to how a footprint is found."""
 
 PAGE_ROWS = 4096
 CACHED_PAGES = 32
@@ -80,14 +83,18 @@ def write_table(store: Store, observation_id: str, pages: Iterable[NDArray[np.vo
     def save(data: bytes) -> Ref:
         return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
 
-    return save(records.encode([save(rows.tobytes()) for rows in pages]))
+    return save(records.encode((EDITION, [save(rows.tobytes()) for rows in pages])))
 
 
 class ChunkTable:
     """A stored table. Safe to share between threads."""
 
     def __init__(self, store: Store, ref: Ref) -> None:
-        self._pages = records.decode(list[Ref], read(store, ref))
+        edition, self._pages = records.decode(tuple[int, list[Ref]], read(store, ref))
+        if edition != EDITION:
+            raise ConflictError(
+                "This observation was stored by another version of Skyfacet: use that one."
+            )
         self._load = lru_cache(CACHED_PAGES)(lambda page: np.frombuffer(read(store, page), ROW))
         self._length = sum(page.size for page in self._pages) // ROW.itemsize
 

@@ -7,6 +7,7 @@ predict   PredictUnit.degrid  <-  join_contributions  <-  FacetModel.extract
 from skyfacet.transform.contributions import cut_contributions, join_contributions
 from skyfacet.transform.facets import FacetAccumulator, FacetModel
 from skyfacet.transform.layout import Layout, Subgrid
+from skyfacet.transform.towers import Workspace
 from skyfacet.transform.units import InvertUnit, PredictUnit
 
 __all__ = [
@@ -16,6 +17,7 @@ __all__ = [
     "Layout",
     "PredictUnit",
     "Subgrid",
+    "Workspace",
     "cut_contributions",
     "join_contributions",
 ]

@@ -45,6 +45,7 @@ class _Axis:
 
 class _Facet:
     def __init__(self, layout: Layout, facet: int, slots: int) -> None:
+        layout.check_edition()
         self._layout, self._slots = layout, slots
         y, x = layout.facet_region(facet)
         self._y = _Axis(layout, y, layout.spectrum_bins(1))

@@ -17,9 +17,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from skyfacet.errors import ConflictError
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import LANES, TILE
 from skyfacet.transform.kernel import Kernel
+
+EDITION = 1
+"""Raise this with any change to what a plan, a contribution or a checkpoint means. A run outlives
+an upgrade, and pixels summed under one kernel would be silently wrong under another."""
 
 FACET_QUANTA = 4
 MARGIN_QUANTA = 1
@@ -72,6 +77,13 @@ class Lattice:
     w_oversampling: float
     window_bins: int  # the width of the facet window's main lobe
     condensing_error: float  # allowed in replacing a row's channels by fewer; 0 forbids it
+    edition: int  # of the code that planned it
+
+    def check_edition(self) -> None:
+        if self.edition != EDITION:
+            raise ConflictError(
+                "This run was planned by another version of Skyfacet: submit it again."
+            )
 
     @property
     def facet_count(self) -> int:

@@ -44,10 +44,25 @@ def scratch_bytes(layout: Layout, subgrid: Subgrid, tiles_u: int, tiles_v: int, 
     return 16 * LANES * (half + 2 * span * v + lines + 1)
 
 
+class Workspace:
+    """Scratch that units may use one after another, since fresh pages cost a tenth of a pass."""
+
+    def __init__(self) -> None:
+        self.release()
+
+    def release(self) -> None:
+        self._array = np.empty(0, np.uint8)
+
+    def scratch(self, size: int) -> NDArray[np.uint8]:
+        if len(self._array) < size:
+            self._array = np.empty(size, np.uint8)
+        return self._array
+
+
 class Towers:
     """Some tracks, sorted into towers: the box around them is cut evenly, and by plane."""
 
-    def __init__(self, layout: Layout, tracks: _native.Tracks) -> None:
+    def __init__(self, layout: Layout, tracks: _native.Tracks, workspace: Workspace | None) -> None:
         self._layout, self._tracks = layout, tracks
         self._towers = list(self._sort()) if tracks.samples else []
         self.subgrids = [tower.subgrid for tower in self._towers]
@@ -55,7 +70,7 @@ class Towers:
             scratch_bytes(layout, t.subgrid, len(t.tiles_u), len(t.tiles_v), len(t.slabs))
             for t in self._towers
         )
-        self._scratch = np.empty(max(needs, default=0), np.uint8)
+        self._scratch = (workspace or Workspace()).scratch(max(needs, default=0))
 
     def grid(self, index: int) -> Image:
         subgrid = self.subgrids[index]

@@ -15,6 +15,7 @@ _ROWS_IN_CACHE = 128
 
 
 def no_tracks(lattice: Lattice) -> _native.Tracks:
+    lattice.check_edition()
     kernels = lattice.kernel.terms, lattice.w_kernel.terms
     return _native.Tracks(*kernels, tuple(lattice.cells_per_wavelength), lattice.turns_per_cell)
 

@@ -9,14 +9,16 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling, Tally
 from skyfacet.transform.layout import Layout, Subgrid
-from skyfacet.transform.towers import Image, Towers
+from skyfacet.transform.towers import Image, Towers, Workspace
 from skyfacet.transform.tracks import ChunkTracks, no_tracks
 
 
 class InvertUnit:
     """Takes its chunks one at a time, and keeps only their condensed samples."""
 
-    def __init__(self, layout: Layout, chunks: Iterable[Chunk]) -> None:
+    def __init__(
+        self, layout: Layout, chunks: Iterable[Chunk], workspace: Workspace | None = None
+    ) -> None:
         tracks = no_tracks(layout)
         self.tally = Tally()
         for chunk in chunks:
@@ -24,7 +26,7 @@ class InvertUnit:
             gridded = Fraction(part.fill(chunk))
             count = math.prod(part.shape)
             self.tally += Tally(1, count, Fraction(chunk.weight_sum), part.off_grid, gridded)
-        self._towers = Towers(layout, tracks)
+        self._towers = Towers(layout, tracks, workspace)
         self.subgrids: list[Subgrid] = self._towers.subgrids
 
     def grid(self, index: int) -> Image:
@@ -35,13 +37,15 @@ class InvertUnit:
 class PredictUnit:
     """The adjoint of `InvertUnit`."""
 
-    def __init__(self, layout: Layout, samplings: Iterable[Sampling]) -> None:
+    def __init__(
+        self, layout: Layout, samplings: Iterable[Sampling], workspace: Workspace | None = None
+    ) -> None:
         tracks = no_tracks(layout)
         self._parts = [ChunkTracks(layout, tracks, sampling) for sampling in samplings]
         self.tally = Tally()
         for part in self._parts:
             self.tally += Tally(1, math.prod(part.shape), off_grid=part.off_grid)
-        self._towers = Towers(layout, tracks)
+        self._towers = Towers(layout, tracks, workspace)
         self.subgrids: list[Subgrid] = self._towers.subgrids
         self._waiting = set(range(len(self.subgrids)))
 
