@@ -100,6 +100,11 @@ All 259 refusals were 429 with `Retry-After`. No process was lost. Peaks in MiB,
 127 of 1,068, gridder 202 of 640, facet worker 145 of 640, and the head, coordinator, supervisor and
 raylet at most 137 of 300. Only runs are offered at a set rate: uploads go as fast as they are taken.
 
+On two nodes, with larger observations and 6 s of offers, all 112 accepted runs completed too, with
+similar peaks. They took 238 s with the 40 ingests, where 1.5 runs/s would suggest 75 s without them;
+we did not find out how much of that was the ingests, and how much other users of the machine.
+Neither trial came near the API's budget for uploads; [another did](api-back-pressure.md).
+
 An earlier, larger trial was cut off by our own limit of 600 s, with 326 of its 378 runs complete and
 the load above 250, so it has no verdict.
 
