@@ -38,7 +38,7 @@ if TYPE_CHECKING:  # each sending process would pay for importing both
 UPLOADS_PER_PROCESS = 4
 MOST_PROCESSES = 8
 PROCESS_BYTES = 2**30
-VISIBILITIES_PER_PROCESS = 2 * 10**7
+VISIBILITIES_PER_PROCESS = 10**7
 """Fewer are sent sooner than a new process starts."""
 
 _CHUNKS_PER_BATCH = 32

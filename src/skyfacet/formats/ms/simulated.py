@@ -1,8 +1,11 @@
 """A simulated observation as a Measurement Set that other imagers can read."""
 
+from __future__ import annotations
+
 import shutil
 from contextlib import closing
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 from casacore.tables import default_ms, makearrcoldesc, maketabdesc
@@ -11,7 +14,9 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.description import XX, XY, YX, YY
 from skyfacet.formats.ms.tables import Table, open_subtable, tiled_manager
 from skyfacet.formats.output import atomic_output
-from skyfacet.simulate import Simulation
+
+if TYPE_CHECKING:  # slow to import, and every process that reads a set imports this module
+    from skyfacet.simulate import Simulation
 
 _CORRELATIONS = {XX: (0, 0), XY: (0, 1), YX: (1, 0), YY: (1, 1)}
 _CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
