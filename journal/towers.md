@@ -87,3 +87,8 @@ them to lose in cache, so the planner may now choose up to 1,024.
 Folding facets stayed in NumPy, but in larger blocks. With blocks of 20,000 points, chosen to fit
 the cache, four threads took 1.76 s over four facets that one thread folds in 0.15 s each: they
 queued for the GIL between calls. With 150,000 points one thread is no slower, and four take 0.31 s.
+
+A gridder now keeps a tower's scratch from unit to unit. On half of `cored`, in three rounds side by
+side, its system time fell from 5.6 to 9.7 s to 3.3 to 7.8 s in an invert, and from 9.4 to 11.8 s to
+5.5 to 9.1 s in a predict, of about 40 s in all. Letting the C library keep 512 MB of freed memory
+instead of 64 MB gained nothing more.
