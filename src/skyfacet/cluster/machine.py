@@ -20,6 +20,7 @@ _USABLE_SHARE = 0.8  # the rest is slack, for the system and its page cache
 _NODE_BYTES = 600 * _MIB  # supervisor, API and raylet, and the head and coordinator if it leads
 _GRIDDERS_SHARE = 0.4
 _SMALLEST_CAP = 640 * _MIB
+_USEFUL_GRIDDER_CAP = 1024 * _MIB  # with much less, wide fields of 4,096 pixels are refused
 _LARGEST_GRIDDER_CAP = 2048 * _MIB
 
 
@@ -42,7 +43,8 @@ def memory_caps(
     """
     budget = _USABLE_SHARE * memory - _NODE_BYTES
     if gridder is None:
-        for_gridders = _GRIDDERS_SHARE * budget if facet is None else budget - facet
+        usual = max(_GRIDDERS_SHARE * budget, min(cores * _USEFUL_GRIDDER_CAP, 0.75 * budget))
+        for_gridders = usual if facet is None else budget - facet
         gridder = _cap(min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP))
     if facet is None:
         facet = _cap(budget - cores * gridder)

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -62,3 +64,43 @@ def test_a_run_that_no_longer_fits_keeps_its_facets_until_another_waits() -> Non
     stranded = {"stranded": wanting(4, {A: 4})}
     assert admit(stranded, [A], overdue=stranded).suspend is None
     assert admit(stranded | {"next": wanting(1)}, [A], overdue=stranded).suspend == "stranded"
+
+
+def test_a_run_that_has_lost_a_worker_is_not_kept_behind_one_that_waits_for_it() -> None:
+    queue = {"early": wanting(8), "hurt": wanting(2, {A: 2})}
+    assert admit(queue, [A, B]).homes == {"hurt": {B: range(2)}}
+
+
+def test_an_overdue_run_with_none_behind_it_gives_up_its_outboxes() -> None:
+    queue = {"whole": wanting(0, {A: 2}), "hurt": wanting(2, {A: 1})}
+    assert admit(queue, [A]).suspend is None
+    assert admit(queue, [A], overdue=["hurt"]).suspend == "hurt"
+
+
+@given(
+    st.lists(st.tuples(st.integers(1, 6), st.integers(0, 3), st.booleans()), max_size=11),
+    st.integers(1, 2),
+)
+def test_every_run_that_fits_alone_ends(runs, survivors) -> None:
+    """Runs end only while no active run lacks facets, as such a run can fill every outbox."""
+    workers, sizes, queue, active = [A, B][:survivors], {}, {}, set()
+    for index, (facets, kept, alone) in enumerate(runs):
+        name, sizes[str(index)] = str(index), facets
+        held = {A: min(kept, facets)}
+        room = A.memory - PROCESS_BYTES - sum(each.bytes_on(A) for each in queue.values())
+        if not kept or wanting(0, held).bytes_on(A) > room:
+            held = {}
+        queue[name] = replace(wanting(facets - held.get(A, 0), held), alone=alone)
+        if kept:
+            active.add(name)
+    for _ in range(100):
+        admission = admit(queue, workers, {name for name in active if queue[name].homeless})
+        for name, homes in admission.homes.items():
+            queue[name] = queue[name].housed(homes)
+            active.add(name)
+        if name := admission.suspend:
+            queue[name] = replace(queue[name], homeless=range(sizes[name]), held={})
+            active.remove(name)
+        elif active and not any(queue[name].homeless for name in active):
+            del queue[active.pop()]
+    assert not any(place(wanting(sizes[name]), (), workers) for name in queue)

@@ -72,26 +72,40 @@ class Admission:
 def admit(
     queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str] = ()
 ) -> Admission:
-    """Find homes for runs in the order of the queue, whether they are new or have lost a worker.
+    """Find homes for the runs that have lost a worker, and then for new ones, each in queue order.
 
-    Nothing overtakes a run that waits for others to end. A run that would not fit even alone
-    waits for more nodes, and nothing waits behind it. Runs that each hold what the other needs
-    would wait for ever, so once one is `overdue`, the last in the queue is suspended.
+    No new run overtakes a run that waits for others to end. A run that would not fit even alone
+    waits for more nodes, and nothing waits behind it.
     """
     demands, homes = dict(queue), {}
-    for position, (run, demand) in enumerate(queue.items()):
+    waiting = False
+    for run in sorted(queue, key=lambda name: not queue[name].held):
+        demand = queue[run]
         if not demand.homeless:
             continue
         others = [other for name, other in demands.items() if name != run and other.held]
         exclusive = others and any(each.alone for each in (demand, *others))
-        if not demand.held and (exclusive or len(others) >= MOST_RUNS):
+        if not demand.held and (waiting or exclusive or len(others) >= MOST_RUNS):
             break
         if found := place(demand, others, workers):
             homes[run] = found
             demands[run] = demand.housed(found)
         elif place(demand, (), workers):
-            later = [name for name in list(queue)[position + 1 :] if queue[name].held]
-            return Admission(homes, later[-1] if later and run in overdue else None)
-        elif demand.held and run in overdue and len(queue) > 1:
-            return Admission(homes, run)
-    return Admission(homes)
+            waiting = True
+    return Admission(homes, _who_yields(demands, workers, overdue))
+
+
+def _who_yields(
+    queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str]
+) -> str | None:
+    """An active run that lacks some facets still holds the rest, and fills the gridders' outboxes.
+
+    Others may need either before they can end and make room for it. So once it is overdue, it
+    takes the memory of the last run behind it, or else gives up its own.
+    """
+    names = list(queue)
+    for position, run in enumerate(names):
+        if run in overdue and queue[run].homeless and len(queue) > 1:
+            later = [name for name in names[position + 1 :] if queue[name].held]
+            return later[-1] if later and place(queue[run], (), workers) else run
+    return None
