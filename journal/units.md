@@ -49,3 +49,21 @@ dumps. Small caps hurt too: at 1 GiB a gridder, `standin` costs about 30% more t
   cut from the whole table.
 - That the cost model could leave out storeys. It chose the widest subgrids with storeys of 9 slabs,
   each of which pays for 16 layers.
+
+## Handing them out
+
+A gridder may have a second unit queued, so that it reads one while it grids the other. At first it
+got one whenever as many units were waiting as there are gridders. But the first units are up to
+three quarters of a gridder's whole share, so a unit queued behind one of those ended last. Now a
+unit is queued only if both will end before the rest of the pass does. The share of the time that
+gridders are busy, in 20 simulated passes with each unit's cost wrong by a random 20%:
+
+| gridders | `standin` before | after | `cored` before | after | `wide` before | after |
+|---|---|---|---|---|---|---|
+| 8 | 98% | 98% | 99% | 99% | 87% | 86% |
+| 16 | 90% | 97% | 89% | 97% | 89% | 89% |
+| 32 | 88% | 97% | 85% | 96% | 83% | 83% |
+
+`wide` does not gain, because its units go in the order of their w-planes. Reading this rule also
+showed that a small run's last units waited for an idle gridder, of which a long run leaves none.
+With several runs active, units are now always queued.

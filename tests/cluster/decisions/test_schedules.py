@@ -352,3 +352,15 @@ class TestSharing:
         assert feed(schedule, G1)
         assert feed(schedule, G1) is None
         assert feed(schedule, G2)
+
+    def test_a_unit_is_not_queued_behind_one_that_will_outlast_the_rest(self) -> None:
+        schedule = inverting(units=20)
+        schedule.plan.costs[0] = 15
+        assert feed(schedule, G1).unit == 0
+        assert feed(schedule, G1) is None
+        assert feed(schedule, G2) and feed(schedule, G2)
+
+    def test_a_small_runs_last_unit_does_not_wait_for_a_long_run_to_end(self) -> None:
+        long, small = inverting(units=20), inverting(units=1)
+        assert feed(long, G1)
+        assert choose(G1, [long, small], 2, 0.0) == (small, 0)

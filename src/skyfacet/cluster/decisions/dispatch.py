@@ -20,10 +20,12 @@ def choose(
     attempts = [attempt for schedule in schedules for attempt in schedule.attempts_on(gridder)]
     if len(attempts) >= DEPTH or any(attempt.trial for attempt in attempts):
         return None
+    # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
+    sharing_the_tail = gridders if len(schedules) == 1 else 0
     for schedule in sorted(schedules, key=lambda each: (len(each.running), each.last_served)):
         if schedule.plan.gridder_bytes > gridder.memory:
             continue
-        unit = schedule.next_unit(gridder, not attempts, gridders, now)
+        unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)
         if unit is None:
             continue
         needs_solitude = unit == schedule.suspicion.accused and bool(attempts)

@@ -84,6 +84,7 @@ class Schedule(ABC):
         self._ids = count()
         self._pending: list[int] = []  # a heap, so that a replay goes first
         self._is_pending: set[int] = set()
+        self._pending_cost = 0.0
         self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
         self._by_unit: dict[int, list[Attempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
@@ -116,7 +117,7 @@ class Schedule(ABC):
         return self._by_gridder.get(gridder, [])
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
-        """The unit that this gridder should be given, if any."""
+        """The unit that this gridder should be given, if any, with `gridders` to share the tail."""
         if now < self.paused_until or self.cuts.benched(gridder, now):
             return None
         if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
@@ -127,15 +128,24 @@ class Schedule(ABC):
                 return accused if due else None
             self.suspicion.acquit(accused)
         while self._pending and not self._is_open(self._pending[0]):
-            self._is_pending.remove(heapq.heappop(self._pending))
+            taken = heapq.heappop(self._pending)
+            self._is_pending.remove(taken)
+            self._pending_cost -= self.plan.costs[taken]
         if not self._pending:
             return self._straggler(now) if idle else None
-        # The last units wait for whichever gridder is free first, which keeps the tail short.
-        return self._pending[0] if idle or len(self._pending) >= gridders else None
+        # A unit queues behind another only if both will end before the rest of the pass does.
+        # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
+        unit = self._pending[0]
+        in_time = self._cost_until(unit, gridder) * gridders <= self._pending_cost
+        return unit if idle or in_time or not gridders else None
+
+    def _cost_until(self, unit: int, gridder: Worker) -> float:
+        """Of the unit, and of those that the gridder must do first."""
+        units = [unit, *(attempt.unit for attempt in self.attempts_on(gridder))]
+        return float(self.plan.costs[units].sum())
 
     def begin(self, unit: int, gridder: Worker, now: float) -> Attempt:
-        ahead = sum(float(self.plan.costs[each.unit]) for each in self.attempts_on(gridder))
-        cost = ahead + float(self.plan.costs[unit])
+        cost = self._cost_until(unit, gridder)
         attempt = Attempt(next(self._ids), unit, gridder, now, cost, unit == self.suspicion.accused)
         self.counts["units_speculated"] += unit in self._by_unit
         self.running[attempt.id] = attempt
@@ -194,6 +204,7 @@ class Schedule(ABC):
         for unit in units:
             if unit not in self._is_pending and self._is_open(unit):
                 self._is_pending.add(unit)
+                self._pending_cost += self.plan.costs[unit]
                 heapq.heappush(self._pending, unit)
 
     def _straggler(self, now: float) -> int | None:
