@@ -32,5 +32,17 @@ would be acknowledged and dropped. A "sealing" state would close the gap, but a 
 the observation stuck in it. Instead every accept rewrites one key, whose version the seal expects.
 
 A flat table for 1e7 chunks is 800 MB, too much for each gridder. In pages of 4,096 rows, the list
-of pages is 308 KB, the first row arrives in 3 ms, and all footprints load in 1.5 s. Sealing itself
-still scans every row at once, and has not been tried at that size.
+of pages is 308 KB, the first row arrives in 3 ms, and all footprints load in 1.5 s.
+
+Sealing first scanned every row at once. Rows are now keyed by their page, with a mark for each page
+that has any, and are read a page at a time: once to count them, and again to write the table, so
+that a refusal stores nothing. A `limit` on scans would have changed the contract of three backends.
+`python -m benchmarks.sealing`, SQLite in memory-backed files, at a load average of 60 to 200:
+
+| chunks | one scan | page by page |
+|---|---|---|
+| 1e6 | 15.0 s, 601 MiB | 10.5 s, 3 MiB |
+| 1e7 | not tried | 114 s, 4 MiB |
+
+The times include clearing the rows. It has not been tried on etcd at these sizes. The list of
+received chunks, which a resumed ingest asks for, is still one answer.

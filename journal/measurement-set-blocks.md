@@ -35,7 +35,7 @@ each). The cost is the planner's estimate for one pass, not a timing.
 | 2^26, one band | 293,051 | 2,898 | 0.0025 | 877 | 9.3 |
 | everything at once | 1,273,600 | 2,254 | 0.0012 | 624 | 5.9 |
 
-## Decision
+## The first decision
 
 Blocks of 2^25 samples. One band at a time where tiles are no wider than a band. Otherwise as many
 bands as still leave 65,536 rows (or all the rows there are).
@@ -49,6 +49,31 @@ on the client, or a second sort in the service; neither was built.
 
 Since the cut depends on the tiling, and the k-d tree's ties may depend on the processor, the
 fingerprint includes each block's sorted rows. An ingest cannot be resumed with a different cut.
+
+## Reading once, through scratch files
+
+That rule read a set with tiles of whole rows four times over, and such sets are the usual kind: our
+simulator had been writing the narrow tiles that suited us. It now writes whole rows.
+
+Now processes read runs of whole rows, once, and set them down band by band in scratch files. Other
+processes then each sort one band of the block's 146,525 rows. So the cut no longer depends on the
+tiling, and is the "2^25, one band" of the table above. For 1.27e8 visibilities in tiles of whole
+rows, the command's processes took 46 to 48 CPU-seconds before, and take 15 to 17 (three runs each,
+alternating; it includes the other changes in [ingest-requests](ingest-requests.md)). The scratch
+files are about half of the cost of reading: 4.6 of 9.5 CPU-seconds in an early profile.
+
+Not built: casacore's memory-mapped tiles, which can be chosen only for a whole process, turn a
+truncated file into SIGBUS, and do nothing for an untiled set; and shared memory, which cannot
+overflow to a disk. The scratch files have no names, so a killed ingest leaves nothing.
+
+## A fingerprint cannot guard a resume
+
+The fingerprint sampled a large set, so an edit between two tries could have mixed old and new data.
+A full hash would read every set twice. Files' times would refuse a harmless copy, and trust the
+file system's clock for days. So a resumed ingest reads everything, and compares each chunk's checksum
+with the service's. Only a resume pays, and it sends nothing twice. Files' times guard just the gaps
+between the reads of one try, when no lock is held; a false alarm there costs a resume, not the data.
+The fingerprint now samples an eighth as much, and serves to refuse another source early.
 
 ## Known slow case
 
