@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 
 START_SECONDS = 120.0
 SETTLE_SECONDS = 10.0
-PINGS_PER_SECOND = 100
+PINGS_PER_SECOND = 50
 PINGS_PER_PROBE = 3
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 SILENCE = {Gridder: 8.0, FacetWorker: 15.0}

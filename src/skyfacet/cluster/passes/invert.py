@@ -15,7 +15,7 @@ from skyfacet.storage.records import Manifest, StoredImage
 from skyfacet.storage.store import Ref
 
 UNPACED_HOSTS = 16
-PAUSE_PER_HOST = 0.01
+PAUSE_PER_HOST = 0.02
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few."""
 
 
