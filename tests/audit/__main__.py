@@ -1,0 +1,142 @@
+"""Record what users see under faults, and judge it. Exits 0 only if every promise was kept."""
+
+import json
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from fnmatch import fnmatch
+from pathlib import Path
+from random import Random
+from types import SimpleNamespace
+
+import typer
+
+from skyfacet.storage.backends import open_catalog, open_store
+from tests.audit.judge import Judge
+from tests.audit.outsider import Outsider
+from tests.audit.users import Load, Record
+
+SETTLE_SECONDS = 300
+
+app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.command()
+def signals(
+    folder: Path,
+    seed: int,
+    seconds: float = 300,
+    rest: float = 12,
+    imagers: int = 3,
+    facet_memory: str = "3GiB",
+) -> None:
+    """Plain `skyfacet up`, with nothing of ours inside it, and signals from outside."""
+    record = Record(folder)
+    outsider = Outsider(folder.absolute() / "home", f"--facet-memory={facet_memory}")
+    outsider.up()
+    try:
+        home, dice = outsider.home, Random(seed)
+        urls = json.loads((home / "cluster.json").read_text())["urls"]
+        catalog, store = open_catalog(f"sqlite://{home}/catalog.sqlite"), open_store(home / "store")
+        load = Load(record, urls, (home / "token").read_text().strip(), catalog, store)
+        load.start(seed, imagers)
+        _campaign(load, seed, seconds, rest, [lambda: outsider.strike(dice, record)])
+    finally:
+        outsider.cluster.terminate()
+        if survivors := outsider.survivors(20):
+            record.note("trouble", problem=f"Left behind: {survivors}")
+    judge(folder)
+
+
+@app.command()
+def network(
+    folder: Path,
+    seed: int,
+    seconds: float = 300,
+    rest: float = 12,
+    store: str = "directory",
+    imagers: int = 3,
+    only: str = "[!d]*",
+    bug: str = "",
+) -> None:
+    """Nodes and etcd in network namespaces, with the injectors of `tests.faults`, two at once."""
+    from tests.faults import clusters, faults, sandbox
+
+    sandbox.enter()
+    record = Record(folder)
+    setup = clusters.Setup(store, chunk_delay=0.1, bug=bug)
+    with clusters.make_cluster(folder / "cluster", setup) as site:
+        address = site.locate()
+        load = Load(record, address.urls, address.token, open_catalog(site.catalog_url), site.store)
+        blackouts = SimpleNamespace(add=lambda event: record.note("blackout", start=event.start))
+        workload = SimpleNamespace(history=blackouts)
+
+        def lane(exclusive: bool) -> Callable[[], str]:
+            """Faults that could together destroy every copy are all in one lane."""
+            dice = Random(f"{seed}/{exclusive}")
+            names = [
+                name
+                for name, kind in faults.FAULTS.items()
+                if store in kind.clusters
+                and bool(kind.holds) == exclusive
+                and any(fnmatch(name, pattern) for pattern in only.split(","))
+            ]
+            deck = iter(dice.sample(names, len(names)) * 100)
+
+            def strike() -> str:
+                while True:
+                    with suppress(faults.MissedError):
+                        faults.FAULTS[name := next(deck)].strike(faults.Scene(site, workload, dice))
+                        return name
+
+            return strike
+
+        load.start(seed, imagers)
+        _campaign(load, seed, seconds, rest, [lane(False), lane(True)], site.start_nodes)
+    judge(folder)
+
+
+@app.command()
+def commands(folder: Path, seed: int) -> None:
+    """Files and the command line: exit codes, bad input, kills, and jobs with no service."""
+    from tests.audit.commands import Stranger
+
+    raise typer.Exit(not Stranger(folder.absolute(), seed).try_everything())
+
+
+@app.command()
+def judge(folder: Path) -> None:
+    """Judge a record that was made earlier."""
+    found = Judge(folder)
+    verdict = {name: getattr(found, name) for name in ("problems", "worst", "faults", "evidence")}
+    (folder / "verdict.json").write_text(text := json.dumps(verdict, indent=1))
+    print(text if len(text) < 9000 else f"{text[:6000]}\n...\n{text[-2000:]}")
+    raise typer.Exit(bool(found.problems))
+
+
+def _campaign(
+    load: Load,
+    seed: int,
+    seconds: float,
+    rest: float,
+    lanes: list[Callable[[], str]],
+    heal: Callable[[], None] = lambda: None,
+) -> None:
+    deadline = time.monotonic() + seconds
+
+    def apply(strike: Callable[[], str]) -> None:
+        dice = Random(f"{seed}/{lanes.index(strike)}")
+        while (start := time.monotonic() + dice.uniform(0, 2 * rest)) < deadline:
+            time.sleep(max(0, start - time.monotonic()))
+            load.midway.clear()
+            load.midway.wait(rest)
+            load.record.note("fault", start=time.monotonic(), runs=len(load.awaited), kind=strike())
+
+    with ThreadPoolExecutor(len(lanes)) as pool:
+        list(pool.map(apply, lanes))
+    heal()
+    load.finish(SETTLE_SECONDS)
+
+
+app()

@@ -1,0 +1,91 @@
+"""An awkward Measurement Set and a model, made with casacore and astropy alone."""
+
+from pathlib import Path
+
+import numpy as np
+from astropy.io import fits
+from casacore import tables
+
+from tests.audit import sky
+
+DIRECTION = (4.0, -0.5)
+XX, XY, YX, YY = 9, 10, 11, 12
+CORRELATIONS = [XY, YY, YX, XX]
+HANDS = [CORRELATIONS.index(XX), CORRELATIONS.index(YY)]
+WINDOWS = (
+    np.linspace(1.0, 0.8, 21) * sky.LIGHT,
+    np.geomspace(0.6, 0.75, 8) * sky.LIGHT,
+)
+"""One descending, and one unevenly spaced."""
+
+
+def write_set(path: Path, seed: int, rows: int, pixel: float) -> list[sky.Samples]:
+    """Returns Stokes I by the documented rules, window by window. Windows alternate by row."""
+    random, expected = np.random.default_rng(seed), []
+    columns = [
+        tables.makearrcoldesc("DATA", 0j, 2, valuetype="complex"),
+        tables.makearrcoldesc("WEIGHT_SPECTRUM", 0.0, 2, valuetype="float"),
+    ]
+    with tables.default_ms(str(path), tables.maketabdesc(columns)) as main:
+        main.addrows(rows * len(WINDOWS))
+        for window, frequencies in enumerate(WINDOWS):
+            shape = rows, len(frequencies), 4
+            data = random.normal(size=(*shape, 2)).astype("f4").view("c8")[..., 0]
+            data[random.random(shape) < 0.01] = np.nan
+            cells = {
+                "UVW": random.normal(size=(rows, 3)) * 0.22 / pixel,
+                "DATA": data,
+                "FLAG": random.random(shape) < 0.05,
+                "FLAG_ROW": random.random(rows) < 0.05,
+                "WEIGHT": np.full((rows, 4), 99, "f4"),
+                "WEIGHT_SPECTRUM": random.uniform(0.1, 9, shape).astype("f4"),
+                "ANTENNA1": random.integers(20, size=rows, dtype="i4"),
+                "ANTENNA2": random.integers(20, size=rows, dtype="i4"),
+                "DATA_DESC_ID": np.full(rows, window, "i4"),
+                "TIME": 5e9 + np.arange(rows, dtype="f8"),
+            }
+            for name, values in cells.items():
+                main.putcol(name, values, window, rows, len(WINDOWS))
+            bad = (cells["FLAG"] | np.isnan(data))[..., HANDS].any(axis=-1)
+            bad |= (cells["FLAG_ROW"] | (cells["ANTENNA1"] == cells["ANTENNA2"]))[:, None]
+            weights = cells["WEIGHT_SPECTRUM"][..., HANDS].min(axis=-1) * ~bad
+            values = data[..., HANDS].astype("c16").mean(axis=-1)
+            expected.append(sky.Samples(cells["UVW"], frequencies, values, weights))
+    _add(path / "POLARIZATION", NUM_CORR=4, CORR_TYPE=np.array(CORRELATIONS))
+    _add(path / "FIELD", PHASE_DIR=np.array([DIRECTION]))
+    for window, frequencies in enumerate(WINDOWS):
+        channels = {"CHAN_FREQ": frequencies, "CHAN_WIDTH": np.gradient(frequencies)}
+        _add(path / "SPECTRAL_WINDOW", NUM_CHAN=len(frequencies), **channels)
+        _add(path / "DATA_DESCRIPTION", SPECTRAL_WINDOW_ID=window)
+    return expected
+
+
+def model_column(path: Path) -> list[np.ndarray] | None:
+    """[row, channel, correlation] for each window."""
+    with tables.table(str(path), ack=False) as main:
+        if "MODEL_DATA" not in main.colnames():
+            return None
+        step = len(WINDOWS)
+        return [main.getcol("MODEL_DATA", w, main.nrows() // step, step) for w in range(step)]
+
+
+def write_model(path: Path, pixels: np.ndarray, pixel: float, **changes: object) -> None:
+    header, centre = fits.Header(), len(pixels) / 2 + 1
+    axes = (
+        ("RA---SIN", centre, np.degrees(DIRECTION[0]), -np.degrees(pixel)),
+        ("DEC--SIN", centre, np.degrees(DIRECTION[1]), np.degrees(pixel)),
+        ("FREQ", 1, 2.5e8, 1e8),
+        ("STOKES", 1, 1, 1),
+    )
+    for number, axis in enumerate(axes, 1):
+        for key, value in zip(("CTYPE", "CRPIX", "CRVAL", "CDELT"), axis, strict=True):
+            header[f"{key}{number}"] = value
+    header.update(changes)
+    fits.writeto(path, pixels[None, None], header)
+
+
+def _add(path: Path, **cells: object) -> None:
+    with tables.table(str(path), readonly=False, ack=False) as table:
+        table.addrows()
+        for name, value in cells.items():
+            table.putcell(name, table.nrows() - 1, value)

@@ -1,0 +1,179 @@
+"""Holds a record against the promises. The data are made again from the seeds in their names."""
+
+import json
+import re
+from collections import Counter, defaultdict
+from fractions import Fraction
+from pathlib import Path
+
+import numpy as np
+from xxhash import xxh3_128_hexdigest as digest
+
+from tests.audit import sky
+from tests.audit.users import Line
+
+TOLERANCE = 1e-6
+RANKS = {"queued": 0, "running": 1, "complete": 2, "failed": 2, "cancelled": 2}
+EXPECTED_REFUSALS = (
+    r"409 PUT /observations/o\d+/chunks/|409 GET /runs/\w+/(manifest|tiles)"
+    r"|409 POST /runs/\w+/cancel|404 GET /runs/\w+/predicted/"
+)
+
+
+class Judge:
+    def __init__(self, folder: Path) -> None:
+        self._bodies = folder / "bodies"
+        self.problems: list[str] = []
+        self.evidence: Counter[str] = Counter()
+        self.worst = {"invert": 0.0, "predict": 0.0}
+        self._events = defaultdict(list)
+        self._routes = defaultdict(list)
+        for line in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
+            self._events[line["event"]].append(line)
+            if line["event"] == "http":
+                self._routes[line["method"], line["path"].partition("?")[0]].append(line)
+        self._answers_are_documented()
+        for method, path in list(self._routes):
+            if method == "PUT" and (named := re.fullmatch(r"/observations/o(\d+)", path)):
+                self._chunks_are_kept(path, int(named[1]))
+            if method == "PUT" and (named := re.fullmatch(r"/runs/([a-z]+)(\d+)", path)):
+                self._judge_run(path, named[1], int(named[2]))
+        for seen in self._events["saved"]:
+            self._hold(seen["saved"] + 1e-9 >= seen["reported"], "progress is saved", seen)
+        self.problems += [line["problem"] for line in self._events["trouble"]]
+        self.faults = Counter(line["kind"] for line in self._events["fault"])
+
+    def _hold(self, kept: bool, promise: str, detail: object) -> None:
+        self.evidence[promise] += 1
+        if not kept:
+            self.problems.append(f"Not so that {promise}: {detail}")
+
+    def _got(self, method: str, path: str, status: int = 200) -> list[Line]:
+        return [line for line in self._routes[method, path] if line["status"] == status]
+
+    def _body(self, line: Line) -> bytes:
+        return (self._bodies / line["answer"]).read_bytes()
+
+    def _answers_are_documented(self) -> None:
+        self.evidence["requests"] = len(self._events["http"])
+        for line in self._events["http"]:
+            if line["status"] == 0:
+                self.evidence["unanswered"] += 1
+            elif line["status"] in (429, 503):
+                self._hold(bool(line["retry_after"]), "refusals say when to retry", line)
+            elif line["status"] >= 300 and line["status"] != 408:
+                expected = re.match(EXPECTED_REFUSALS, "{status} {method} {path}".format(**line))
+                self._hold(bool(expected), "other refusals were asked for", line)
+
+    def _chunks_are_kept(self, path: str, seed: int) -> None:
+        acknowledged = {
+            int(index): put["end"]
+            for put in reversed(self._got("PUT", f"{path}/chunks", 204))
+            for index in re.findall(r"index=(\d+)", put["path"])
+        }
+        for index, chunk in enumerate(sky.observation(seed)):
+            own, route = digest(chunk.encode()), f"{path}/chunks/{index}"
+            for put in self._routes["PUT", route]:
+                if put["status"] in (204, 409):
+                    kept = (put["status"] == 204) == (put["sent"] == own)
+                    self._hold(kept, "repeats are accepted and rivals refused", put)
+                if put["status"] == 204:
+                    acknowledged.setdefault(index, put["end"])
+            reads = [line["answer"] for line in self._got("GET", route)]
+            self._hold(set(reads) == {own}, "accepted chunks read back", route)
+        for listing in self._got("GET", f"{path}/chunks"):
+            due = {index for index, moment in acknowledged.items() if moment < listing["start"]}
+            self._hold(due <= set(listing["answer"]), "accepted chunks stay listed", listing)
+
+    def _judge_run(self, path: str, kind: str, seed: int) -> None:
+        statuses = self._got("GET", path) + self._got("PUT", path)
+        statuses += self._got("POST", f"{path}/cancel")
+        if not statuses:
+            return
+        statuses.sort(key=lambda line: line["start"])
+        ends = np.array([line["end"] for line in statuses])
+        marks = np.array([(s["answer"]["progress"], RANKS[s["answer"]["state"]]) for s in statuses])
+        last = statuses[-1]["answer"]
+        for line, mark in zip(statuses, marks, strict=True):
+            state = line["answer"]["state"]
+            onward = (marks[ends < line["start"]] <= mark).all()
+            final = mark[1] < 2 or state == last["state"]
+            whole = (mark[0] == 1) == (state == "complete")
+            self._hold(onward and final and whole, "progress and state only move on", line)
+        cancelled = bool(self._got("POST", f"{path}/cancel"))
+        self._hold(last["state"] == ("cancelled" if cancelled else "complete"), "runs end", last)
+        self.evidence[f"{kind}s {last['state']}"] += 1
+        unfinished = [s["start"] for s in statuses if s["answer"]["state"] != "complete"]
+        for early in self._got("GET", f"{path}/manifest") + self._got("GET", f"{path}/tiles/0"):
+            self._hold(early["end"] > max(unfinished, default=0), "results imply complete", early)
+        chunks = sky.observation(seed)
+        if kind == "predict":
+            self._predictions_are_whole(path, seed, chunks, last["state"] == "complete")
+        if last["state"] != "complete":
+            return
+        self._counts_are_exact(path, kind, chunks, last)
+        self._work_is_kept(statuses, last)
+        for mishap in ("facets_restored", "facets_moved", "units_replayed"):
+            self.evidence[f"complete runs with {mishap}"] += last["statistics"][mishap] > 0
+        if kind == "invert":
+            self._image_is_right(path, seed, chunks)
+
+    def _counts_are_exact(self, path: str, kind: str, chunks: list[sky.Samples], last: Line):
+        sent = {"chunks": len(chunks), "visibilities": sum(c.values.size for c in chunks)}
+        if kind == "invert":
+            weight = sum(np.broadcast_to(c.weights, c.values.shape).sum() for c in chunks)
+            sent["exact_weight_sum"] = str(Fraction(weight))
+        manifests = [line["answer"] for line in self._got("GET", f"{path}/manifest")]
+        self._hold(bool(manifests) and manifests[0] == manifests[-1], "manifests stay", path)
+        for counted in manifests[0]["counted"] if manifests else ():
+            self._hold(sent.items() <= counted.items(), "counts are exact", (path, counted, sent))
+        off_grid = sum(int((~chunk.on_grid(sky.PIXEL)).sum()) for chunk in chunks)
+        self._hold(last["off_grid"] == off_grid, "off-grid samples are reported", (last, off_grid))
+        for verdict in self._got("POST", f"{path}/verify"):
+            self._hold(not verdict["answer"]["problems"], "complete runs verify", verdict)
+
+    def _work_is_kept(self, statuses: list[Line], last: Line) -> None:
+        """After a blackout, the coordinator that ends a run does less than all of it."""
+        for blackout in self._events["blackout"]:
+            saved = [s["answer"]["progress"] for s in statuses if s["end"] < blackout["start"]]
+            later = [s["answer"]["progress"] for s in statuses if s["start"] > blackout["end"]]
+            if max(saved, default=0) > 0.1 and min(later, default=1) < 1:
+                figures = last["statistics"]
+                less = figures["gridded_visibilities"] < last["visibilities"]
+                self._hold(less or figures["facets_restored"] > 0, "crashed runs resume", last)
+                self.evidence["resumed runs that gridded less than all"] += less
+
+    def _image_is_right(self, path: str, seed: int, chunks: list[sky.Samples]) -> None:
+        stored = self._got("GET", f"{path}/manifest")[0]["answer"]["image"]
+        tiles, side = [], stored["tile"]
+        for index, checksum in enumerate(stored["tiles"]):
+            reads = self._got("GET", f"{path}/tiles/{index}")
+            self._hold({each["answer"] for each in reads} == {checksum}, "tiles match", path)
+            tiles.append(np.frombuffer(self._body(reads[0]), "<f4").reshape(side, side))
+        across = -(-sky.SIZE // side)
+        image = np.block([tiles[row : row + across] for row in range(0, len(tiles), across)])
+        y, x = sky.telling_pixels(seed, sky.SIZE, 300)
+        self._close("invert", path, image[y, x], sky.dirty(chunks, sky.SIZE, sky.PIXEL, y, x))
+
+    def _predictions_are_whole(self, path: str, seed: int, chunks: list, complete: bool) -> None:
+        listings, model = self._got("GET", f"{path}/predicted"), sky.sources(seed, sky.SIZE)
+        got, right = [], []
+        for index, chunk in enumerate(chunks):
+            reads = self._got("GET", f"{path}/predicted/{index}")
+            there = reads + [each for each in listings if index in each["answer"]]
+            absent = self._got("GET", f"{path}/predicted/{index}", 404)
+            absent += [each for each in listings if index not in each["answer"]]
+            first = min((each["end"] for each in there), default=np.inf)
+            stays = all(each["start"] < first for each in absent)
+            same = len({each["answer"] for each in reads}) == (complete or bool(there))
+            self._hold(stays and same, "predicted chunks stay the same", (path, index))
+            if reads:
+                got.append(sky.decode_values(self._body(reads[0])).ravel())
+                right.append(sky.predicted(chunk, sky.SIZE, sky.PIXEL, *model).ravel())
+        if any(each.any() for each in right):
+            self._close("predict", path, np.concatenate(got), np.concatenate(right))
+
+    def _close(self, kind: str, path: str, out: np.ndarray, right: np.ndarray) -> None:
+        error = sky.error(out, right)
+        self.worst[kind] = max(self.worst[kind], error)
+        self._hold(error <= TOLERANCE, f"{kind}s are within 1e-6", (path, error))

@@ -1,0 +1,113 @@
+"""A local cluster as a stranger sees it: the command, `nodes --json`, and signals."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import psutil
+
+from tests.audit.users import Record
+
+
+class Outsider:
+    def __init__(self, home: Path, *flags: str) -> None:
+        """The flags are given to every `up`."""
+        self.home, self._flags = home, flags
+        self._environment = os.environ | {"SKYFACET_HOME": str(home)}
+
+    def start(self, *arguments: object) -> subprocess.Popen[str]:
+        command = [sys.executable, "-m", "skyfacet", *map(str, arguments)]
+        pipe = subprocess.PIPE
+        return subprocess.Popen(command, env=self._environment, stdout=pipe, stderr=pipe, text=True)
+
+    def run(self, *arguments: object, seconds: float = 400) -> subprocess.CompletedProcess[str]:
+        with self.start(*arguments) as process:
+            try:
+                out, err = process.communicate(timeout=seconds)
+            except subprocess.TimeoutExpired:
+                send(family(process.pid), signal.SIGKILL)
+                out, err = "", f"Still going after {seconds} s."
+        return subprocess.CompletedProcess(arguments, process.returncode, out, err)
+
+    def up(self, nodes: int = 3, *flags: str) -> None:
+        self.cluster = self.start(
+            "up", f"--nodes={nodes}", "--cores-per-node=1", *self._flags, *flags
+        )
+        if "ready" not in self.cluster.stdout.readline():
+            raise RuntimeError(f"`up` did not start: {self.cluster.stderr.read()}")
+
+    def kill_everything(self) -> None:
+        send(family(self.cluster.pid), signal.SIGKILL)
+        self.cluster.wait()
+
+    def survivors(self, seconds: float = 5) -> list[str]:
+        """Every process with this home in its environment or command, once they have had time."""
+        deadline = time.monotonic() + seconds
+        while True:
+            everyone = psutil.process_iter(["environ", "cmdline", "status"])
+            found = [
+                " ".join(each.info["cmdline"])[:80]
+                for each in everyone
+                if each.info["status"] != "zombie"
+                and (each.info["environ"] or {}).get("SKYFACET_HOME") == str(self.home)
+            ]
+            if not found or time.monotonic() > deadline:
+                return found
+            time.sleep(0.5)
+
+    def strike(self, dice: Random, record: Record) -> str:
+        """One fault, to its end. Returns its name."""
+        nodes = dice.random() > 0.2 and json.loads(self.run("nodes", "--json").stdout)
+        if not nodes:
+            start = time.monotonic()
+            self.kill_everything()
+            record.note("blackout", start=start)
+            self.up()
+            return "kill-everything"
+        leaders = [node for node in nodes if node["leader"]]
+        node = family(dice.choice(nodes + leaders)["pid"])
+        workers = [each for each in node if _is_worker(each)]
+        targets = {
+            "node": node,
+            "supervisor": node[:1],
+            "descendants": node[1:],
+            "workers": workers,
+            "process": dice.sample(node, min(1, len(node))),
+            "two-nodes": [
+                p for each in dice.sample(nodes, len(nodes))[:2] for p in family(each["pid"])
+            ],
+        }
+        target = dice.choice(sorted(targets))
+        if dice.random() < 0.5:
+            send(targets[target], number := dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
+            return f"{number.name}-{target}"
+        send(targets[target], signal.SIGSTOP)
+        time.sleep(dice.choice([2, 9, 13, 17, 31]))
+        send(targets[target], signal.SIGCONT)
+        return f"pause-{target}"
+
+
+def family(pid: int) -> list[psutil.Process]:
+    try:
+        return [root := psutil.Process(pid), *root.children(recursive=True)]
+    except psutil.NoSuchProcess:
+        return []
+
+
+def send(processes: Iterable[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _is_worker(process: psutil.Process) -> bool:
+    with suppress(psutil.Error):
+        return "".join(process.cmdline()).startswith("ray::")
+    return False

@@ -1,0 +1,102 @@
+"""Wide-field data, the documented wire format, and the two defining sums in float64."""
+
+import struct
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+LIGHT = 299_792_458.0
+SIZE = 1900
+PIXEL = np.radians(32) / SIZE
+CHUNKS = 48
+
+
+@dataclass(frozen=True)
+class Samples:
+    uvw: np.ndarray  # [row, 3], metres
+    frequencies: np.ndarray
+    values: np.ndarray  # [row, channel]
+    weights: np.ndarray  # [row, channel or 1]
+
+    def encode(self) -> bytes:
+        rows, channels = self.values.shape
+        header = struct.pack("<8sIIQq", b"SKYCHNK1", rows, channels, self.weights.shape[1], 0)
+        arrays = self.uvw, self.frequencies, np.arange(rows), self.values, self.weights
+        kinds = "<f8", "<f8", "<i8", "<c8", "<f4"
+        return header + b"".join(a.astype(k).tobytes() for a, k in zip(arrays, kinds, strict=True))
+
+    def wavelengths(self) -> np.ndarray:
+        """[row, channel, 3]"""
+        return self.uvw[:, None, :] * self.frequencies[:, None] / LIGHT
+
+    def on_grid(self, pixel: float) -> np.ndarray:
+        return np.abs(self.wavelengths()[..., :2]).max(axis=-1) * pixel < 0.5
+
+
+def decode_values(body: bytes) -> np.ndarray:
+    _, rows, channels, _, _ = struct.unpack_from("<8sIIQq", body)
+    start = 32 + 32 * rows + 8 * channels
+    return np.frombuffer(body, "<c8", rows * channels, start).reshape(rows, channels)
+
+
+@lru_cache(8)
+def observation(seed: int) -> list[Samples]:
+    """Noise, with w as large as u. Chunk 0 is wholly off the grid, and chunk 1 wholly flagged.
+
+    Weights are eighths, so their sum is exact in any order.
+    """
+    random, edge, chunks = np.random.default_rng(seed), 0.5 / PIXEL, []
+    for index in range(CHUNKS):
+        rows, channels = random.integers(50, 300), random.integers(1, 24)
+        frequencies = np.sort(random.uniform(0.9, 1, channels))[:: random.choice([1, -1])] * LIGHT
+        uvw = (random.uniform(-1, 1, 3) + random.uniform(-0.06, 0.06, (rows, 3))) * edge
+        uvw[:, 0] += 3 * edge * (index == 0)
+        weights = random.integers(0, 33, (rows, random.choice([1, channels]))) / 8 * (index != 1)
+        values = random.normal(size=(rows, channels, 2)).astype("f4").view("c8")[..., 0]
+        chunks.append(Samples(uvw, frequencies, np.where(weights > 0, values, np.nan), weights))
+    return chunks
+
+
+def telling_pixels(seed: int, size: int, count: int) -> tuple[np.ndarray, np.ndarray]:
+    """The corners, both sides of the seams of 2 to 4 facets a side, and `count` at random."""
+    random = np.random.default_rng(seed)
+    lines = [size * k // n + side for n in (2, 3, 4) for k in range(1, n) for side in (-1, 0)]
+    y = [0, 0, size - 1, size - 1, *lines, *random.integers(size, size=count)]
+    x = [0, size - 1, 0, size - 1, *random.permutation(lines), *random.integers(size, size=count)]
+    return np.divmod(np.unique(np.array(y) * size + x), size)
+
+
+def sources(seed: int, size: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    y, x = telling_pixels(seed, size, 20)
+    return y, x, np.random.default_rng(seed).normal(size=len(y)).astype("f4")
+
+
+def dirty(chunks: Iterable[Samples], size: int, pixel: float, y: np.ndarray, x: np.ndarray):
+    total, weight = np.zeros(len(y)), 0.0
+    for chunk in chunks:
+        weights = chunk.weights.astype("f8") * chunk.on_grid(pixel)
+        used = weights > 0
+        phase = _phase(chunk.wavelengths()[used], size, pixel, y, x)
+        weighted = weights[used] * chunk.values[used]
+        total += weighted.real @ np.cos(phase) + weighted.imag @ np.sin(phase)
+        weight += weights.sum()
+    return total / weight
+
+
+def predicted(chunk: Samples, size: int, pixel: float, y, x, fluxes) -> np.ndarray:
+    phase = _phase(chunk.wavelengths(), size, pixel, y, x)
+    return np.exp(1j * phase) @ fluxes.astype("f8") * chunk.on_grid(pixel)
+
+
+def error(out: np.ndarray, right: np.ndarray) -> float:
+    """Infinite if anything is not finite."""
+    miss = np.nan_to_num(np.abs(out - right), nan=np.inf)
+    return float(max(np.linalg.norm(miss) / np.linalg.norm(right), miss.max() / abs(right).max()))
+
+
+def _phase(uvw: np.ndarray, size: int, pixel: float, y: np.ndarray, x: np.ndarray) -> np.ndarray:
+    l, m = (size / 2 - x) * pixel, (y - size / 2) * pixel
+    squared = l * l + m * m
+    return 2 * np.pi * uvw @ np.array([l, m, -squared / (1 + np.sqrt(1 - squared))])

@@ -1,0 +1,258 @@
+"""Users who speak plain HTTP to nodes chosen at random, and write down everything."""
+
+import itertools
+import json
+import random
+import threading
+import time
+from base64 import b64decode
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import httpx
+import numpy as np
+from xxhash import xxh3_128_hexdigest as digest
+
+from skyfacet.errors import NotFoundError, SkyfacetError
+from skyfacet.planning import Plan
+from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.store import Store
+from tests.audit import sky
+
+POINTING = {"right_ascension": 1.0, "declination": -0.5, "frequency": 2.8e8, "bandwidth": 3e7}
+IMAGE = {"size": sky.SIZE, "pixel": sky.PIXEL}
+Line = dict[str, Any]
+
+
+class Record:
+    """One JSON line for each event. Binary answers are kept beside it, by checksum."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        (folder / "bodies").mkdir(parents=True)
+        self._file = (folder / "record.jsonl").open("w", buffering=1)
+        self._lock = threading.Lock()
+
+    def note(self, event: str, **fields: Any) -> Line:
+        line = {"event": event, "end": time.monotonic(), **fields}
+        with self._lock:
+            self._file.write(json.dumps(line) + "\n")
+        return line
+
+    def keep(self, body: bytes) -> str:
+        (self.folder / "bodies" / digest(body)).write_bytes(body)
+        return digest(body)
+
+
+class Load:
+    """Imagers, an archive that repeats itself, a watcher for each node, and a witness."""
+
+    def __init__(
+        self, record: Record, urls: Sequence[str], token: str, catalog: Catalog, store: Store
+    ) -> None:
+        self.record, self.urls, self._catalog, self._store = record, urls, catalog, store
+        self.awaited: set[str] = set()
+        self.midway = threading.Event()
+        """Set whenever an invert is seen to have saved some of its work, but not most."""
+        self._http = httpx.Client(headers={"Authorization": f"Bearer {token}"}, trust_env=False)
+        self._stopping, self._stopped = threading.Event(), threading.Event()
+        self._users: list[threading.Thread] = []
+        self._observations: list[str] = []
+        self._runs: list[str] = []
+
+    def start(self, seed: int, imagers: int) -> None:
+        seeds = [itertools.count(seed * 10**6 + user * 10**3) for user in range(imagers + 1)]
+        self._users = [self._repeat(self._image, each) for each in seeds[1:]]
+        self._users.append(self._repeat(self._archive, seeds[0]))
+        for url in self.urls:
+            self._spawn(self._watch, url)
+
+    def finish(self, seconds: float) -> None:
+        """Wait for the users, then read all that was ever accepted or made once more."""
+        self._stopping.set()
+        deadline = time.monotonic() + seconds
+        for user in self._users:
+            user.join(max(0, deadline - time.monotonic()))
+        last_look = self._spawn(self._read_everything)
+        last_look.join(seconds)
+        if any(thread.is_alive() for thread in (*self._users, last_look)):
+            self.record.note("trouble", problem=f"A user still waited after {seconds} s.")
+        self._stopped.set()
+
+    def ask(self, method: str, path: str, url: str, body: Any = None, seconds: float = 4) -> Line:
+        """One try. A status of 0 means that no answer came."""
+        line: Line = {"start": time.monotonic(), "method": method, "path": path, "url": url}
+        if isinstance(body, bytes):
+            line["sent"] = digest(body)
+            content = {"content": body, "headers": {"Skyfacet-Checksum": line["sent"]}}
+        else:
+            line["sent"], content = body, {"json": body}
+        try:
+            reply = self._http.request(method, url + path, timeout=seconds, **content)
+        except httpx.HTTPError as error:
+            return self.record.note("http", **line, status=0, answer=type(error).__name__)
+        kind = reply.headers.get("content-type", "")
+        binary = "octet" in kind
+        text = reply.json() if "json" in kind and reply.content else reply.text[:200]
+        line["answer"] = self.record.keep(reply.content) if binary else text
+        line["retry_after"] = reply.headers.get("retry-after")
+        return self.record.note("http", **line, status=reply.status_code)
+
+    def insist(self, method: str, path: str, body: Any = None) -> Line:
+        """Repeat, as the documents allow, until the answer is final."""
+        seconds = 4
+        while True:
+            line = self.ask(method, path, random.choice(self.urls), body, seconds)
+            if line["status"] not in (0, 408, 429, 503):
+                return line
+            seconds = min(seconds + 2 * (line["answer"] == "ReadTimeout"), 40)
+            time.sleep(0.3)
+
+    def witness(self, run: str, reported: float) -> None:
+        """How much a coordinator that started now could keep: only what the catalog names."""
+        with suppress(SkyfacetError):
+            entry = self._catalog.get(f"runs/{run}")
+            stored = json.loads(entry.value)
+            if stored["state"] != "running":
+                return
+            plan = Plan.decode(self._store.get(stored["plan"]["key"]))
+            shares, saved = plan.costs / plan.costs.sum(), 0.0
+            for checkpoint in stored["checkpoints"].values():
+                ledger = self._ledger(checkpoint["copies"], plan.unit_count)
+                saved += shares[ledger].sum() / plan.layout.facet_count
+            for key, receipt in self._catalog.scan(f"predicted/{run}/").items():
+                if all(map(self._intact, json.loads(receipt.value)["refs"])):
+                    saved += shares[int(key.rpartition("/")[2])]
+            unchanged = self._catalog.get(f"runs/{run}").version == entry.version
+            if unchanged or saved >= reported:
+                self.record.note("saved", run=run, reported=reported, saved=float(saved))
+
+    def _intact(self, ref: Line) -> bytes | None:
+        with suppress(NotFoundError):
+            data = bytes(self._store.get(ref["key"]))
+            return data if digest(data) == ref["checksum"] else None
+        return None
+
+    def _ledger(self, copies: list[Line], units: int) -> np.ndarray:
+        for data in filter(None, map(self._intact, copies)):
+            header = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
+            bits = np.unpackbits(np.frombuffer(b64decode(header["bitmap"]), np.uint8))
+            return bits[:units].astype(bool)
+        return np.zeros(units, bool)
+
+    def _spawn(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
+        def guarded() -> None:
+            try:
+                work(*arguments)
+            except Exception as error:
+                self.record.note("trouble", problem=f"{work.__name__}: {error!r}")
+
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def _repeat(self, work: Callable[[int], None], seeds: itertools.count) -> threading.Thread:
+        def rounds() -> None:
+            while not self._stopping.is_set():
+                work(next(seeds))
+
+        return self._spawn(rounds)
+
+    def _watch(self, url: str) -> None:
+        seen: dict[str, float] = {}
+        while not self._stopped.wait(0.4):
+            for run in self.awaited.copy():
+                line = self.ask("GET", f"/runs/{run}", url)
+                if line["status"] == 200 and line["answer"]["progress"] > seen.get(run, 0):
+                    seen[run] = line["answer"]["progress"]
+                    if run.startswith("invert") and 0.1 < seen[run] < 0.6:
+                        self.midway.set()
+                    self.witness(run, seen[run])
+
+    def _ingest(self, seed: int, pause: float) -> None:
+        """Chunks go alone or in overlapping parcels. Some go twice, and some are contradicted."""
+        path, dice = f"/observations/o{seed}", random.Random(seed)
+        new = {"owner": "audit", "fingerprint": str(seed), "pointing": POINTING}
+        query = "?id=" + self.insist("PUT", path, new)["answer"]["id"]
+        bodies, parcelled = [chunk.encode() for chunk in sky.observation(seed)], set()
+        order = dice.sample(range(sky.CHUNKS), sky.CHUNKS)
+        for place, index in enumerate(order):
+            if dice.random() < 0.3:
+                parcel = order[max(place - 1, 0) : place + 4]
+                indices = "".join(f"&index={each}" for each in parcel)
+                self.insist(
+                    "PUT",
+                    f"{path}/chunks{query}{indices}",
+                    b"".join(bodies[each] for each in parcel),
+                )
+                parcelled.update(parcel)
+            if index in parcelled:
+                continue
+            again = dice.choice([[]] * 8 + [[bodies[index]], [bodies[index - 1]]])
+            for body in (bodies[index], *again):
+                self.insist("PUT", f"{path}/chunks/{index}{query}", body)
+            if dice.random() < 0.2:
+                self.insist("GET", f"{path}/chunks")
+            self._stopping.wait(pause)
+        self.insist("POST", f"{path}/seal{query}", {"chunks": sky.CHUNKS})
+        self._observations.append(path)
+
+    def _archive(self, seed: int) -> None:
+        self._ingest(seed, 0.4)
+
+    def _image(self, seed: int) -> None:
+        self._ingest(seed, 0)
+        dice = random.Random(seed)
+        y, x, fluxes = sky.sources(seed, sky.SIZE)
+        model = np.zeros((sky.SIZE, sky.SIZE), "<f4")
+        model[y, x] = fluxes
+        self.insist("POST", f"/models/m{seed}/tiles?tile={sky.SIZE}&dtype=float32", model.tobytes())
+        new = {"geometry": IMAGE, "pointing": POINTING, "tile": sky.SIZE, "dtype": "float32"}
+        self.insist("PUT", f"/models/m{seed}", new | {"tiles": [digest(model.tobytes())]})
+        kinds = [{"kind": "invert", "image": IMAGE}, {"kind": "predict", "model": f"m{seed}"}]
+        for kind in dice.sample(kinds, 2):
+            options = {
+                "facets": dice.choice([4, 9, 16]),
+                "checkpoint_seconds": dice.choice([0.2, 2]),
+            }
+            request = kind | {"owner": "audit", "observation": f"o{seed}", "options": options}
+            self._follow(f"{kind['kind']}{seed}", request, doomed=dice.random() < 0.12)
+
+    def _follow(self, run: str, request: Line, doomed: bool) -> None:
+        path = f"/runs/{run}"
+        self.insist("PUT", path, request)
+        self._runs.append(run)
+        self.awaited.add(run)
+        while (status := self.insist("GET", path)["answer"])["state"] in ("queued", "running"):
+            if request["kind"] == "invert":
+                self.insist("GET", f"{path}/{random.choice(['manifest', 'tiles/0'])}")
+            else:
+                self.insist("GET", f"{path}/predicted")
+                self.insist("GET", f"{path}/predicted/{random.randrange(sky.CHUNKS)}")
+            if doomed and status["progress"] > 0.2:
+                self.insist("POST", f"{path}/cancel")
+            time.sleep(0.5)
+        self.awaited.remove(run)
+        self.insist("PUT", path, request)  # must not start it again
+        self._read_results(run)
+
+    def _read_results(self, run: str) -> None:
+        path = f"/runs/{run}"
+        self.insist("GET", path)
+        self.insist("POST", f"{path}/verify")
+        manifest = self.insist("GET", f"{path}/manifest")
+        if run.startswith("predict"):
+            self.insist("GET", f"{path}/predicted")
+            for index in range(sky.CHUNKS):
+                self.insist("GET", f"{path}/predicted/{index}")
+        elif manifest["status"] == 200:
+            for index in range(len(manifest["answer"]["image"]["tiles"])):
+                self.insist("GET", f"{path}/tiles/{index}")
+
+    def _read_everything(self) -> None:
+        for run in self._runs:
+            self._read_results(run)
+        for path, index in itertools.product(self._observations, range(sky.CHUNKS)):
+            self.insist("GET", f"{path}/chunks/{index}")
