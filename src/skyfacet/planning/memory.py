@@ -26,6 +26,7 @@ _SAMPLE = 16
 _ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeeping
 _RUN = 8
 _SPARE = 24 * MIB  # what the allocator keeps
+_PEER = MIB // 4  # a connection to another worker
 
 
 def image_bytes(layout: Layout, units: Boxes) -> Floats:
@@ -65,6 +66,11 @@ def pixel_bytes(layout: Layout) -> int:
 def overhead_bytes(credit: int) -> int:
     """A message in flight exists in the sender's or receiver's array and in transport buffers."""
     return 3 * credit + _SPARE
+
+
+def facet_overhead_bytes(layout: Layout, credit: int, gridders: int) -> int:
+    """A facet worker also talks to every gridder, and hands the store large objects in parts."""
+    return overhead_bytes(credit) + gridders * _PEER + min(8 * layout.facet_size**2, 96 * MIB)
 
 
 def _largest_tower(layout: Layout) -> tuple[Subgrid, int, int]:

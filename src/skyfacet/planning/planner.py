@@ -122,8 +122,9 @@ class _Search:
         slots, folds = self._slots_and_folds(layout, boxes)
         images = math.ceil(memory.image_bytes(layout, boxes).max())
         credit = memory.credit_bytes(layout, images)
-        overhead = memory.overhead_bytes(credit)
-        working = memory.tower_bytes(layout) + overhead + memory.track_bytes(boxes).max()
+        overhead = memory.facet_overhead_bytes(layout, credit, self._resources.gridders)
+        working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
+        working += int(memory.track_bytes(boxes).max())
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
         facet = memory.pixel_bytes(layout) + slots * memory.spectrum_bytes(layout)
         return Plan(
