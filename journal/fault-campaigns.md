@@ -82,137 +82,3 @@ a node (b4f00d7); the checker is unchanged. Campaign 11 repeats 7.
   by luck. Four of the five seeded bugs are caught with no fault at all.
 - **One sandbox for each campaign** (network, mount and process namespaces) instead of unique names
   and clean-up code, which a SIGKILL of the harness would skip.
-
-### Faults by kind
-
-- **1.** cut-from-etcd, cut-one-way, cut-workers, damage-checkpoints, damage-chunk, empty-etcd-disk,
-  empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum, isolate-node, jump-clock,
-  kill-api x2, kill-coordinator, kill-etcd-leader, kill-etcd-quorum, kill-facet-worker,
-  kill-gridder, kill-head, kill-node, kill-raylet, kill-supervisor, pause-api, pause-coordinator,
-  pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder, pause-head, pause-node,
-  pause-raylet, pause-supervisor, restart-cluster, restart-everything, roll-back-etcd-disk,
-  roll-back-node-disk, skew-clock, slow-store, split-nodes, unmount-store
-- **2.** cut-from-etcd, cut-from-store, cut-one-way, cut-workers, damage-checkpoints, damage-chunk,
-  empty-etcd-disk, empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum,
-  isolate-gateways, isolate-node, isolate-store-server x2, jump-clock, kill-api, kill-coordinator,
-  kill-etcd-leader, kill-etcd-quorum, kill-facet-worker, kill-gridder, kill-head, kill-node,
-  kill-raylet, kill-store-server, kill-supervisor, pause-api, pause-coordinator, pause-etcd-leader,
-  pause-etcd-quorum, pause-facet-worker, pause-gridder, pause-head, pause-node, pause-raylet,
-  pause-store-server, pause-supervisor, restart-cluster, restart-everything, roll-back-etcd-disk,
-  roll-back-node-disk, skew-clock, slow-store, split-nodes
-- **3.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-checkpoint-delete,
-  crash-after-checkpoint-put, crash-after-complete-commit, crash-after-ingest-commit,
-  crash-after-manifest-put, crash-after-predicted-put, crash-after-receipt-commit,
-  crash-after-seal-clear, crash-after-seal-commit, crash-after-seal-put, crash-after-submit-commit,
-  crash-after-submit-put, crash-after-sweep-commit, crash-after-tile-put,
-  crash-before-checkpoint-commit, crash-before-checkpoint-delete, crash-before-checkpoint-put,
-  crash-before-complete-commit, crash-before-ingest-commit, crash-before-manifest-put,
-  crash-before-predicted-put, crash-before-receipt-commit, crash-before-seal-clear,
-  crash-before-seal-put, crash-before-submit-commit, crash-before-submit-put,
-  crash-before-sweep-commit, crash-before-tile-put, pause-before-cancel-commit,
-  pause-before-checkpoint-commit, pause-before-checkpoint-delete, pause-before-checkpoint-put,
-  pause-before-complete-commit, pause-before-ingest-commit, pause-before-ingest-put,
-  pause-before-manifest-put, pause-before-predicted-put, pause-before-receipt-commit,
-  pause-before-seal-clear, pause-before-seal-commit, pause-before-seal-put,
-  pause-before-submit-commit, pause-before-submit-put, pause-before-sweep-commit,
-  pause-before-tile-put
-- **4.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-manifest-put,
-  crash-after-predicted-put, crash-after-receipt-commit, crash-after-seal-commit,
-  crash-after-submit-commit, crash-before-cancel-commit, crash-before-checkpoint-commit,
-  crash-before-complete-commit, crash-before-ingest-put, crash-before-predicted-put,
-  crash-before-receipt-commit, crash-before-seal-clear, crash-before-seal-commit,
-  crash-before-submit-commit, crash-before-submit-put, damage-checkpoints, empty-node-disk,
-  kill-coordinator, kill-gridder, kill-head, kill-node, pause-api, pause-before-ingest-put,
-  pause-before-manifest-put, pause-before-predicted-put, pause-before-receipt-commit,
-  pause-before-seal-clear, pause-before-seal-commit, pause-before-submit-put, pause-before-tile-put,
-  pause-gridder, pause-raylet, pause-supervisor
-- **5.** unmount-store x2
-- **6.** unmount-store x2
-- **7.** cut-from-etcd, cut-one-way, cut-workers, damage-checkpoints, damage-chunk, empty-etcd-disk,
-  empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum, isolate-node, jump-clock,
-  kill-api x2, kill-coordinator, kill-etcd-leader, kill-etcd-quorum, kill-facet-worker,
-  kill-gridder, kill-head, kill-node, kill-raylet, kill-supervisor, pause-api, pause-coordinator,
-  pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder, pause-head, pause-node,
-  pause-raylet, pause-supervisor, restart-cluster, restart-everything, roll-back-etcd-disk,
-  roll-back-node-disk, skew-clock, slow-store, split-nodes, unmount-store
-- **8.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-checkpoint-delete,
-  crash-after-checkpoint-put, crash-after-complete-commit, crash-after-ingest-commit,
-  crash-after-ingest-put, crash-after-manifest-put, crash-after-predicted-put,
-  crash-after-receipt-commit, crash-after-seal-clear, crash-after-seal-commit, crash-after-seal-put,
-  crash-after-submit-commit, crash-after-submit-put, crash-after-sweep-commit, crash-after-tile-put,
-  crash-before-cancel-commit, crash-before-checkpoint-commit, crash-before-checkpoint-delete,
-  crash-before-checkpoint-put, crash-before-complete-commit, crash-before-ingest-commit,
-  crash-before-ingest-put, crash-before-predicted-put, crash-before-receipt-commit,
-  crash-before-seal-clear, crash-before-seal-commit, crash-before-seal-put,
-  crash-before-submit-commit, crash-before-submit-put, crash-before-sweep-commit,
-  crash-before-tile-put, pause-before-cancel-commit, pause-before-checkpoint-commit,
-  pause-before-checkpoint-delete, pause-before-checkpoint-put, pause-before-complete-commit,
-  pause-before-ingest-commit, pause-before-ingest-put, pause-before-manifest-put,
-  pause-before-predicted-put, pause-before-receipt-commit, pause-before-seal-clear,
-  pause-before-seal-commit, pause-before-seal-put, pause-before-submit-commit,
-  pause-before-submit-put, pause-before-tile-put
-- **9.** cut-from-etcd, cut-from-store, cut-one-way, cut-workers, damage-checkpoints, damage-chunk,
-  empty-etcd-disk, empty-node-disk, empty-volume-disk, fill-store, isolate-etcd-leader,
-  isolate-etcd-quorum, isolate-gateways, isolate-node, isolate-store-server x2, jump-clock,
-  kill-api, kill-coordinator, kill-etcd-leader, kill-etcd-quorum, kill-facet-worker, kill-gridder,
-  kill-head, kill-node, kill-raylet, kill-store-server, kill-supervisor, pause-api,
-  pause-coordinator, pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder,
-  pause-head, pause-node, pause-raylet, pause-store-server, pause-supervisor, restart-cluster,
-  restart-everything, roll-back-etcd-disk, roll-back-node-disk, skew-clock, slow-store, split-nodes
-- **10.** crash-after-cancel-commit, crash-after-checkpoint-commit, crash-after-checkpoint-delete,
-  crash-after-checkpoint-put, crash-after-ingest-put, crash-after-receipt-commit,
-  crash-after-seal-clear, crash-after-seal-put, crash-after-submit-commit, crash-after-submit-put,
-  crash-after-sweep-commit, crash-before-cancel-commit, crash-before-checkpoint-delete,
-  crash-before-checkpoint-put, crash-before-complete-commit, crash-before-ingest-commit,
-  crash-before-ingest-put, crash-before-predicted-put, crash-before-receipt-commit,
-  crash-before-seal-put, crash-before-submit-put, cut-from-etcd, cut-from-store, cut-one-way,
-  cut-workers, damage-chunk, empty-etcd-disk, empty-node-disk, empty-volume-disk, fill-store,
-  isolate-etcd-leader, isolate-etcd-quorum, isolate-gateways, jump-clock, kill-coordinator,
-  kill-etcd-leader, kill-etcd-quorum, kill-facet-worker, kill-head, kill-node, kill-store-server,
-  pause-api, pause-before-cancel-commit, pause-before-checkpoint-commit,
-  pause-before-checkpoint-delete, pause-before-checkpoint-put, pause-before-complete-commit,
-  pause-before-ingest-commit, pause-before-ingest-put, pause-before-predicted-put,
-  pause-before-seal-clear, pause-before-seal-put, pause-before-submit-commit,
-  pause-before-sweep-commit, pause-before-tile-put, pause-coordinator, pause-etcd-leader,
-  pause-etcd-quorum, pause-facet-worker, pause-head, pause-node, pause-raylet, pause-supervisor,
-  restart-cluster, restart-everything, roll-back-etcd-disk, roll-back-node-disk
-- **11.** cut-from-etcd, cut-one-way, cut-workers, damage-checkpoints, damage-chunk,
-  empty-etcd-disk, empty-node-disk, fill-store, isolate-etcd-leader, isolate-etcd-quorum,
-  isolate-node, jump-clock, kill-api x2, kill-coordinator, kill-etcd-leader, kill-etcd-quorum,
-  kill-facet-worker, kill-gridder, kill-head, kill-node, kill-raylet, kill-supervisor, pause-api,
-  pause-coordinator, pause-etcd-leader, pause-etcd-quorum, pause-facet-worker, pause-gridder,
-  pause-head, pause-node, pause-raylet, pause-supervisor, restart-cluster, restart-everything,
-  roll-back-etcd-disk, roll-back-node-disk, skew-clock, slow-store, split-nodes, unmount-store
-- **12.** jump-clock x5, skew-clock x5
-- **13.** crash-after-checkpoint-commit x2, crash-after-checkpoint-delete x2,
-  crash-after-checkpoint-put x3, crash-after-tile-put, crash-before-checkpoint-commit x2,
-  crash-before-checkpoint-delete x2, crash-before-checkpoint-put x2, crash-before-tile-put,
-  cut-one-way x3, cut-workers x2, damage-checkpoints x3, kill-coordinator x2, kill-facet-worker x2,
-  kill-gridder x2, kill-node x3, kill-raylet x2, pause-before-checkpoint-commit x3,
-  pause-before-checkpoint-delete x3, pause-before-checkpoint-put x3, pause-before-tile-put x2,
-  pause-facet-worker x3, pause-gridder x2, pause-node x2, restart-cluster x2, split-nodes x3
-- **14.** crash-after-complete-commit, crash-after-ingest-put, crash-after-seal-clear,
-  crash-after-seal-commit, crash-after-submit-commit, crash-after-submit-put, crash-after-tile-put,
-  crash-before-checkpoint-put, crash-before-complete-commit, crash-before-ingest-put,
-  crash-before-predicted-put, crash-before-seal-clear, crash-before-tile-put, cut-one-way,
-  damage-chunk, fill-store, jump-clock, kill-gridder, kill-supervisor, pause-api,
-  pause-before-cancel-commit, pause-before-checkpoint-commit, pause-before-complete-commit,
-  pause-before-ingest-put, pause-before-receipt-commit, pause-before-tile-put, pause-coordinator,
-  pause-etcd-leader, pause-head, restart-cluster, restart-everything, roll-back-etcd-disk,
-  slow-store, split-nodes, unmount-store
-- **15.** crash-after-checkpoint-commit, crash-after-ingest-put, crash-after-seal-commit,
-  crash-after-seal-put, crash-after-submit-commit, crash-before-predicted-put,
-  crash-before-receipt-commit, crash-before-seal-commit, crash-before-submit-commit,
-  crash-before-submit-put, cut-from-etcd, isolate-etcd-leader, isolate-node, kill-etcd-leader,
-  kill-facet-worker, kill-node, kill-supervisor, pause-api, pause-before-cancel-commit,
-  pause-before-manifest-put, pause-before-seal-commit, pause-before-seal-put,
-  pause-before-submit-commit, pause-before-submit-put, pause-before-sweep-commit, pause-coordinator,
-  pause-gridder, pause-head, pause-node, split-nodes
-- **16.** crash-after-cancel-commit, crash-after-ingest-commit, crash-after-predicted-put,
-  crash-after-seal-clear, crash-before-cancel-commit, crash-before-checkpoint-put,
-  crash-before-receipt-commit, crash-before-seal-clear, crash-before-seal-commit,
-  crash-before-submit-put, crash-before-sweep-commit, crash-before-tile-put, empty-node-disk,
-  kill-gridder, kill-head, kill-raylet, pause-before-cancel-commit, pause-before-ingest-commit,
-  pause-before-ingest-put, pause-before-seal-clear, pause-before-seal-put, pause-before-submit-put,
-  pause-before-tile-put, pause-coordinator, pause-facet-worker, pause-gridder, pause-head,
-  pause-node, pause-supervisor, slow-store
