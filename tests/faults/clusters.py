@@ -194,7 +194,7 @@ class NetworkCluster(Cluster):
     def administer_seaweed(self, *arguments: str) -> None:
         command = [sys.executable, "-m", "deploy.seaweed", *arguments, f"--masters={self._master}"]
         with (self.root / "seaweed-shell.log").open("ab") as log:
-            subprocess.run(command, cwd=REPOSITORY, stdout=log, stderr=log, check=True, timeout=900)
+            subprocess.run(command, cwd=REPOSITORY, stdout=log, stderr=log, check=True, timeout=300)
 
     def _start_backends(self) -> None:
         for server in self.etcd:
