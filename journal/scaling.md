@@ -1,0 +1,60 @@
+# Scaling out
+
+The results are in [docs/scaling.md](../docs/scaling.md). These are all the runs, in order.
+
+| where | code | run | outcome |
+|---|---|---|---|
+| 100 nodes on 14 busy, shared cores | 16671b0 | `standin`, 16 dumps, generated | **cancelled** at 48%, after four minutes |
+| the same | | 4 dumps, 400 channels, 2,048 pixels | 99 s, error 4.4e-8; 81 units replayed |
+| 4 nodes on one machine | 99c6507 | `karoo` at 8,192 pixels; a predict | 22 s, 5.2e-8; 8 s, 4.6e-8 |
+| 5 machines, one destroyed | 50ea9d2 | `karoo` at 32,768 pixels; a predict | 103 s, 4.3e-8; 30 s, 5.5e-8 |
+| 67 machines, one destroyed | 50ea9d2 | `karoo` at 65,536 pixels; a predict | 454 s, 5.1e-8; 35 s, 4.7e-8 |
+| 4 to 64 machines | 8153526 | `standin` from S3, three times at each of five sizes | all right, 1.2e-7 at worst |
+| 503 machines | 8153526 | `karoo` at 16,384 pixels | 104 s, 5.2e-8 |
+
+The three repeats of a size share one seed. The destroyed machines ran no volume server. The large
+predict shared its cores with the invert's check. It all took 307 core-hours.
+
+## 100 nodes on one machine
+
+The cluster got about 7 cores, at a load of 340, and a third of that went on the idle nodes: a
+supervisor and a raylet take 1% of a core each. Gridders missed the 8 s allowed for a ping and were
+replaced, 146 times in all. Units that lost two gridders were put on trial, which holds up a whole
+run. No answer was wrong. We changed no time-out for this, and on real machines it did not recur:
+no worker was retired on 500 of them, nor on 67, apart from the destroyed machine's.
+
+## The coordinator's load
+
+On 100 nodes it took 0.13 of a core for little more than 200 pings a second. And it kept one call
+open to each facet worker, which returned at the first delivery. With 64 of them, that batches only
+once the coordinator is saturated.
+
+| pings a second | pause between calls to each of 64 facet workers | run | cores, mean |
+|---|---|---|---|
+| 100 | 0.5 s | 528 gridders, 60 units a second | 0.66 |
+| 50 (chosen) | 1 s | 500 gridders, 60 units a second, in bursts | 0.40 |
+
+A profile of the first put most of the time in making Ray calls and unpickling their replies, and
+little in decisions. There is no pause with 16 facet workers or fewer. The price is that a gridder
+which hangs among 1,000 workers is found after up to 28 s, though a dead node is still found in
+seconds; and a pass on 64 nodes ends about 2 s later, a tenth of the weak-scaling runs.
+
+Not tried: sending a unit's release with the next unit, and offers as arrays instead of objects.
+
+## What is still wrong
+
+- A facet worker passed the plan's figure by 133 MiB at 65,536 pixels, and by up to 58 MiB on 64
+  nodes. The plan counts nothing for each peer, of which it had 450 to 530, nor for the parts of an
+  upload. We did not find out which it was.
+- From S3 the gridders are busy for 30 to 52% of a short pass. With generated input and a long pass it
+  is 94%. We did not separate the store's share from that of the exchange and the ends of the pass.
+- On 500 nodes the whole stream stood nearly still for a minute, while the network reported broken
+  links. Every unit must reach every facet, so outboxes fill until a facet behind such a link is moved.
+  We did not confirm that the nine facets which moved were those.
+- Losing a facet costs the whole cluster all the gridding since that facet's checkpoint.
+
+## Wrong guesses
+
+- That 640 cores would barely reach 2.5e9 visibilities/s. 536 gave three and a half times that.
+  Narrower chunks ([karoo-chunks.md](karoo-chunks.md)) and more dumps made most of the difference.
+- That the capacity model needed terms for fixed costs and for folding. The fit set both to zero.
