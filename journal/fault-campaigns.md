@@ -40,6 +40,28 @@ started, through mistakes in its `ip` commands; the other three, one on each clu
 The share in the test suite was run twice, and was clean: with the seeded bugs it took 234 s on two
 busy cores, and its two larger campaigns took 126 s side by side.
 
+### Repeated after the later changes
+
+Two copies of each checkpoint, rebalancing, the fixes to admission and the faster transform all came
+after campaign 16. These ran four at a time, with `--rest 5`, on a machine at a load of 20 to 45.
+`e704ce1` has the last change to `src/`.
+
+| | commit | seed | cluster | faults | runs complete/cancelled/failed | violations |
+|---|---|---|---|---|---|---|
+| 17 | a0519b3 | 101 | directory | 39 | 35/25/0 | 0 |
+| 18 | a0519b3 | 102 | directory | 40 | 50/25/0 | 0 |
+| 19 | a0519b3 | 103 | seaweed | 38 | 49/23/0 | 0 |
+| 20 | a0519b3 | 104 | up | 40 | 33/28/0 | 0 |
+| 21 | e704ce1 | 201 | directory | 55 | 67/30/0 | 0 |
+| 22 | e704ce1 | 202 | directory | 56 | 47/31/1 | 0 |
+| 23 | e704ce1 | 203 | seaweed | 56 | 49/27/0 | 0 |
+| 24 | e704ce1 | 204 | up | 56 | 53/31/0 | 0 |
+
+That is 223 faults on the last code. The checker accepts a failed run only if it names a chunk that
+the harness damaged. These users send one chunk in a request; the audit's recorder also sends
+several, as the client does. From campaign 9 to 24 the harness allowed a SeaweedFS repair 900 s
+instead of 300. The audit found that needless, and it is 300 again.
+
 ### What they found
 
 **A. A node that restarted while the directory store was unmounted lost acknowledged data.**
