@@ -55,7 +55,7 @@ byte written costs what a byte read does, it slows a pass by 4.5% and pays only 
 
 We grid again. Checkpoints already bound what a loss costs to under 1% of a long pass, and to part of a
 short one. The log would charge every pass in store traffic and space, and on
-[separate machines](separate-machines.md) gridders were idle for half of the time or more when reading from S3.
+[separate machines](separate-machines.md) gridders that read from S3 were already idle for about half of the time.
 It is also a second path through recovery, which would have to be tested under faults.
 
 The log is the better design where the store has writes to spare and a pass loses several nodes, as on
