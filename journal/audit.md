@@ -1,0 +1,127 @@
+# An audit of the promises
+
+By someone who wrote none of the product or its other tests. The recorder and judge are in
+`tests/audit/`. They have their own data, plain HTTP, a Measurement Set made with casacore, and a
+float64 direct sum. They borrow the namespaces and injectors of `tests/faults`, and read a plan's
+costs with the product's decoder. Fields are 32 degrees wide with w as large as u, so there are
+several w-planes, and some samples are flagged, not finite or off the grid.
+
+    python -m tests.audit signals  FOLDER SEED    # plain `skyfacet up`, and signals from outside
+    python -m tests.audit network  FOLDER SEED    # etcd, partitions, disks, steps of commits
+    python -m tests.audit commands FOLDER SEED    # files, exit codes, bad input, no service
+
+Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
+
+## The promises
+
+| | promise | how it was checked | round 1 | round 2 |
+|---|---|---|---|---|
+| 1 | a complete image is within 1e-6 | corners, seams and 300 other pixels of every image | kept | kept |
+| | every chunk is counted once | each facet's chunks, samples and exact weight against what was sent | kept | kept |
+| 2 | complete means durable and checksummed | tiles against the manifest and `verify`, at once and after all faults | kept | kept |
+| | no partial image | tiles, manifests and `export` asked for during runs | kept | kept |
+| | a crashed run resumes | after a kill of every node it grids less than all, or restores facets | kept | kept |
+| | on any number of nodes | resumed on smaller clusters, and with no service | **broken** (A) | kept |
+| 3 | a predicted chunk is whole and right, or absent | every sample of every chunk, cancelled runs too; none changes or vanishes | kept | kept |
+| 4 | accepted data are never dropped | listed after each acknowledgement, and read back byte for byte at the end | kept | kept |
+| | every accepted run ends once faults stop | campaigns, and cases made from reading the code | **broken** (B, C) | kept |
+| | overload is refused, with a time to retry | a full store, no quorum; of 230 runs, 30 got 429 and 200 completed | kept | kept |
+| 5 | progress and state never go back | every answer of every node, against all that ended before it was asked | kept | kept |
+| | progress never overstates | against intact checkpoints and receipts that the catalog names | kept | kept |
+| | requests are safe to repeat | chunks alone and in parcels, submits; other data under a used index get 409 | kept | kept |
+| | no node is needed; zombies, clocks, and old or empty disks do no harm | the campaigns | kept | kept |
+| | a paused process is replaced or not needed | each of six roles paused for good, on one node: runs ended in 1 to 22 s | kept | kept |
+| | Stokes I, weights, flags, windows and WCS are as documented | two interleaved windows, correlations out of order | kept | kept |
+| | off-grid samples are left out, predicted as 0, and counted | every run | kept | kept |
+| | `MODEL_DATA` is absent, old or finished | six exports killed while writing, and three in round 2 | kept | kept |
+| | an interrupted ingest resumes | the command and the cluster killed together | kept | kept |
+| | a job exits 0 only when complete, and outlasts its cluster | a kill of `up` under a waiting command; a cancelled run | kept | kept |
+| | job commands work with no service | `ingest`, `status`, `wait`, `verify`, `export` | kept, but for A | kept |
+| | bad input: one line, a non-zero exit, nothing stored | 31 cases | kept | kept |
+| | the API and Ray need their tokens; secrets are private | 72 requests; Ray with no token and with the API's; files, logs, command lines | kept | kept |
+| | a local cluster listens on loopback only | every socket of every process | kept | kept |
+| | no process is left behind | SIGINT, SIGTERM and SIGKILL of `up` with a node paused; a command's own cluster | kept | kept |
+
+Not checked here: power cuts ([separate machines](separate-machines.md) has those), damaged objects,
+memory caps, Zarr, and every figure of speed or recovery time. That the service opens no path that a
+user names, and unpickles nothing, was seen only by reading its routes.
+
+## Findings
+
+No campaign lost data or gave a wrong answer. Three hangs were found by reading the code, and then
+reproduced with the command line alone. Neither harness had met them, because their runs are far
+smaller than the memory caps.
+
+- **A. A run waited for ever on a later cluster with smaller gridders.** A plan fills its cap and is
+  kept for life. `standin` planned under `up --nodes 2 --cores-per-node 1` needed 1,884 MiB; a plain
+  `up` on the same machine gave 1,259. Fixed in 55c0783: derived caps now grow to fit the queue.
+- **B. Two runs deadlocked after a node was lost.** The later run's facets had no room until the
+  earlier ended, but it filled every outbox meanwhile, so the earlier got no gridder. Fixed in 7939ba2.
+- **C. One pause of a node froze a healthy cluster.** An earlier run that held nothing and waited for
+  a later one kept that one from placing the facets that it had lost or was moving. Fixed in 7939ba2.
+- The smallest default gridder cap, 640 MiB, refused `wide` at 4,096 pixels. Raised in 7939ba2.
+- The documents did not say that 1e-6 fails where a result all but cancels, when unsealed chunks are
+  discarded, or that a model's commit relies on a listing. They do now.
+
+On e704ce1 both runs of B and of C completed, and the run of A went back to gridding under a plain `up`
+(we did not wait for its end). These cases, the pauses for good, the full queue and Ray's token were
+scripts for the occasion, and are not in `tests/audit/`.
+
+## All the runs
+
+Faults in `signals` are kills, SIGTERMs and pauses of a supervisor, its descendants, its workers, one
+process, one node or two, and kills of everything. The machine's load was 20 to 250.
+
+| round | commit | command and seed | faults | requests | chunks read back | inverts / predicts / cancelled | progress held against the store | worst error | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 47b55a4 | `signals` 1 | 1 | 4 | | | | | void (i) |
+| 1 | 47b55a4 | `signals` 1 | 1 | 5,801 | 1,008 | 19 / 17 / 2 | 167 | 8.3e-8 | 0 |
+| 1 | 47b55a4 | `signals` 2 | 26 | 36,530 | 5,136 | 77 / 73 / 24 | 3,050 | 8.2e-8 | 0 |
+| 1 | 47b55a4 | `network` 3 | | | | | | | void (ii) |
+| 1 | 8eb0300 | `network` 3 | 30 | 24,641 | 4,896 | 55 / 51 / 22 | 1,364 | 8.8e-8 | 0 |
+| 1 | bbb6ac2 | `signals` 4 | 30 | 31,627 | 6,432 | 66 / 70 / 14 | 2,426 | 9.7e-8 | 0 |
+| 1 | 7939ba2 | `signals` 6, 10 users, 800 MiB for facets | 15 | 40,658 | 4,032 | 41 / 44 / 9 | 2,034 | 9.2e-8 | 0 |
+| 1 | 7939ba2 | `network` 7, SeaweedFS | 30 | 14,011 | 2,448 | 19 / 20 / 5 | 847 | 6.8e-8 | 0 |
+| 1 | cd4be8a | `network` 8, partitions and checkpoints | 21 | 10,202 | 1,632 | 9 / 11 / 4 | 794 | 8.0e-8 | 0 |
+| 1 | 47b55a4 | `commands` 1 | | | | | | 6.0e-8 | 0 of 61 checks |
+| 2 | e704ce1 | `signals` 21, 6 users, 800 MiB for facets | 19 | 24,280 | 3,312 | 30 / 28 / 6 | 1,537 | 8.7e-8 | 0 |
+| 2 | e704ce1 | `network` 22 | 26 | 13,550 | 2,304 | 17 / 16 / 5 | 1,287 | 7.1e-8 | 0 |
+| 2 | e704ce1 | `network` 23, SeaweedFS | 20 | 8,907 | 1,536 | 16 / 14 / 4 | 651 | 7.5e-8 | 0 |
+| 2 | e704ce1 | `network` 24, partitions, quorums and restarts | 21 | 9,928 | 1,392 | 14 / 13 / 3 | 871 | 7.7e-8 | 0 |
+| 2 | e704ce1 | `commands` 2 | | | | | | 7.2e-8 | 0 of 61 checks |
+
+(i) The recorder could not read an empty 204. (ii) Two paused etcd members died of SIGHUP at the moment
+when the shell that had started the campaign ended, and nothing restarted them. It was stopped, and
+the seed was run again in a session of its own.
+
+The judge caught all five bugs of `tests/faults/inside/bugs.py` (`network --bug`), but `no-ledger-check`
+only at a second try: the first images (600, then 1,300 pixels) were made so fast that faults seldom
+met a checkpoint. From seed 6 on they have 1,900 pixels, and each fault waits for an invert to be part saved.
+
+## The other harness
+
+Its saved histories 14, 15 and 16 were judged again with the direct sum: 62 images and 31 predictions
+were within 9.1e-8, no progress fell, and of 5,040 chunks only one that it had damaged itself did not read
+back. History 5 showed its known loss, 278 chunks. Its checker has these gaps, which this audit covers
+unless it says otherwise:
+
+- It counts any checkpoint or predicted chunk in the store as saved, named or not. Progress that rose
+  between a put and its commit would pass.
+- One restored facet passes for a resumed invert, and no predict is asked to resume.
+- Its users send one chunk to a request; the real client sends parcels.
+- It has one w-plane, and no run ever waits for memory.
+- Any damage to a run's checkpoints excuses its progress from then on, even if a copy is left. Only
+  `test_exactly_once.py` checks that case.
+
+### Changes to fault tests
+
+| commit | change | verdict |
+|---|---|---|
+| b4f00d7 | on a node under libfaketime, `time.sleep` is a timed wait | As strict: no limit, seed or check changed, and the delays are the same. The product's own sleeps are replaced there too, so they are not tested under that skew |
+| 7c1caed | the state machine has 20 units for 6, longer steps, rarer checkpoints, 40 examples for 60 | As strict: both versions caught all four bugs put in by hand (no ledger check, no fence, progress of the best facet, no replay of forgotten units) |
+| 860d1fa | checkpoints have two copies | Stricter: progress is now checked after damage, until both copies are gone |
+| eba6424 | an archivist, more and longer runs for the seeded bugs | Stricter |
+| 5a3c33d | zombies; a fault that will not heal is a violation | Stricter, **but** it also raised the time allowed to `repair` from 300 to 900 s, which the journal does not mention. Campaign 2 had failed by an exit code, not by that limit, and the later repairs took under 60 s, so no verdict rested on it. Restored in 5c16d7a |
+| 2521916 | the harness's volume servers get `--allow-unsynced` | As strict: their disk is a tmpfs |
+| 61f1924 | client tests follow the new route, with more data | As strict |
+| 55c0783, 7939ba2, a0519b3 | tests added beside fixes to the system | Nothing was loosened. We read the new admission and queueing rules and found no hang: an idle gridder is never refused a unit for the tail's sake |
