@@ -92,7 +92,7 @@ process, one node or two, and kills of everything. The machine's load was 20 to 
 
 (i) The recorder could not read an empty 204. (ii) Two paused etcd members died of SIGHUP at the moment
 when the shell that had started the campaign ended, and nothing restarted them. It was stopped, and
-the seed was run again in a session of its own.
+the seed was run again in a process group of its own.
 
 The judge caught all five bugs of `tests/faults/inside/bugs.py` (`network --bug`), but `no-ledger-check`
 only at a second try: the first images (600, then 1,300 pixels) were made so fast that faults seldom

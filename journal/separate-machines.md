@@ -62,6 +62,16 @@ led the masters. Work resumed within a minute, and everything was read back from
 With the times of the power cuts added to history 4, the checker found two inverts that had saved work
 before one, and both had resumed from it.
 
+### Campaign 6: the same machines, after the last change to `src/`
+
+At `2c877f6`, seed 301, for ten minutes: **50 faults and no violation**, with no help from an operator.
+There were 17 power cuts (one of all the storage machines, and a second later one of all the nodes),
+12 pauses, 10 partitions (5 one-way), 9 slow disks, and two of the four nodes destroyed for good.
+The history has 41,424 requests (608 unanswered or refused), 4,680 acknowledged chunks and 7,607 reads
+of predicted chunks. 161 runs completed and 29 were cancelled by their users; none failed. No clock
+was stepped and no storage machine destroyed, and the checker was not told when the faults fell, so
+it did not check that runs resumed from their checkpoints rather than from the start.
+
 ## What failed
 
 All four were in how we ran SeaweedFS, and no test on one machine had shown them.
@@ -73,7 +83,8 @@ All four were in how we ran SeaweedFS, and no test on one machine had shown them
    ends that were cut, zeroed or holed, it became read-only each time, and every object survived.
    The fix brought campaign 1's store back with no chunk lost. We restarted its nodes on newer code,
    and one run then failed with "the chunks lie outside the footprints that the plan was made from".
-   Its plan came from the older planner, which is the likely cause: plans carry no version.
+   Its plan came from the older planner, which is the likely cause. Plans now carry an edition
+   (7270e7e), and one from another is refused.
 2. **A gateway that cannot read its settings starts anyway, and does not sync.** After a cut of all
    machines, two gateways asked an etcd learner for `filer.conf`, logged the refusal, and served. They
    acknowledged unsynced puts for over two minutes, and the next cut took both copies of chunks,
