@@ -31,6 +31,7 @@ if [ "$1" = test-tools ]; then
     need nft nftables
     need ip iproute2
     need strace strace
+    need chattr e2fsprogs
     need unshare util-linux
     need mount mount
     ls /usr/lib/*/faketime/libfaketimeMT.so.1 >/dev/null 2>&1 || missing="$missing libfaketime"
