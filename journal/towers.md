@@ -51,7 +51,7 @@ exist all at once, and a layer goes to memory once.
 | NumPy towers, core-seconds | 1,102 | 918 |
 | native towers, same units | 539 | 474 |
 
-The price is that the native module holds an FFT as well as the gridding, and is about 700 lines.
+The price is that the native module holds an FFT as well as the gridding, and is about 1,000 lines.
 Contributions, folds, condensing, sorting and planning stay in Python.
 
 ## What failed, and wrong guesses

@@ -37,9 +37,9 @@ saved another 7% with 25,700 chunks, each of which costs a durable write.
 
 ## What is still wrong
 
-Streamed `karoo` with few dumps has chunks of one dump each, and the dumps lie far apart in w. Its
-plans are still about three times the cost of the samples, with an exchange of 1 to 2 TB for 16
-dumps. Small caps hurt too: at 1 GiB a gridder, `standin` costs about 30% more than at 3 GiB.
+Small caps hurt: at 1 GiB a gridder, `standin` costs about 30% more than at 3 GiB. So do broad
+chunks, which no cutter can mend: streamed `karoo` planned an exchange of 1 to 2 TB for 16 dumps,
+until its chunks were cut another way (`karoo-chunks.md`).
 
 ## Wrong guesses
 

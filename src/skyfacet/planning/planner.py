@@ -30,7 +30,7 @@ _VAST = 200_000
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
 _IMAGE_SHARE = 0.12
-_MOST_SCRATCH = 640 * MIB  # it is allocated afresh for each unit
+_MOST_SCRATCH = 640 * MIB  # however much room a gridder has
 
 
 def make_plan(
