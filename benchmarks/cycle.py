@@ -109,7 +109,11 @@ class Cycle:
         lines = [
             f"{seconds - found['stream_seconds']:.2f} s fixed (loading {found['load_seconds']:.2f},"
             f" finishing {found['finish_seconds']:.2f}) + {marginal:.3g} visibilities/s/core;"
-            f" gridders busy {found['gridder_busy_fraction']:.0%}"
+            f" gridders busy {found['gridder_busy_fraction']:.0%}",
+            ", ".join(
+                f"{name.replace('_', ' ')} {found[f'gridder_{name}_fraction']:.0%}"
+                for name in ("awaiting_store", "awaiting_facets", "between_units")
+            ),
         ]
         caps = {
             "gridder": min(node.gridder_memory for node in self.nodes),

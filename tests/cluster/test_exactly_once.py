@@ -25,7 +25,7 @@ from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.placement import place
 from skyfacet.cluster.decisions.schedule import Attempt, Fail, Load, Release
-from skyfacet.cluster.messages import Delivery, Gridded, Incarnation, Job, Offer, Worker
+from skyfacet.cluster.messages import Delivery, Gridded, Incarnation, Job, Offer, Spent, Worker
 from skyfacet.cluster.resident import ResidentFacet
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.storage.backends import open_catalog, open_store
@@ -165,7 +165,7 @@ class Epoch:
     def grid(self, attempt: Attempt) -> Activity:
         self.outbox.add(attempt.id)
         yield
-        self.schedule.gridded(attempt, Gridded(PLAN.unit_image_bytes, 1, 1, 1, 0.0), self.now)
+        self.schedule.gridded(attempt, Gridded(PLAN.unit_image_bytes, 1, 1, 1, Spent()), self.now)
 
     def collect(self, host: Worker) -> Activity:
         while self.schedule.backlog[host]:

@@ -20,7 +20,16 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Chunk, Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
-from skyfacet.cluster.messages import GoneError, Gridded, Incarnation, Job, Piece, Predicted, Worker
+from skyfacet.cluster.messages import (
+    GoneError,
+    Gridded,
+    Incarnation,
+    Job,
+    Piece,
+    Predicted,
+    Spent,
+    Worker,
+)
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.peers import MESSAGE_BYTES
 from skyfacet.planning.memory import IO_BYTES
@@ -64,16 +73,18 @@ class _Turn:
 
     def __init__(self) -> None:
         self._start = time.monotonic()
-        self.waited = 0.0
+        self._waited = 0.0
 
     @contextmanager
     def waiting(self) -> Iterator[None]:
+        """For the store."""
         start = time.monotonic()
         yield
-        self.waited += time.monotonic() - start
+        self._waited += time.monotonic() - start
 
-    def busy(self) -> float:
-        return time.monotonic() - self._start - self.waited
+    def spent(self, awaiting_facets: float = 0.0) -> Spent:
+        busy = time.monotonic() - self._start - self._waited - awaiting_facets
+        return Spent(busy, self._waited, awaiting_facets)
 
 
 class Gridder(Actor[_State]):
@@ -109,7 +120,7 @@ class Gridder(Actor[_State]):
                     contribution_bytes=sum(map(job.layout.contribution_bytes, unit.subgrids)),
                     subgrids=len(images),
                     visibilities=unit.tally.visibilities,
-                    busy=turn.busy(),
+                    spent=turn.spent(),
                 )
 
     @ray.method(concurrency_group="serve")
@@ -148,18 +159,16 @@ class Gridder(Actor[_State]):
                 model = ModelReader(job, hosts, unit.subgrids)
                 for index, subgrid in enumerate(unit.subgrids):
                     check()
-                    with turn.waiting():
-                        contributions = model.next()
-                    unit.degrid(index, join_contributions(job.layout, subgrid, contributions))
-                starved, writes = turn.waited, []
+                    unit.degrid(index, join_contributions(job.layout, subgrid, model.next()))
+                writes = []
                 for index, visibilities in zip(chunks, unit.visibilities(), strict=True):
                     check()
                     with turn.waiting():
                         writes.append(self._write_behind(job, index, visibilities))
-                busy, tally, subgrids = turn.busy(), unit.tally, len(unit.subgrids)
+                spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
                 del unit  # the next unit needs its memory
             receipt = Receipt(tuple(chunks), tuple(each.result() for each in writes), tally)
-            return Predicted(receipt, busy, starved, subgrids * job.layout.facet_count, model.pulls)
+            return Predicted(receipt, spent, subgrids * job.layout.facet_count, model.pulls)
 
     @contextmanager
     def _attempt(self, job: Job, attempt: int) -> Iterator[tuple[_State, Callable[[], None]]]:

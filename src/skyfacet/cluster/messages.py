@@ -41,6 +41,15 @@ class Job:
     credit_bytes: int
 
 
+@dataclass
+class Spent:
+    """The seconds for which a unit held a gridder's core, by what it was doing."""
+
+    busy: float = 0.0
+    awaiting_store: float = 0.0
+    awaiting_facets: float = 0.0
+
+
 @dataclass(frozen=True)
 class Gridded:
     """A unit's subgrid images are in the gridder's outbox."""
@@ -49,7 +58,7 @@ class Gridded:
     contribution_bytes: int  # for one facet
     subgrids: int
     visibilities: int
-    busy: float  # seconds of computing
+    spent: Spent
 
 
 @dataclass(frozen=True)
@@ -88,8 +97,7 @@ class Predicted:
     """A unit's chunks are durable in the store, and wait to be named."""
 
     receipt: Receipt
-    busy: float  # seconds of computing
-    starved: float  # seconds of waiting for contributions
+    spent: Spent
     contributions: int
     pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
 

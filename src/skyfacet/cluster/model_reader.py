@@ -1,5 +1,6 @@
 """How a gridder reads the model from the facet workers, in a predict pass."""
 
+import time
 from collections import deque
 from collections.abc import Iterator
 
@@ -21,6 +22,7 @@ class ModelReader:
     ) -> None:
         self.pulls = dict.fromkeys(hosts, (0.0, 0))
         """Seconds and bytes, by facet worker."""
+        self.waited = 0.0
         self._job = job
         self._hosts = hosts
         self._batches = self._cut_batches(subgrids)
@@ -30,11 +32,13 @@ class ModelReader:
     def next(self) -> Contributions:
         """The next subgrid's contribution from every facet, in order of facet."""
         if not self._ready:
+            start = time.monotonic()
             by_facet: dict[int, Contributions] = {}
             for call in self._calls:
                 by_facet |= call.result()
                 seconds, size = self.pulls[call.peer]
                 self.pulls[call.peer] = seconds + call.seconds, size + call.size
+            self.waited += time.monotonic() - start
             self._calls = self._request()
             in_order = (by_facet[facet] for facet in range(self._job.layout.facet_count))
             self._ready.extend(map(list, zip(*in_order, strict=True)))

@@ -8,7 +8,7 @@ from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.invert import Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.schedule import Attempt, Drop, Fail, Release, Schedule
-from skyfacet.cluster.messages import Delivery, Gridded, Predicted, Worker
+from skyfacet.cluster.messages import Delivery, Gridded, Predicted, Spent, Worker
 from skyfacet.storage.commits import MOST_RECEIPTS
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.store import Ref
@@ -45,7 +45,7 @@ def feed(schedule: Schedule, gridder: Worker, now: float = 0.0) -> Attempt | Non
 
 
 def finish(schedule: InvertSchedule, attempt: Attempt, now: float = 0.0) -> Attempt:
-    schedule.gridded(attempt, Gridded(IMAGES, 10, 1, 1, 0.0), now)
+    schedule.gridded(attempt, Gridded(IMAGES, 10, 1, 1, Spent()), now)
     return attempt
 
 
@@ -75,7 +75,7 @@ def receipt(unit: int) -> Receipt:
 
 
 def write(schedule: PredictSchedule, attempt: Attempt, now: float = 0.0) -> None:
-    schedule.predicted(attempt, Predicted(receipt(attempt.unit), 0.0, 0.0, 1, {}), now)
+    schedule.predicted(attempt, Predicted(receipt(attempt.unit), Spent(), 1, {}), now)
 
 
 class TestInvert:

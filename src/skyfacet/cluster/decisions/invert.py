@@ -96,7 +96,7 @@ class InvertSchedule(Schedule):
     # From a gridder's outbox into the facets
 
     def gridded(self, attempt: Attempt, result: Gridded, now: float) -> None:
-        if not self._succeeded(attempt, result.busy, now):
+        if not self._succeeded(attempt, result.spent, now):
             self.actions.append(Release(attempt))
             return
         self.counts["units_replayed"] += bool(self._gridded_before[attempt.unit])

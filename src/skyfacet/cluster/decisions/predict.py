@@ -53,14 +53,14 @@ class PredictSchedule(Schedule):
         return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
 
     def predicted(self, attempt: Attempt, result: Predicted, now: float) -> None:
-        if not self._succeeded(attempt, result.busy, now):
+        if not self._succeeded(attempt, result.spent, now):
             return
         self._written[attempt.unit] = True
         self._unwritten -= 1
         self.uncommitted[attempt.unit] = result.receipt
         self.counts["visibilities"] += result.receipt.tally.visibilities
         self.counts["contributions"] += result.contributions
-        self.pace.starve(result.starved)
+        self.pace.starve(result.spent.awaiting_facets)
         for host, (seconds, size) in result.pulls.items():
             self.pace.record(host, seconds, size)
             self.counts["exchanged_bytes"] += size

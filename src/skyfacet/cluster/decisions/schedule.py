@@ -15,7 +15,7 @@ from skyfacet.cluster.decisions.placement import Demand, Homes, place
 from skyfacet.cluster.decisions.residency import Residency
 from skyfacet.cluster.decisions.stragglers import Cuts, Pace
 from skyfacet.cluster.decisions.suspicion import Suspicion
-from skyfacet.cluster.messages import Incarnation, Worker
+from skyfacet.cluster.messages import Incarnation, Spent, Worker
 from skyfacet.planning import Plan
 
 OVERDUE = 3.0
@@ -77,6 +77,8 @@ class Schedule(ABC):
         self.lost_hosts: set[Worker] = set()
         """Facet workers that died with some of our facets."""
         self.counts: Counter[str] = Counter()
+        self.spent = vars(Spent())
+        """By all the attempts that succeeded."""
         self.first_begun: float | None = None
         self.last_succeeded: float | None = None
         self.last_served = now
@@ -174,14 +176,15 @@ class Schedule(ABC):
         elif self.suspicion.trial_failed(attempt.gridder.node, died, now - attempt.since, now):
             self.actions.append(Fail(f"Unit {attempt.unit} fails every time. {reason}"))
 
-    def _succeeded(self, attempt: Attempt, busy: float, now: float) -> bool:
+    def _succeeded(self, attempt: Attempt, spent: Spent, now: float) -> bool:
         """Returns whether this is the result that counts. If so, its rivals are called off."""
         if not self._end(attempt):
             return False
         self.suspicion.acquit(attempt.unit)
         self._cost_done += attempt.cost
         self._seconds_taken += now - attempt.since
-        self.counts["busy_milliseconds"] += round(1000 * busy)
+        for name, seconds in vars(spent).items():
+            self.spent[name] += seconds
         if not self._needs(attempt.unit):
             return False
         self.last_succeeded = now

@@ -68,14 +68,17 @@ class Report:
         self.tick(len(gridders), now)
         schedule = self._schedule
         first, last = schedule.first_begun or now, schedule.last_succeeded or now
-        busy = schedule.counts["busy_milliseconds"] / 1000
-        return {name: schedule.counts[name] for name in COUNTS} | {
+        whole = max(self._gridder_seconds, 1e-3)
+        shares = {name: seconds / whole for name, seconds in schedule.spent.items()}
+        shares["between_units"] = max(0.0, 1 - sum(shares.values()))
+        return {
+            **{name: schedule.counts[name] for name in COUNTS},
             "load_seconds": first - self._started,
             "stream_seconds": last - first,
             "finish_seconds": now - last,
             "gridders": len(gridders),
-            "gridder_busy_seconds": busy,
-            "gridder_busy_fraction": busy / max(self._gridder_seconds, 1e-3),
+            "gridder_busy_seconds": schedule.spent["busy"],
+            **{f"gridder_{name}_fraction": share for name, share in shares.items()},
             "gridded_visibilities": schedule.counts["visibilities"],
             "gridder_peak_bytes": max((v for w, v in peaks.items() if w in gridders), default=0),
             "facet_worker_peak_bytes": max(
