@@ -237,6 +237,32 @@ def test_a_run_whose_facets_never_fit_fails_and_spares_the_others(tmp_path: Path
         service.checked(after, TINY)
 
 
+CRASH = """
+import os, sys
+
+def crash(event, arguments):
+    if event == "os.mkdir" and "runs/doomed/tiles" in str(arguments[0]):
+        os.abort()
+
+sys.addaudithook(crash)
+"""
+
+
+def test_a_run_that_always_crashes_its_facet_workers_fails_and_spares_the_others(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "sitecustomize.py").write_text(CRASH)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with local_cluster(tmp_path / "home") as cluster:
+        service = Service(cluster)
+        service.submit("invert", TINY, id="doomed")
+        beside = service.submit("invert")
+        run = service.ended("doomed")
+        assert run.state == "failed"
+        assert "facet workers die every time" in run.error
+        service.checked(beside)
+
+
 def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Path) -> None:
     with local_cluster(tmp_path) as cluster:
         service = Service(cluster)

@@ -19,6 +19,7 @@ from typing import Any
 
 import ray
 
+from skyfacet.cluster.decisions.deaths import Deaths, Tenant
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.overflows import Overflows
 from skyfacet.cluster.decisions.placement import Demand, Homes, admit
@@ -34,6 +35,7 @@ from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError, check_fence
+from skyfacet.storage.models import Models
 from skyfacet.storage.nodes import live_nodes
 from skyfacet.storage.records import Live, Run
 from skyfacet.storage.runs import Runs
@@ -45,6 +47,9 @@ TICK_SECONDS = 0.25
 NODES_SECONDS = 0.5
 SWEEP_SECONDS = 5.0
 """Between a run's end and its sweep, by when the writes that were under way have landed."""
+
+IDLE_UPLOAD_SECONDS = 3600.0
+"""An upload of a model that sends no tile for so long, or up to twice that, is given up."""
 
 OVERDUE_SECONDS = 30.0
 IO_THREADS = 64
@@ -59,11 +64,20 @@ class _Entry:
     wants: Demand | None = None  # until it is admitted, and once its plan has been read
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
     active: Pass[Any] | None = None
+    active_since: float = 0.0
 
     def demand(self, now: float) -> Demand | None:
         if self.active:
             return self.active.schedule.demand(now) if self.active.streaming else None
         return self.wants
+
+    @property
+    def reach(self) -> float:
+        """The share of the pass that is known to be done, durably or not."""
+        if self.active is None:
+            return 0.0
+        schedule = self.active.schedule
+        return self.active.progress if schedule.facets.away else schedule.streamed
 
 
 class Coordinator:
@@ -74,7 +88,7 @@ class Coordinator:
         self._fleet = Fleet(
             store_url, self._clock, self._spawn, self._worker_lost, self._overflowed
         )
-        self._overflows = Overflows()
+        self._overflows, self._deaths = Overflows(), Deaths()
         self._queue: dict[str, _Entry] = {}
         self._passes: list[Pass[Any]] = []
 
@@ -84,6 +98,7 @@ class Coordinator:
         async with self._tasks:
             for loop in (self._follow_nodes, self._follow_queue, self._tick, self._sweep):
                 self._spawn(loop())
+            self._spawn(self._collect_uploads())
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         return self._tasks.create_task(work)
@@ -104,6 +119,7 @@ class Coordinator:
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
                 self._overflows.forget(id)
+                self._deaths.forget(id)
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
@@ -131,6 +147,15 @@ class Coordinator:
                 except (SkyfacetError, OSError):
                     log.exception("Run %s was not swept", id)
 
+    async def _collect_uploads(self) -> None:
+        models, seen = Models(self._runs.catalog, self._runs.store), dict[str, int]()
+        while True:
+            try:
+                seen = await persist(models.collect_idle, seen)
+            except (SkyfacetError, OSError):
+                log.exception("Idle uploads were not collected")
+            await asyncio.sleep(IDLE_UPLOAD_SECONDS)
+
     # The life of a run
 
     def _enqueue(self, id: str) -> None:
@@ -153,11 +178,13 @@ class Coordinator:
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
         demand, gridder_bytes = await persist(self._needs_of, fenced.run)
         await self._await_gridder(fenced, gridder_bytes)
+        await self._rest(fenced)
         entry.wants = demand
         try:
             homes = await self._await_admission(fenced, entry)
             await persist(fenced.start)
             entry.active = active = await self._new_pass(fenced)
+            entry.active_since = self._clock.now()
         finally:
             entry.wants = None
         log.info("Run %s starts on %d facet workers", fenced.run.id, len(homes))
@@ -185,6 +212,12 @@ class Coordinator:
                 await self._say_waiting(fenced, wanted)
                 told = True
             await asyncio.sleep(0.2)
+
+    async def _rest(self, fenced: FencedRun) -> None:
+        if self._deaths.is_resting(fenced.run.id, self._clock.now()):
+            await self._say_waiting(fenced, "a sign that facet workers die without it too")
+        while self._deaths.is_resting(fenced.run.id, self._clock.now()):
+            await asyncio.sleep(TICK_SECONDS)
 
     async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
         await persist(fenced.publish, Live(fenced.run.progress, 0.0, 0, reason, time.time()))
@@ -214,6 +247,7 @@ class Coordinator:
         for id, entry in self._queue.items():
             if demand := entry.demand(now):
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
+                alone = alone or self._deaths.is_suspect(id, entry.reach)
                 demands[id] = replace(demand, shunned={*demand.shunned, *sluggish}, alone=alone)
         return demands
 
@@ -240,10 +274,10 @@ class Coordinator:
                 entry.wants = demands[id].housed(homes)
                 entry.admitted.set_result(homes)
         if admission.suspend:
-            self._suspend(admission.suspend)
+            self._suspend(admission.suspend, "for lack of memory")
 
-    def _suspend(self, id: str) -> None:
-        log.warning("Suspending run %s, for lack of memory", id)
+    def _suspend(self, id: str, why: str) -> None:
+        log.warning("Suspending run %s, %s", id, why)
         self._queue[id].task.cancel()
         self._enqueue(id)
 
@@ -274,7 +308,8 @@ class Coordinator:
             passes[choice[0]].begin(choice[1], gridder)
         return choice is not None
 
-    def _worker_lost(self, worker: Worker) -> None:
+    def _worker_lost(self, worker: Worker, is_facet_worker: bool) -> None:
+        suspects = self._record_death(worker, is_facet_worker)
         schedules = [each.schedule for each in self._passes]
         on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
         for each in self._passes:
@@ -282,10 +317,32 @@ class Coordinator:
                 each.schedule.suspicion.outside_fault()
             each.schedule.worker_lost(worker, self._clock.now())
             each.act()
+        for id, active in suspects.items():
+            if self._deaths.is_guilty(id):
+                reason = "Its facet workers die every time that it runs: see the nodes' logs."
+                active.schedule.actions.append(Fail(reason))
+            else:
+                self._suspend(id, "to try it alone")
+
+    def _record_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Pass[Any]]:
+        """Returns the runs that may well have killed the worker."""
+        if not is_facet_worker:
+            self._deaths.outside_fault()
+            return {}
+        now, tenants, passes = self._clock.now(), {}, {}
+        for id, entry in self._queue.items():
+            if entry.active and entry.active.schedule.facets.on(worker):
+                tenants[id], passes[id] = (
+                    Tenant(entry.reach, now - entry.active_since),
+                    entry.active,
+                )
+        return {id: passes[id] for id in self._deaths.record(tenants, now)}
 
     def _overflowed(self, worker: Worker) -> None:
         active = {id: entry.active for id, entry in self._queue.items() if entry.active}
         tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
+        for id in tenants:
+            self._deaths.forget(id)  # this death has its explanation
         if guilty := self._overflows.record({id: each.progress for id, each in tenants.items()}):
             reason = (
                 f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
@@ -293,7 +350,7 @@ class Coordinator:
             )
             tenants[guilty].schedule.actions.append(Fail(reason))
         for id in list(tenants)[1:]:
-            self._suspend(id)
+            self._suspend(id, "to try it alone")
 
 
 def main() -> None:

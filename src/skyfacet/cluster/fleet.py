@@ -72,7 +72,7 @@ class Fleet:
         store_url: str,
         clock: Clock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
-        on_loss: Callable[[Worker], None],
+        on_loss: Callable[[Worker, bool], None],  # with whether it was a facet worker
         on_overflow: Callable[
             [Worker], None
         ],  # follows a facet worker's loss, if it was to its cap
@@ -159,11 +159,11 @@ class Fleet:
             return
         log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
         self.gridders.discard(worker)
-        if worker in self.facet_workers:
+        if was_facet_worker := worker in self.facet_workers:
             self._expected[worker.node] = self._clock.now()  # its replacement
         self.facet_workers.discard(worker)
         self.speeds.forget(worker)
-        self._on_loss(worker)
+        self._on_loss(worker, was_facet_worker)
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())
