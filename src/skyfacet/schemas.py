@@ -197,6 +197,9 @@ class RunStatus(Answer):
     observation: str
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
+    lost_progress: float = Field(
+        default=0.0, description="The part of it that the store has damaged, and is being redone."
+    )
     chunks: int
     visibilities: int
     submitted: float

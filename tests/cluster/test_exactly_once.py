@@ -30,7 +30,7 @@ from skyfacet.cluster.resident import ResidentFacet
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.checkpoints import read_checkpoint
-from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError
+from skyfacet.storage.commits import NEARLY_COMPLETE, DeposedError, FencedRun, RunEndedError
 from skyfacet.storage.records import Manifest, StoredImage
 from skyfacet.storage.runs import Runs
 from skyfacet.transform import FacetAccumulator, InvertUnit, cut_contributions
@@ -195,7 +195,7 @@ class Epoch:
                 facet = restore(copy)
                 break
             yield from self.turn()
-            yield from self.commit(self.fenced.discard_copy, incarnation.facet, copy)
+            yield from self.commit(self.fenced.discard_copy, incarnation.facet, copy, FACETS)
         self.facets[incarnation], ledger = facet, facet.ledger.units.copy()
         yield
         self.schedule.loaded(incarnation, ledger)
@@ -329,6 +329,9 @@ class ExactlyOnce(RuleBasedStateMachine):
                 durable += len(units) / UNITS / FACETS
         if not (self.destroyed or run.finished):
             assert run.progress <= durable + 1e-12
+        if not run.finished:
+            named = sum(each.units for each in run.checkpoints.values()) / UNITS / FACETS
+            assert abs(run.progress - run.lost_progress - min(named, NEARLY_COMPLETE)) < 1e-12
         assert all(any(key in warning for key in self.damaged) for warning in run.warnings)
 
     def teardown(self) -> None:

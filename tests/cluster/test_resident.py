@@ -8,7 +8,7 @@ import pytest
 from skyfacet.chunks import Tally
 from skyfacet.cluster.messages import Job
 from skyfacet.cluster.resident import ResidentFacet
-from skyfacet.errors import BadInputError, DamagedError
+from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.transform import InvertUnit, cut_contributions
 from tests.support.plans import TINY, observe, plan_of, simulation_of
@@ -63,3 +63,13 @@ def test_a_tile_that_does_not_read_back_is_not_reported(facet, store, monkeypatc
     monkeypatch.setattr(store, "put", lambda key, data: put(key, bytes(len(data))))
     with pytest.raises(DamagedError):
         facet.finish()
+
+
+def test_a_checkpoint_with_no_sound_copy_is_not_reported(facet, store, monkeypatch) -> None:
+    facet.apply(0, *unit())
+    put, spoilt = store.put, iter([True, True, True, False])
+    monkeypatch.setattr(store, "put", lambda key, *parts: put(key, *parts[next(spoilt) :]))
+    with pytest.raises(UnavailableError):
+        facet.save()
+    assert not list(store.keys("runs/"))
+    assert facet.save()[1].sum() == 1

@@ -96,10 +96,15 @@ def test_a_checkpoint_is_named_until_its_last_copy_is_damaged(runs: Runs) -> Non
     fenced, saved = started(runs, "invert"), checkpoint(2)
     fenced.name_checkpoint(0, saved, 1)
     for _ in range(2):
-        fenced.discard_copy(0, saved.copies[0])
+        fenced.discard_copy(0, saved.copies[0], 1)
+    assert fenced.run.lost_progress == 0
     assert fenced.run.checkpoints == {0: replace(saved, copies=saved.copies[1:])}
-    fenced.discard_copy(0, saved.copies[1])
+    fenced.discard_copy(0, saved.copies[1], 1)
     assert (fenced.run.checkpoints, len(fenced.run.warnings)) == ({}, 2)
+    assert (fenced.run.progress, fenced.run.lost_progress) == (0.5, 0.5)
+    for units, progress, lost in ((1, 0.5, 0.25), (3, 0.75, 0)):
+        fenced.name_checkpoint(0, checkpoint(units), 1)
+        assert (fenced.run.progress, fenced.run.lost_progress) == (progress, lost)
 
 
 def test_a_checkpoint_is_replaced_only_by_a_better_one(runs: Runs) -> None:

@@ -70,6 +70,7 @@ def status(run: RunId, json: Json = False) -> None:
         "submitted": _submitted(found),
         "state": found.state,
         "saved": _saved(found),
+        "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
         "now": display.activity(found) if found.live else None,
         "chunks": found.chunks,
         "visibilities": found.visibilities,

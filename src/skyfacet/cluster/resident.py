@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.cluster.messages import Job
 from skyfacet.errors import BadInputError
-from skyfacet.storage.checkpoints import Ledger, read_checkpoint, write_checkpoint
+from skyfacet.storage.checkpoints import (
+    Ledger,
+    read_checkpoint,
+    require_a_sound_copy,
+    write_checkpoint,
+)
 from skyfacet.storage.images import write_tile
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, read
@@ -47,6 +52,8 @@ class ResidentFacet:
         with self._changing():
             ledger, pixels = self.ledger.copy(), self._accumulator.fold().copy()
         copies = write_checkpoint(self._store, self._job.run, self._facet, ledger, pixels)
+        del pixels
+        require_a_sound_copy(self._store, copies)
         return copies, ledger.units
 
     def finish(self) -> tuple[Ref, Tally]:

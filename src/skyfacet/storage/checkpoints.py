@@ -2,6 +2,7 @@
 
 import secrets
 import struct
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -9,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
+from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.storage.records import decode, encode
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, read, write
@@ -64,6 +66,17 @@ def write_checkpoint(
     keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
     body = np.ascontiguousarray(pixels, "<f8").data.cast("B")
     return tuple(write(store, key, _LENGTH.pack(len(header)), header, body) for key in keys)
+
+
+def require_a_sound_copy(store: Store, copies: tuple[Ref, ...]) -> None:
+    """A spell of bad writes spoils both copies, and naming them would cost the last good one."""
+    for copy in copies:
+        with suppress(DamagedError):
+            read(store, copy)
+            return
+    for copy in copies:
+        store.delete(copy.key)
+    raise UnavailableError("The store damages checkpoints as they are written: repair it.")
 
 
 def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:

@@ -65,9 +65,7 @@ class FencedRun:
             named = run.checkpoints.get(facet)
             if named and (checkpoint.done, checkpoint.units) <= (named.done, named.units):
                 return run
-            checkpoints = run.checkpoints | {facet: checkpoint}
-            share = sum(each.done for each in checkpoints.values()) / facet_count
-            return _advanced(replace(run, checkpoints=checkpoints), share)
+            return _naming(run, run.checkpoints | {facet: checkpoint}, facet_count)
 
         rivals = {checkpoint, self.run.checkpoints.get(facet, checkpoint)}
         self._commit(change)
@@ -78,7 +76,7 @@ class FencedRun:
         for ref in superseded:
             self._runs.store.delete(ref.key)
 
-    def discard_copy(self, facet: int, damaged: Ref) -> None:
+    def discard_copy(self, facet: int, damaged: Ref, facet_count: int) -> None:
         """Stop naming a copy of a checkpoint that cannot be read, and tell the user."""
 
         def change(run: Run) -> Run:
@@ -91,7 +89,7 @@ class FencedRun:
             remedy = "its other copy is used" if others else "its work is redone"
             warning = f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
             warnings = (*run.warnings, warning)[-MOST_WARNINGS:]
-            return replace(run, checkpoints=checkpoints, warnings=warnings)
+            return _naming(replace(run, warnings=warnings), checkpoints, facet_count)
 
         self._commit(change)
 
@@ -117,6 +115,7 @@ class FencedRun:
             lambda run: replace(
                 ended(run, "complete"),
                 progress=1.0,
+                lost_progress=0.0,
                 manifest=manifest,
                 statistics=statistics,
                 off_grid=counted.off_grid,
@@ -148,6 +147,12 @@ class FencedRun:
                 return
             check_fence(catalog, self._fence)
             new = {key: value for key, value in new.items() if catalog.get(key) is None}
+
+
+def _naming(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:
+    share = sum(each.done for each in checkpoints.values()) / facet_count
+    lost = max(run.progress - share, 0.0)
+    return _advanced(replace(run, checkpoints=checkpoints, lost_progress=lost), share)
 
 
 def _advanced(run: Run, share: float) -> Run:

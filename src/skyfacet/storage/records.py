@@ -142,6 +142,7 @@ class Run:
     finished: float | None = None
     error: str | None = None
     warnings: tuple[str, ...] = ()
+    lost_progress: float = 0.0  # the part of `progress` whose checkpoints the store has damaged
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
 

@@ -68,6 +68,7 @@ class InvertPass(Pass[InvertSchedule]):
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
+        count = self.job.layout.facet_count
         for copy in checkpoint.copies if checkpoint else ():
             try:
                 return await self._restore(incarnation, copy)
@@ -75,7 +76,7 @@ class InvertPass(Pass[InvertSchedule]):
                 if not isinstance(error.__cause__, DamagedError):
                     raise
             async with self._committing:
-                await persist(self._fenced.discard_copy, incarnation.facet, copy)
+                await persist(self._fenced.discard_copy, incarnation.facet, copy, count)
         return await self._restore(incarnation, None)
 
     async def _restore(self, incarnation: Incarnation, checkpoint: Ref | None) -> None:
