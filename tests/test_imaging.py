@@ -137,9 +137,23 @@ def test_rows_that_leave_the_grid_within_the_band():
     assert samples.invert_error(weights=np.abs(noise(*samples.shape)).astype(np.float32)) <= BOUND
 
 
-def test_a_row_far_off_the_grid_is_left_out():
-    uvw = np.vstack([SMALL.uvw, [1e9, 1e9, 0]])
-    out = Samples(SMALL.image, uvw, SMALL.frequencies).invert(np.ones((len(uvw), 12)))
+@pytest.mark.parametrize(
+    "wild", [(1e9, 1e9, 0), (1e9, -1e3, 1e9), (0, 6e6, -6e6), (1e30, -1e30, 1e30)]
+)
+def test_a_row_far_off_the_grid_is_left_out(wild):
+    samples = Samples(SMALL.image, np.vstack([SMALL.uvw, wild]), SMALL.frequencies)
+    out = samples.invert(np.ones(samples.shape))
+    assert reference.error(out, SMALL.invert(np.ones(SMALL.shape))) <= BOUND
+    model = noise(SMALL.image.size, SMALL.image.size).real
+    predicted = samples.predict(model)
+    assert reference.error(predicted[:-1], SMALL.predict(model)) <= BOUND
+    assert not predicted[-1].any()
+
+
+def test_a_flagged_row_on_the_grid_may_have_any_w_in_an_invert():
+    samples = Samples(SMALL.image, np.vstack([SMALL.uvw, [1, 1, 1e9]]), SMALL.frequencies)
+    weights = np.vstack([np.ones((len(SMALL.uvw), 1)), 0])
+    out = samples.invert(np.ones(samples.shape), weights)
     assert reference.error(out, SMALL.invert(np.ones(SMALL.shape))) <= BOUND
 
 

@@ -19,6 +19,8 @@ MOST_CHANNELS = 256
 LARGEST_CHUNK = 2**22
 """Visibilities in any chunk."""
 
+_ALL = slice(None)
+
 
 @dataclass(frozen=True)
 class Sampling:
@@ -122,11 +124,13 @@ def footprints(uvw: NDArray[np.float64], bands: list[NDArray[np.float64]]) -> ND
     return spread_over_bands(*folded_extent(uvw), len(uvw), bands)
 
 
-def folded_extent(uvw: NDArray[np.float64]) -> tuple[NDArray[np.float64], float]:
-    """The folded rows' box as [(low, high), 3], and their mean |u| + |v|, in metres."""
-    folded = np.multiply(uvw.T, fold_signs(uvw), order="C")
+def folded_extent(
+    uvw: NDArray[np.float64], wanted: NDArray[np.bool_] | slice = _ALL
+) -> tuple[NDArray[np.float64], float]:
+    """The wanted rows' folded box as [(low, high), 3], and their mean |u| + |v|, in metres."""
+    folded = np.multiply(uvw.T, fold_signs(uvw), order="C")[:, wanted]
     box = np.array([folded.min(axis=1), folded.max(axis=1)])
-    return box, float(np.abs(folded[:2]).sum()) / len(uvw)
+    return box, float(np.abs(folded[:2]).sum()) / folded.shape[1]
 
 
 def spread_over_bands(

@@ -10,6 +10,7 @@ from skyfacet import chunks
 from skyfacet.chunks import Chunk, Sampling
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning.strays import without_strays
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform import (
     FacetAccumulator,
@@ -46,7 +47,7 @@ def invert(
     weights = np.ones((whole.shape[0], 1)) if weights is None else weights
     data = Chunk(whole, np.asarray(visibilities, np.complex64), np.asarray(weights, np.float32))
     data.check()
-    pieces, plan = _plan(whole, image, options, memory)
+    pieces, plan = _plan(whole, image, options, memory, data)
     layout, everyone = plan.layout, range(plan.layout.facet_count)
     facets = [FacetAccumulator(layout, facet, plan.slots) for facet in everyone]
     workspace = Workspace()
@@ -133,14 +134,17 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
 
 
 def _plan(
-    whole: Sampling, image: ImageGeometry, options: Options, memory: int
+    whole: Sampling, image: ImageGeometry, options: Options, memory: int, data: Chunk | None = None
 ) -> tuple[list[_Piece], Plan]:
     blocks = chunks.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
     groups = list(_row_groups(whole, image, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
+    pieces = [_Piece(rows, block) for rows in groups for block in blocks]
+    chunk = (lambda index: pieces[index].chunk(data)) if data else None
+    footprints = without_strays(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
     plan = make_plan(image, footprints, Resources(1, 1, memory // 2, memory // 2), options)
-    return [_Piece(rows, block) for rows in groups for block in blocks], plan
+    return pieces, plan
 
 
 def _row_groups(

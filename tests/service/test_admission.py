@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from skyfacet.client import ImageGeometry
+from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.schemas import NewInvert, NewModel, NewPredict
 from skyfacet.service.limits import Limits
+from skyfacet.storage.runs import Runs
 from skyfacet.storage.store import checksum
 from tests.support.service import NEW, SIMULATION, running_service
 
@@ -112,3 +114,26 @@ def test_the_service_checks_models_again(client):
         commit(digest)
     with pytest.raises(BadInputError, match="phase centre"):
         client.submit("a", predict)
+
+
+@pytest.mark.parametrize(
+    ("wild", "flagged"), [((6e6, 1e3, -6e6), False), ((1e5, 0, 1e5), False), ((1, 1, 1e5), True)]
+)
+def test_stray_rows_are_planned_for_only_if_they_must_be_filled(service, client, wild, flagged):
+    observation = client.open("strays", NEW)
+    for index in range(SIMULATION.chunk_count):
+        chunk = SIMULATION.chunk(index)
+        uvw, weights = chunk.sampling.uvw.copy(), chunk.weights.copy()
+        uvw[0], weights[0] = wild, not flagged
+        sampling = replace(chunk.sampling, uvw=uvw)
+        client.put_chunk(observation, index, replace(chunk, sampling=sampling, weights=weights))
+    client.seal(observation, SIMULATION.chunk_count)
+    runs = Runs(service.catalog, service.store)
+
+    def depth(run):
+        return runs.plan(runs.get(run.id)).summary()["w_layers"]
+
+    usual = depth(client.invert("obs", IMAGE))
+    assert depth(client.invert("strays", IMAGE)) <= usual
+    model = Model(IMAGE, SIMULATION.model)
+    assert (depth(client.predict("strays", model)) > usual) == flagged

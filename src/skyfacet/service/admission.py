@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning.strays import without_strays
 from skyfacet.schemas import BusyError, NewInvert, NewPredict, RunOptions
 from skyfacet.service.context import Context
 from skyfacet.sky import ImageGeometry, separation
@@ -28,20 +29,26 @@ def submit(context: Context, id: str, new: NewInvert | NewPredict) -> Run:
     # Several nodes may pass this check at once, so the queue can overshoot by a few runs.
     if len(context.runs.waiting()) >= context.limits.queued_runs:
         raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
-    plan = plan_run(context, observation, image, new.options)
+    plan = plan_run(context, observation, image, new.options, inverting=model is None)
     return context.runs.submit(
         id, new.owner, new.kind, observation, plan, new.options.checkpoint_seconds, model
     )
 
 
 def plan_run(
-    context: Context, observation: Observation, image: ImageGeometry, wishes: RunOptions
+    context: Context,
+    observation: Observation,
+    image: ImageGeometry,
+    wishes: RunOptions,
+    inverting: bool = True,
 ) -> Plan:
     """Plan for the nodes that are here, or failing that, for those that may come back.
 
     Who is here changes by the second, which is no ground for a final refusal.
     """
-    footprints = context.source(observation).footprints()
+    source = context.source(observation)
+    chunk = source.chunk if inverting else None
+    footprints = without_strays(image, source.footprints(), source.sampling, chunk)
     live = [node for node in live_nodes(context.catalog) if node.cores]
     known = [node for node in all_nodes(context.catalog) if node.cores]
     if not known:

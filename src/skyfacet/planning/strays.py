@@ -1,0 +1,68 @@
+"""Footprints without the stray rows that a pass will leave out.
+
+A footprint is made at ingest, around all of a chunk's rows. One row with a wild uvw, which is off
+the grid or flagged, would have the planner provide for a box that is nearly empty, or refuse the
+run. So the few chunks that reach much further than the rest are read again.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Chunk, Sampling, folded_extent, spread_over_bands
+from skyfacet.errors import DamagedError
+from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
+
+FAR = 3.0
+"""Times the grid's edge in u or v, or times the depth that is known to be needed in w."""
+
+MOST_READS = 1024
+_TYPICAL_CHUNKS = 10_000
+
+
+def without_strays(
+    image: ImageGeometry,
+    footprints: NDArray[np.void],
+    sampling: Callable[[int], Sampling],
+    chunk: Callable[[int], Chunk] | None = None,
+) -> NDArray[np.void]:
+    """Give `chunk` for an invert, which leaves flagged rows out too. A predict fills them."""
+    edge = 0.5 / image.pixel
+    breadth, depth = _reach(footprints, edge)
+    typical = depth[:: len(depth) // _TYPICAL_CHUNKS + 1]
+    needed = min(edge, float(np.quantile(typical, 0.75, method="lower")))
+    suspects = np.flatnonzero((depth > FAR * needed) | (breadth > FAR * edge))
+    trimmed = footprints.copy() if len(suspects) else footprints
+    for index in suspects[np.argsort(-depth[suspects])][:MOST_READS].tolist():
+        if depth[index] <= FAR * needed and breadth[index] <= FAR * edge:
+            continue
+        own = trimmed[index : index + 1]
+        with suppress(DamagedError):  # the run will fail, naming the chunk
+            where = sampling(index)
+            wanted = _on_grid(where, image)
+            own[:] = _footprint(where, wanted)
+            if chunk and _reach(own, edge)[1][0] > FAR * needed:
+                own[:] = _footprint(where, wanted & chunk(index).weights.any(axis=1))
+            needed = max(needed, float(_reach(own, edge)[1][0]))
+    return trimmed
+
+
+def _reach(footprints: NDArray[np.void], edge: float) -> tuple[NDArray[np.float32], ...]:
+    """The largest |u| or |v| of each, and the largest |w|. Both are 0 if it is off the grid."""
+    low, high = footprints["low"].T, footprints["high"].T
+    touches = (np.maximum(low[0], low[1]) < edge) & (np.minimum(high[0], high[1]) > -edge)
+    u, v, w = (np.where(touches, np.maximum(-low[axis], high[axis]), 0) for axis in range(3))
+    return np.maximum(u, v), w
+
+
+def _on_grid(sampling: Sampling, image: ImageGeometry) -> NDArray[np.bool_]:
+    """The rows that have a sample on the grid, or all but have."""
+    waves = sampling.frequencies.min() / SPEED_OF_LIGHT
+    return np.abs(sampling.uvw[:, :2]).max(axis=1) * waves * image.pixel < 0.5 + 1e-9
+
+
+def _footprint(sampling: Sampling, wanted: NDArray[np.bool_]) -> NDArray[np.void]:
+    box, length = folded_extent(sampling.uvw, wanted) if wanted.any() else (np.zeros((2, 3)), 0.0)
+    return spread_over_bands(box, length, len(wanted), [sampling.frequencies])
