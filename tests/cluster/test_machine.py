@@ -1,6 +1,6 @@
 import pytest
 
-from skyfacet.cluster.machine import memory_caps, own_address
+from skyfacet.cluster.machine import affordable_cores, memory_caps, own_address
 from skyfacet.errors import BadInputError
 
 GIB = 2**30
@@ -10,6 +10,16 @@ GIB = 2**30
 def test_default_caps_use_most_of_the_memory_but_leave_slack(memory, cores):
     gridder, facet = memory_caps(memory, cores)
     assert 0.6 * memory < cores * gridder + facet < 0.8 * memory
+
+
+@pytest.mark.parametrize(
+    ("memory", "cores", "gridder", "kept"),
+    [(6, 0, None, 1), (24, 2, None, 2), (31, 8, None, 8), (4, 16, None, 3), (8, 8, 2 * GIB, 2)],
+)
+def test_cores_are_left_idle_only_if_memory_is_too_short_for_them(memory, cores, gridder, kept):
+    assert affordable_cores(memory * GIB, cores, gridder) == kept
+    gridder, facet = memory_caps(memory * GIB, kept, gridder)
+    assert kept * gridder + facet < 0.8 * memory * GIB
 
 
 def test_a_given_cap_is_kept_and_the_other_makes_room():

@@ -26,7 +26,13 @@ from typing import Any
 
 from skyfacet import errors
 from skyfacet.cluster.logs import log_to_stderr, trim_logs
-from skyfacet.cluster.machine import LOOPBACK, memory_caps, usable_cores, usable_memory
+from skyfacet.cluster.machine import (
+    LOOPBACK,
+    affordable_cores,
+    memory_caps,
+    usable_cores,
+    usable_memory,
+)
 from skyfacet.cluster.membership import read_view
 from skyfacet.cluster.processes import (
     ONE_BLAS_THREAD,
@@ -249,8 +255,10 @@ def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
     gridders. Unless the user says otherwise, this one gets gridders that can finish it.
     """
     memory = usable_memory() // settings.nodes
-    cores = settings.cores_per_node or max(usable_cores() // settings.nodes, 1)
-    gridder, facet = memory_caps(memory, cores, settings.gridder_memory, settings.facet_memory)
+    given = settings.gridder_memory, settings.facet_memory
+    share = usable_cores() // settings.nodes
+    cores = settings.cores_per_node or affordable_cores(memory, share, *given)
+    gridder, facet = memory_caps(memory, cores, *given)
     needed = 0
     with suppress(UnavailableError):
         for id in runs.waiting():

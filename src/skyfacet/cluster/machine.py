@@ -41,7 +41,7 @@ def memory_caps(
 
     A cap that is given is kept, and the other is derived.
     """
-    budget = _USABLE_SHARE * memory - _NODE_BYTES
+    budget = _budget(memory)
     if gridder is None:
         usual = max(_GRIDDERS_SHARE * budget, min(cores * _USEFUL_GRIDDER_CAP, 0.75 * budget))
         for_gridders = usual if facet is None else budget - facet
@@ -49,6 +49,14 @@ def memory_caps(
     if facet is None:
         facet = _cap(budget - cores * gridder)
     return gridder, facet
+
+
+def affordable_cores(
+    memory: int, cores: int, gridder: int | None = None, facet: int | None = None
+) -> int:
+    """How many of a node's cores can have a gridder, without the caps adding up to too much."""
+    room = _budget(memory) - (facet or _SMALLEST_CAP)
+    return max(min(cores, int(room // (gridder or _SMALLEST_CAP))), 1)
 
 
 def own_address(host: str | None, catalog: str) -> str:
@@ -69,6 +77,10 @@ def _address_towards(peer: str) -> str:
     with socket.socket(type=socket.SOCK_DGRAM) as route:
         route.connect((peer, 1))  # sends nothing
         return route.getsockname()[0]
+
+
+def _budget(memory: int) -> float:
+    return _USABLE_SHARE * memory - _NODE_BYTES
 
 
 def _cap(size: float) -> int:
