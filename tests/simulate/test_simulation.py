@@ -68,7 +68,7 @@ def test_the_smallest_observation(preset):
     assert simulation.model(*EVERYWHERE).shape == (32, 32)
 
 
-@pytest.mark.parametrize("options", [{"dumps": 2}, {"antennas": 300, "dumps": 700, "size": 16384}])
+@pytest.mark.parametrize("options", [{"dumps": 2}, {"antennas": 300, "dumps": 700, "size": 32768}])
 def test_karoo_chunks_are_small_in_area_and_true_to_their_footprints(options):
     simulation = Simulation("karoo", 4, **options)
     table = simulation.footprints()
@@ -79,8 +79,11 @@ def test_karoo_chunks_are_small_in_area_and_true_to_their_footprints(options):
         assert_same_footprint(table[index], simulation.sampling(index))
 
 
-def test_squares_hold_each_row_once_and_within_its_footprint():
-    simulation = Simulation("karoo", 4, dumps=3, channels=256, bandwidth=0.005, size=16384)
+@pytest.mark.parametrize(
+    "options", [{"dumps": 3, "size": 16384}, {"antennas": 200, "dumps": 220, "size": 8192}]
+)
+def test_squares_hold_each_row_once_and_within_its_footprint(options):
+    simulation = Simulation("karoo", 4, channels=256, bandwidth=0.005, **options)
     table = simulation.footprints()
     field = simulation.image.size * simulation.image.pixel
     assert (table["high"] - table["low"])[:, :2].max() * field < 400

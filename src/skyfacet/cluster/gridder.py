@@ -8,7 +8,7 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -32,6 +32,7 @@ from skyfacet.cluster.messages import (
 )
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.peers import MESSAGE_BYTES
+from skyfacet.cluster.read_ahead import ReadAhead
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.storage.observations import ChunkSource
 from skyfacet.storage.records import Receipt
@@ -47,7 +48,7 @@ from skyfacet.transform import (
     join_contributions,
 )
 
-READ_THREADS = 4
+READ_THREADS = 8
 WRITE_THREADS = 6
 
 
@@ -95,6 +96,7 @@ class Gridder(Actor[_State]):
         super().__init__(store_url)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
+        self._ahead = ReadAhead(self._readers, IO_BYTES)
         self._writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._unwritten = Budget(IO_BYTES)
 
@@ -104,11 +106,10 @@ class Gridder(Actor[_State]):
     def grid(self, job: Job, attempt: int, chunks: list[int]) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released."""
         with self._attempt(job, attempt) as (state, check):
-            first = state.source.chunk(chunks[0])
-            with self._core:
+            sizes = [(index, state.source.most_bytes(index)) for index in chunks]
+            with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
                 turn = _Turn()
-                stream = self._read_ahead(state.source, first, chunks[1:], turn, check)
-                del first
+                stream = _arrivals(reads, turn, check)
                 unit = InvertUnit(job.layout, stream, self._sole_workspace(state))
                 images = []
                 for index in range(len(unit.subgrids)):
@@ -195,28 +196,6 @@ class Gridder(Actor[_State]):
                 other.workspace.release()
         return state.workspace
 
-    def _read_ahead(
-        self,
-        source: ChunkSource,
-        chunk: Chunk,
-        rest: Sequence[int],
-        turn: _Turn,
-        check: Callable[[], None],
-    ) -> Iterator[Chunk]:
-        """`chunk` and then the rest, within IO_BYTES less the other unit's first chunk."""
-        unread, reads = deque(rest), deque[Future[Chunk]]()
-        largest = 0
-        while True:
-            check()
-            largest = max(largest, chunk.visibilities.nbytes + chunk.weights.nbytes)
-            while unread and len(reads) < np.clip(IO_BYTES // largest - 2, 1, READ_THREADS):
-                reads.append(self._readers.submit(source.chunk, unread.popleft()))
-            yield chunk
-            if not reads:
-                return
-            with turn.waiting():
-                chunk = reads.popleft().result()
-
     def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
         data = np.ascontiguousarray(values, "<c8").data.cast("B")
         key = f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
@@ -225,3 +204,13 @@ class Gridder(Actor[_State]):
         written = self._writers.submit(write, self._store, key, data)
         written.add_done_callback(lambda _: self._unwritten.give(size))
         return written
+
+
+def _arrivals(
+    reads: Iterator[Future[Chunk]], turn: _Turn, check: Callable[[], None]
+) -> Iterator[Chunk]:
+    for read in reads:
+        check()
+        with turn.waiting():
+            chunk = read.result()
+        yield chunk

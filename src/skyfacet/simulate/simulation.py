@@ -32,7 +32,9 @@ _TRANSIT = 51624 * 86400.0  # seconds since MJD 0
 _GREENWICH_SIDEREAL_TIME = math.radians(178.82)
 
 _MOST_ROWS_TO_SORT = 2**22
-_FEW_DUMPS = 100
+# Squares take time for each row, and memory for each square of each dump.
+_MOST_ROWS_TO_COUNT = 2 * 10**8
+_MOST_PIXEL_DUMPS = 100 * 65536**2
 _DUMP_VISIBILITIES = 2**22
 
 
@@ -75,10 +77,18 @@ class Simulation:
         self.visibilities = self.tracks.rows * figures.channels
         self._receivers = Receivers(figures, self.tracks, receiver_rng)
         self._bands = channel_blocks(self.frequencies)
+        self._most_channels = max(band.stop - band.start for band in self._bands)
+        self._most_rows = rows_per_chunk(self._most_channels, self.visibilities)
 
     @property
     def chunk_count(self) -> int:
         return len(self._groups) * len(self._bands)
+
+    @property
+    def largest_chunk_bytes(self) -> int:
+        """A bound: uvw, a row number, visibilities and weights for each row."""
+        each = 8 if self._receivers.unit_weights else 12
+        return self._most_rows * (36 + each * self._most_channels)
 
     def sampling(self, index: int) -> Sampling:
         if not 0 <= index < self.chunk_count:
@@ -146,13 +156,13 @@ class Simulation:
 
     @cached_property
     def _groups(self) -> Groups:
-        channels = max(band.stop - band.start for band in self._bands)
-        most_rows = rows_per_chunk(channels, self.visibilities)
-        if self.preset.streams or self.tracks.rows > _MOST_ROWS_TO_SORT:
-            cell = SPEED_OF_LIGHT / self.frequencies[-1] / (self.image.size * self.image.pixel)
-            few_dumps = self.tracks.dumps <= _FEW_DUMPS and self.tracks.rows > _MOST_ROWS_TO_SORT
-            return (SquareGroups if few_dumps else BaselineGroups)(self.tracks, most_rows, cell)
-        return RowGroups(self.tracks, most_rows)
+        tracks, size = self.tracks, self.image.size
+        if not self.preset.streams and tracks.rows <= _MOST_ROWS_TO_SORT:
+            return RowGroups(tracks, self._most_rows)
+        countable = _MOST_ROWS_TO_SORT < tracks.rows <= _MOST_ROWS_TO_COUNT
+        by_squares = countable and size**2 * tracks.dumps <= _MOST_PIXEL_DUMPS
+        cell = SPEED_OF_LIGHT / self.frequencies[-1] / (size * self.image.pixel)
+        return (SquareGroups if by_squares else BaselineGroups)(tracks, self._most_rows, cell)
 
     def _sample(self, rows: NDArray[np.int64], band: slice) -> Sampling:
         return Sampling(self.tracks.uvw(rows), self.frequencies[band].copy(), rows, band.start)

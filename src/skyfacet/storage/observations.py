@@ -304,6 +304,12 @@ class ChunkSource:
         ref = chunk_ref(self._observation.id, index, self._table[index])
         return decode_chunk(read(self._store, ref))
 
+    def most_bytes(self, index: int) -> int:
+        """A bound on the chunk's memory, which is known without reading it."""
+        if self._generator:
+            return self._generator.largest_chunk_bytes
+        return int(self._table[index]["size"])
+
     def sampling(self, index: int) -> Sampling:
         if self._generator:
             return self._generator.sampling(index)

@@ -1,0 +1,78 @@
+"""Reading chunks before they are wanted, from one unit on into the next."""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, Future
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
+
+T = TypeVar("T")
+
+
+@dataclass(eq=False)
+class _Unit(Generic[T]):
+    read: Callable[[int], T]
+    unread: deque[tuple[int, int]]  # index and size
+    begun: deque[tuple[Future[T], int]] = field(default_factory=deque)  # likewise with its size
+
+
+class ReadAhead:
+    """Units are read in the order that they came, so the store works while the core does.
+
+    Chunks that are being read, that wait or that are in use take at most `size` bytes. The chunk
+    that is wanted now is read even without room, so no unit can wait for another for ever.
+    """
+
+    def __init__(self, readers: Executor, size: int) -> None:
+        self._readers = readers
+        self._room = size
+        self._units: list[_Unit[Any]] = []
+        self._lock = threading.Lock()
+
+    @contextmanager
+    def reading(
+        self, read: Callable[[int], T], sizes: Iterable[tuple[int, int]]
+    ) -> Iterator[Iterator[Future[T]]]:
+        """Begins at once. Asking for the next read says that the last is no longer in use."""
+        unit = _Unit(read, deque(sizes))
+        try:
+            with self._lock:
+                self._units.append(unit)
+                self._fill()
+            yield self._reads(unit)
+        finally:
+            with self._lock:
+                self._units.remove(unit)
+                while unit.begun:
+                    self._let_go(unit)
+                self._fill()
+
+    def _reads(self, unit: _Unit[T]) -> Iterator[Future[T]]:
+        while unit.begun or unit.unread:
+            with self._lock:
+                if not unit.begun:
+                    self._begin(unit)
+            yield unit.begun[0][0]
+            with self._lock:
+                self._let_go(unit)
+                self._fill()
+
+    def _fill(self) -> None:
+        for unit in self._units:
+            while unit.unread:
+                # Twice, because a loop holds on to one chunk until it has been given the next.
+                if 2 * unit.unread[0][1] > self._room:
+                    return
+                self._begin(unit)
+
+    def _begin(self, unit: _Unit[T]) -> None:
+        index, size = unit.unread.popleft()
+        self._room -= size
+        unit.begun.append((self._readers.submit(unit.read, index), size))
+
+    def _let_go(self, unit: _Unit[T]) -> None:
+        read, size = unit.begun.popleft()
+        read.cancel()
+        self._room += size
