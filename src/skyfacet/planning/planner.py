@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import fields, replace
+from functools import cache, partial
 from operator import itemgetter
 
 import numpy as np
@@ -43,12 +44,11 @@ def make_plan(
     if not len(footprints):
         raise BadInputError("There are no visibilities: give at least one chunk.")
     sheaves = Sheaves.tie(footprints)
-    plan = _nearest_fit(image, sheaves.footprints, resources, options)
+    fit = partial(_nearest_fit, image, sheaves.footprints, _visibilities(footprints), options)
+    plan = fit(resources)
     if _excess(plan, resources) <= 1:
         units = sheaves.untie(Partition(plan.chunks, np.diff(plan.edges)))
-        return replace(
-            plan, chunks=units.order, edges=units.edges, visibilities=_visibilities(footprints)
-        )
+        return replace(plan, chunks=units.order, edges=units.edges)
     # A plan grows with the room that it has, so find caps that the next plan really fits.
     enough = resources
     while _excess(plan, enough) > 1:
@@ -57,17 +57,21 @@ def make_plan(
             gridder_memory=_cap_for(plan.gridder_bytes, enough.gridder_memory),
             facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
         )
-        plan = _nearest_fit(image, sheaves.footprints, enough, options)
+        plan = fit(enough)
     raise _too_large(image, resources, enough)
 
 
 def _nearest_fit(
-    image: ImageGeometry, footprints: NDArray[np.void], resources: Resources, options: Options
+    image: ImageGeometry,
+    footprints: NDArray[np.void],
+    visibilities: int,
+    options: Options,
+    resources: Resources,
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
     for lattice in candidate_lattices(image, resources, options):
-        plan = _plan_on(lattice, footprints, resources, options)
+        plan = _plan_on(lattice, footprints, visibilities, options, resources)
         if _excess(plan, resources) <= 1:
             return plan
         if best and _excess(plan, resources) > 0.98 * _excess(best, resources):
@@ -78,10 +82,15 @@ def _nearest_fit(
 
 
 def _plan_on(
-    lattice: Lattice, footprints: NDArray[np.void], resources: Resources, options: Options
+    lattice: Lattice,
+    footprints: NDArray[np.void],
+    visibilities: int,
+    options: Options,
+    resources: Resources,
 ) -> Plan:
     """Layout and units depend on each other, so guess one, cut the other, and choose again."""
 
+    @cache
     def search(support: int) -> _Search:
         kind = with_support(lattice, support, options.accuracy)
         return _Search(kind, footprints, resources, options.subgrids)
@@ -91,7 +100,7 @@ def _plan_on(
     _, layout = min((search(support).best(units) for support in SUPPORTS), key=itemgetter(0))
     # Cutting a vast table takes too long to do twice.
     start = units if len(footprints) > _VAST else whole
-    return search(layout.support).plan(layout, start, _visibilities(footprints))
+    return search(layout.support).plan(layout, start, visibilities)
 
 
 class _Search:
