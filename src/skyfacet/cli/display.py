@@ -19,21 +19,25 @@ def aside(sentence: str) -> None:
 
 @contextmanager
 def progress_bar(title: str) -> Iterator[Callable[..., None]]:
-    """Gives `update(done, total, note="")`."""
+    """Gives `update(done, total, note="")`. The bar, and its thread, start at the first update."""
+    if not sys.stderr.isatty():
+        yield lambda *_: None
+        return
     from rich.console import Console
     from rich.progress import Progress, TextColumn
 
-    console = Console(stderr=True)
     columns = (*Progress.get_default_columns(), TextColumn("{task.fields[note]}", markup=False))
-    with Progress(
-        *columns, console=console, transient=True, disable=not console.is_terminal
-    ) as bar:
-        task = bar.add_task(title, total=None, note="")
+    bar = Progress(*columns, console=Console(stderr=True), transient=True)
+    task = bar.add_task(title, total=None, note="")
 
-        def update(done: float | None, total: float, note: str = "") -> None:
-            bar.update(task, completed=done, total=total, note=note)
+    def update(done: float | None, total: float, note: str = "") -> None:
+        bar.update(task, completed=done, total=total, note=note)
+        bar.start()
 
+    try:
         yield update
+    finally:
+        bar.stop()
 
 
 def print_json(answer: BaseModel | Sequence[BaseModel]) -> None:

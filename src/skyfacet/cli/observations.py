@@ -33,8 +33,10 @@ def ingest(
     processes: Processes = None,
 ) -> None:
     """Send a Measurement Set to the service. If this is interrupted, run it again to resume."""
+    from skyfacet.client.parallel import allow_forking
     from skyfacet.formats.ms import MeasurementSet
 
+    allow_forking()
     began = time.monotonic()
     source = MeasurementSet(path, column, int(field) if field and field.isdecimal() else field)
     with connect() as client, display.progress_bar("Ingesting") as update:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 import os
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, suppress
@@ -36,7 +35,7 @@ if TYPE_CHECKING:  # each sending process would pay for importing both
     from skyfacet.simulate import Simulation
 
 UPLOADS_PER_PROCESS = 4
-MOST_PROCESSES = 8
+MOST_PROCESSES = 16
 PROCESS_BYTES = 2**30
 VISIBILITIES_PER_PROCESS = 10**7
 """Fewer are sent sooner than a new process starts."""
@@ -70,7 +69,7 @@ class Source:
     def from_ms(cls, ms: MeasurementSet) -> Source:
         def batches(spread: Spread) -> Iterator[list[Batch]]:
             for block in ms.blocks():
-                yield [Batch(band.indices, band.read) for band in ms.stage(block, spread)]
+                yield [Batch(slab.indices, slab.read) for slab in ms.stage(block, spread)]
 
         return cls(ms.chunk_count, range(ms.chunk_count), batches, on_disk=True)
 
@@ -168,7 +167,7 @@ def _send_all(
             return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
 
         # Senders mostly wait, so they must leave processes to read what they will send next.
-        senders = math.ceil(processes / 2) if source.on_disk else 2 * processes
+        senders = processes if source.on_disk else 2 * processes
         yield from in_pool(pool, send, jobs(one_ahead(source.batches(spread))), senders)
 
 

@@ -13,12 +13,16 @@ from itertools import islice
 from multiprocessing.connection import Connection, wait
 from typing import TypeVar
 
+import psutil
+
 from skyfacet.errors import SkyfacetError
 
 A = TypeVar("A")
 R = TypeVar("R")
 Progress = Callable[[int, int], None]
 """Told how many pieces are done, and of how many."""
+
+_forking_allowed = threading.Event()
 
 
 def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
@@ -85,10 +89,12 @@ def in_pool(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: i
 @contextmanager
 def process_pool(width: int) -> Iterator[Executor]:
     """The processes end at once if the block fails, or if this process dies."""
-    context = multiprocessing.get_context("spawn")  # casacore and threads do not survive a fork
+    context = multiprocessing.get_context("fork" if _may_fork() else "spawn")
     far_end, lifeline = context.Pipe(duplex=False)
-    with far_end, lifeline, ProcessPoolExecutor(width, context, _hold_on, (far_end,)) as pool:
+    ends = far_end, lifeline
+    with far_end, lifeline, ProcessPoolExecutor(width, context, _hold_on, ends) as pool:
         try:
+            pool.submit(int)  # a pool forks at its first task, which must come before any thread
             yield pool
         except BaseException as error:
             lifeline.close()
@@ -100,11 +106,22 @@ def process_pool(width: int) -> Iterator[Executor]:
             raise
 
 
-def _hold_on(lifeline: Connection) -> None:
+def allow_forking() -> None:
+    """For a program that keeps no table open: a fork would share its files' positions."""
+    _forking_allowed.set()
+
+
+def _may_fork() -> bool:
+    """A fork need not import everything again, but it would inherit other threads' locks."""
+    return _forking_allowed.is_set() and psutil.Process().num_threads() == 1
+
+
+def _hold_on(far_end: Connection, lifeline: Connection) -> None:
     def exit_when_cut() -> None:
-        wait([lifeline])
+        wait([far_end])
         os._exit(1)
 
+    lifeline.close()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_when_cut, daemon=True).start()
 

@@ -2,8 +2,10 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -11,22 +13,27 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.chunks import channel_blocks, rows_per_chunk
-from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats.ms.description import read_pointing
+from skyfacet.chunks import channel_blocks, partition_rows, rows_per_chunk
+from skyfacet.errors import BadInputError, ConflictError, SkyfacetError
+from skyfacet.formats.ms.description import Window, read_pointing
 from skyfacet.formats.ms.selection import Selection
-from skyfacet.formats.ms.staging import Band, ScratchFile, set_down, sort_rows
+from skyfacet.formats.ms.staging import HEAD, ScratchFile, Slab, Stretch, set_down
 from skyfacet.formats.ms.stokes import read_stokes_i
-from skyfacet.formats.ms.tables import Rows, Table, file_stamps, open_main, segments, select, split
+from skyfacet.formats.ms.tables import (
+    Rows,
+    Table,
+    file_stamps,
+    open_main,
+    read_rows,
+    segments,
+    split,
+)
 
 BLOCK_SAMPLES = 2**28
 """What is in scratch files at once, at 8 bytes each, or 12 if weights vary along a row."""
 
-BAND_SAMPLES = 2**25
-"""What one process holds while it sorts, at as many bytes."""
-
-PART_SAMPLES = 2**22
-"""What one process reads at a time."""
+PART_SAMPLES = 2**21
+"""What one process reads at a time, and about what it sends at a time."""
 
 _BLOCK_ROWS = 2**20
 _FEWEST_ROWS = 2**16  # sorting fewer together costs each pass more than it saves the ingest
@@ -36,6 +43,9 @@ Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 
 Bands = tuple[slice, ...]
 """Adjacent runs of channels. A chunk has one."""
+
+_Part = tuple[NDArray[np.void], ScratchFile]
+"""The heads of rows that one process reads at a time, and where it sets them down."""
 
 
 @dataclass(frozen=True)
@@ -48,7 +58,7 @@ class Block:
     span: range  # of the table's rows; those of other windows and fields are passed over
     bands: Bands
     chunk_rows: int
-    sorting: str  # a checksum of each chunk's rows and uvw
+    sorting: str  # a checksum of the rows, their uvw and their groups
 
 
 class MeasurementSet:
@@ -73,9 +83,7 @@ class MeasurementSet:
                 start = min(start, main.getcell("TIME", group[0]))
                 for values in selection.probe(main, description, group):
                     digest.update(values.data)
-                rows, uvw = _located(main, group)
-                if len(rows):
-                    self._add_blocks(description, rows, uvw, runs)
+                self._add_blocks(main, description, group, runs)
             if not usable:
                 raise BadInputError(
                     f"Every sample of {column} in {self.path} is flagged, not finite, without "
@@ -97,42 +105,20 @@ class MeasurementSet:
     def blocks(self) -> list[Block]:
         return list(self._blocks)
 
-    def stage(self, block: Block, spread: Spread = map) -> list[Band]:
-        """Read the block into scratch files. Its bands give the same chunks on every call."""
-        spans = split(block.span, math.ceil(block.visibilities / PART_SAMPLES))
-        parts = [(span, ScratchFile()) for span in spans]
-        offsets = spread(partial(self._stage_part, block), parts)
-        filled = [(scratch, at) for (_, scratch), at in zip(parts, offsets, strict=True) if at]
-        frequencies = self._selection.windows[block.description].frequencies
-        indices = split(block.indices, len(block.bands))
-        return [
-            Band(
-                indices[number],
-                frequencies[band],
-                band.start,
-                block.chunk_rows,
-                block.sorting,
-                [(scratch, at[number]) for scratch, at in filled],
-            )
-            for number, band in enumerate(block.bands)
-        ]
-
-    def _stage_part(self, block: Block, part: tuple[range, ScratchFile]) -> list[int]:
-        selection, (span, scratch) = self._selection, part
-        window, first = selection.windows[block.description], block.bands[0].start
-        with open_main(self.path) as main:
-            if file_stamps(main) != self._stamps:
-                raise ConflictError(
-                    f"{self.path} was written to while it was being read: run the command again, "
-                    "which resumes only if what was sent is unchanged."
-                )
-            rows, uvw = _located(main, selection.rows(main, span, block.description))
-            if not len(rows):
-                return []
-            channels = slice(first, block.bands[-1].stop)
-            visibilities, weights = read_stokes_i(main, selection.column, window, rows, channels)
-        bands = [slice(band.start - first, band.stop - first) for band in block.bands]
-        return set_down(scratch, rows, uvw, [(visibilities[:, b], weights[:, b]) for b in bands])
+    def stage(self, block: Block, spread: Spread = map) -> list[Slab]:
+        """Read the block into scratch files. Its slabs give the same chunks on every call."""
+        selection = self._selection
+        with _unchanged(self.path, self._stamps) as main:
+            rows = selection.rows(main, block.span, block.description)
+            heads = _grouped(main, rows, block.chunk_rows)
+        if _checksum(heads) != block.sorting:
+            raise SkyfacetError("The Measurement Set changed while it was being read: start again.")
+        window = selection.windows[block.description]
+        count = min(len(heads), math.ceil(block.visibilities / PART_SAMPLES))
+        parts = [(part, ScratchFile()) for part in np.array_split(heads, count)]
+        channels = slice(block.bands[0].start, block.bands[-1].stop)
+        read = partial(_stage_part, self.path, self._stamps, selection.column, window, channels)
+        return _slabs(block, window, parts, list(spread(read, parts)))
 
     def _groups(self, main: Table) -> Iterator[tuple[int, Rows, list[Bands]]]:
         """Rows of one data description that are sorted together, and their blocks' channels."""
@@ -140,22 +126,22 @@ class MeasurementSet:
         for description, window in selection.windows.items():
             runs = _runs_of_bands(window.frequencies)
             longest = max(run[-1].stop - run[0].start for run in runs)
-            limits = _BLOCK_ROWS, BLOCK_SAMPLES // longest, BAND_SAMPLES // _widest_band(runs)
-            most_rows = max(1, min(limits))
+            most_rows = max(1, min(_BLOCK_ROWS, BLOCK_SAMPLES // longest))
             for segment in segments(main):
                 if len(rows := selection.rows(main, segment, description)):
                     for group in np.array_split(rows, math.ceil(len(rows) / most_rows)):
                         yield description, group, runs
 
-    def _add_blocks(
-        self, description: int, rows: Rows, uvw: NDArray[np.float64], runs: list[Bands]
-    ) -> None:
+    def _add_blocks(self, main: Table, description: int, rows: Rows, runs: list[Bands]) -> None:
         chunk_rows = rows_per_chunk(_widest_band(runs), self._selection.samples)
-        groups, sorting = sort_rows(rows, uvw, chunk_rows)
+        heads = _grouped(main, rows, chunk_rows)
+        if not len(heads):
+            return
+        groups, sorting = int(heads["group"].max()) + 1, _checksum(heads)
         span = range(rows[0], rows[-1] + 1)
         for run in runs:
-            indices = range(self.chunk_count, self.chunk_count + len(groups) * len(run))
-            samples = len(rows) * (run[-1].stop - run[0].start)
+            indices = range(self.chunk_count, self.chunk_count + groups * len(run))
+            samples = len(heads) * (run[-1].stop - run[0].start)
             self._blocks.append(
                 Block(indices, samples, description, span, run, chunk_rows, sorting)
             )
@@ -172,8 +158,66 @@ def _widest_band(runs: list[Bands]) -> int:
     return max(band.stop - band.start for run in runs for band in run)
 
 
-def _located(main: Table, rows: Rows) -> tuple[Rows, NDArray[np.float64]]:
-    """The rows that have a finite uvw, and that uvw. The others are on no grid."""
-    uvw = select(main, rows).getcol("UVW") if len(rows) else np.empty((0, 3))
-    finite = np.isfinite(uvw).all(axis=1)
-    return rows[finite], uvw[finite]
+def _grouped(main: Table, rows: Rows, chunk_rows: int) -> NDArray[np.void]:
+    """The heads of the rows that have a finite uvw. The others are on no grid."""
+    uvw = read_rows(main, "UVW", rows)
+    if not np.isfinite(uvw).all():
+        finite = np.isfinite(uvw).all(axis=1)
+        rows, uvw = rows[finite], uvw[finite]
+    heads = np.empty(len(rows), HEAD)
+    heads["row"], heads["uvw"] = rows, uvw
+    for group, members in enumerate(partition_rows(uvw, chunk_rows) if len(rows) else ()):
+        heads["group"][members] = group
+    return heads
+
+
+def _checksum(heads: NDArray[np.void]) -> str:
+    return xxhash.xxh3_64_hexdigest(heads.data)
+
+
+@contextmanager
+def _unchanged(path: Path, stamps: list[tuple[int, int]]) -> Iterator[Table]:
+    with open_main(path) as main:
+        if file_stamps(main) != stamps:
+            raise ConflictError(
+                f"{path} was written to while it was being read: run the command again, "
+                "which resumes only if what was sent is unchanged."
+            )
+        yield main
+
+
+def _stage_part(
+    path: Path,
+    stamps: list[tuple[int, int]],
+    column: str,
+    window: Window,
+    channels: slice,
+    part: _Part,
+) -> int:
+    heads, scratch = part
+    with _unchanged(path, stamps) as main:
+        samples = read_stokes_i(main, column, window, heads["row"].copy(), channels)
+    return set_down(scratch, heads, *samples)
+
+
+def _slabs(
+    block: Block, window: Window, parts: list[_Part], weight_columns: list[int]
+) -> list[Slab]:
+    """Share out the block's groups in runs of about a part's size."""
+    bands = len(block.bands)
+    groups = len(block.indices) // bands
+    counts = [np.bincount(heads["group"] + 1, minlength=groups + 1) for heads, _ in parts]
+    starts = np.cumsum(counts, axis=1)  # [part, group]: how many rows come before the group
+    before = starts.sum(axis=0)
+    _, firsts = np.unique(before[:-1] * len(parts) // before[-1], return_index=True)
+    slabs = []
+    for first, stop in pairwise([*firsts.tolist(), groups]):
+        spans = zip(parts, weight_columns, starts[:, [first, stop]].tolist(), strict=True)
+        stretches = [
+            Stretch(scratch, len(heads), columns, start, end - start)
+            for (heads, scratch), columns, (start, end) in spans
+            if end > start
+        ]
+        indices = block.indices[first * bands : stop * bands]
+        slabs.append(Slab(indices, range(first, stop), block.bands, window.frequencies, stretches))
+    return slabs

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.description import Window, choose_field, read_window
 from skyfacet.formats.ms.stokes import excluded_rows, read_stokes_i
-from skyfacet.formats.ms.tables import Rows, Table, filled, read_column, segments, select
+from skyfacet.formats.ms.tables import Rows, Table, filled, read_column, read_rows, segments, select
 
 PROBE_SAMPLES = 2**19
 """How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
@@ -63,7 +63,7 @@ class Selection:
                     f"{name} in {main.name()} is empty, or does not have its window's "
                     f"{shape[0]} channels and {shape[1]} correlations: fill or repair it."
                 )
-        lost = rows[~np.isfinite(select(main, rows).getcol("UVW")).all(axis=1)]
+        lost = rows[~np.isfinite(read_rows(main, "UVW", rows)).all(axis=1)]
         if self.any_weight(main, description, lost):
             raise BadInputError(
                 f"{main.name()} has unflagged rows whose UVW is not finite, at or after row "
@@ -74,7 +74,7 @@ class Selection:
         """Whether any of these rows has a usable sample; it stops at the first that it finds."""
         if not len(rows):
             return False
-        rows = rows[~excluded_rows(select(main, rows))]
+        rows = rows[~excluded_rows(main, rows)]
         window = self.windows[description]
         step = max(1, _SEARCH_SAMPLES // len(window.frequencies))
         return any(
@@ -94,7 +94,7 @@ class Selection:
         probed = np.zeros(len(rows), bool)
         probed[starts[:, None] + np.arange(length)] = True
         yield window.frequencies
-        yield excluded_rows(select(main, rows))
+        yield excluded_rows(main, rows)
         yield from read_stokes_i(main, self.column, window, rows[probed], slice(None))
 
 

@@ -1,7 +1,8 @@
-"""Scratch files between the processes that read rows and those that send bands.
+"""Scratch files between the processes that read rows and those that send chunks.
 
-A Measurement Set is quick to read only in whole rows, and chunks are compact only if one band of
-very many rows is sorted at once. So rows are read once, reduced, and set down band by band.
+A Measurement Set is quick to read only in order, and chunks are compact only if very many rows are
+sorted at once. So rows are first put in groups by their uvw. Each run of rows is then read once,
+reduced, and set down group by group, so that neighbouring groups are one stretch of each file.
 """
 
 import os
@@ -10,17 +11,20 @@ import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import product
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling, partition_rows
+from skyfacet.chunks import Chunk, Sampling
 from skyfacet.errors import SkyfacetError
-from skyfacet.formats.ms.tables import Rows
+
+HEAD = np.dtype([("row", np.int64), ("uvw", np.float64, 3), ("group", np.int64)])
+"""What is known of a row before its samples are read."""
+
+_PIECE_SAMPLES = 2**17  # stays in the cache between being gathered and being written
 
 
 class ScratchFile:
@@ -32,14 +36,14 @@ class ScratchFile:
     def __init__(self) -> None:
         file = tempfile.TemporaryFile()  # noqa: SIM115 (closed with this object)
         weakref.finalize(self, file.close)
-        self._path = Path(f"/proc/{os.getpid()}/fd/{file.fileno()}")
-        self._status = os.fstat(file.fileno())
+        self._path = f"/proc/{os.getpid()}/fd/{file.fileno()}"
+        self._identity = _identity(file)
 
     @contextmanager
     def open(self) -> Iterator[BinaryIO]:
         try:
-            with self._path.open("r+b", buffering=0) as file:
-                if not os.path.samestat(os.fstat(file.fileno()), self._status):
+            with Path(self._path).open("r+b") as file:
+                if _identity(file) != self._identity:
                     raise FileNotFoundError("its owner has closed it")
                 yield file
         except OSError as error:
@@ -49,76 +53,90 @@ class ScratchFile:
             ) from error
 
 
+def _identity(file: BinaryIO) -> tuple[int, int]:
+    status = os.fstat(file.fileno())
+    return status.st_dev, status.st_ino
+
+
 def set_down(
     scratch: ScratchFile,
-    rows: Rows,
-    uvw: NDArray[np.float64],
-    bands: Sequence[tuple[NDArray[np.complex64], NDArray[np.float32]]],
-) -> list[int]:
-    """Write some rows with each band's visibilities and weights. Returns where each band begins."""
-    offsets = []
+    heads: NDArray[np.void],
+    visibilities: NDArray[np.complex64],
+    weights: NDArray[np.float32],
+) -> int:
+    """Write these rows in the order of their groups. Returns how many weights a row has."""
+    weights = _narrow(weights)
+    order = np.argsort(heads["group"], kind="stable")
+    step = max(1, _PIECE_SAMPLES // visibilities.shape[1])
     with scratch.open() as file:
-        np.save(file, rows)
-        np.save(file, uvw)
-        for visibilities, weights in bands:
-            offsets.append(file.tell())
-            np.save(file, np.ascontiguousarray(visibilities))
-            np.save(file, np.ascontiguousarray(_narrow(weights)))
-    return offsets
+        for column in (heads, visibilities, weights):
+            for start in range(0, len(order), step):
+                file.write(column.take(order[start : start + step], axis=0).data)
+    return weights.shape[1]
+
+
+class Stretch(NamedTuple):
+    """Some of the rows that were set down in one file."""
+
+    scratch: ScratchFile
+    file_rows: int
+    weight_columns: int
+    start: int
+    count: int
+
+    def read_into(self, *columns: NDArray) -> None:
+        """Heads, visibilities and weights."""
+        offset = 0
+        with self.scratch.open() as file:
+            for column in columns:
+                row_bytes = column.nbytes // self.count
+                file.seek(offset + self.start * row_bytes)
+                if file.readinto(column.data) != column.nbytes:  # type: ignore[attr-defined]
+                    raise OSError("a file is cut short")
+                offset += self.file_rows * row_bytes
 
 
 @dataclass(frozen=True)
-class Band:
-    """One band of a block, waiting in scratch files. Any process on this machine may read it."""
+class Slab:
+    """Neighbouring groups, waiting in scratch files. Any process on this machine may read them."""
 
-    indices: range  # of its chunks
-    frequencies: NDArray[np.float64]
-    first_channel: int
-    chunk_rows: int
-    sorting: str
-    parts: Sequence[tuple[ScratchFile, int]]  # in row order, with the band's offset in each
+    indices: range  # of its chunks: one for each group and band
+    groups: range
+    bands: Sequence[slice]  # adjacent, within the spectral window
+    frequencies: NDArray[np.float64]  # of the whole window
+    stretches: Sequence[Stretch]  # in row order, and none empty
 
     def read(self) -> Iterator[tuple[int, Chunk]]:
-        rows, uvw = map(np.concatenate, zip(*self._pairs(heads=True), strict=True))
-        groups, sorting = sort_rows(rows, uvw, self.chunk_rows)
-        if sorting != self.sorting:
-            raise SkyfacetError("The Measurement Set changed while it was being read: start again.")
-        order = np.concatenate(groups)
-        visibilities, weights = self._samples(places=np.argsort(order))
-        edges = np.cumsum([0, *map(len, groups)])
-        for index, group, (start, stop) in zip(self.indices, groups, pairwise(edges), strict=True):
-            sampling = Sampling(uvw[group], self.frequencies, rows[group], self.first_channel)
-            yield index, Chunk(sampling, visibilities[start:stop], _narrow(weights[start:stop]))
+        heads, visibilities, weights = self._load()
+        first = self.bands[0].start
+        members = [np.flatnonzero(heads["group"] == group) for group in self.groups]
+        for index, (rows, band) in zip(self.indices, product(members, self.bands), strict=True):
+            uvw, numbers = heads["uvw"][rows], heads["row"][rows]
+            sampling = Sampling(uvw, self.frequencies[band], numbers, band.start)
+            channels = slice(band.start - first, band.stop - first)
+            own = weights[rows, channels] if weights.shape[1] > 1 else weights[rows]
+            yield index, Chunk(sampling, visibilities[rows, channels], _narrow(own))
 
-    def _samples(self, places: Rows) -> tuple[NDArray[np.complex64], NDArray[np.float32]]:
-        """Visibilities and weights, with each row in its place."""
-        visibilities = np.empty((len(places), len(self.frequencies)), np.complex64)
-        weights = np.zeros((len(places), 1), np.float32)
-        for part, part_weights in self._pairs(heads=False):
-            here, places = np.split(places, [len(part)])
-            if part_weights.shape[1] > weights.shape[1]:
-                weights = weights.repeat(part_weights.shape[1], axis=1)
-            visibilities[here], weights[here] = part, part_weights
-        return visibilities, weights
-
-    def _pairs(self, heads: bool) -> Iterator[tuple[NDArray, NDArray]]:
-        """Each part's rows and uvw, or else its visibilities and weights."""
-        for scratch, offset in self.parts:
-            with scratch.open() as file:
-                file.seek(0 if heads else offset)
-                yield np.load(file), np.load(file)
-
-
-def sort_rows(rows: Rows, uvw: NDArray[np.float64], chunk_rows: int) -> tuple[list[Rows], str]:
-    """Each chunk's places among the rows, and a checksum: processors may break ties differently."""
-    groups = list(partition_rows(uvw, chunk_rows))
-    digest = xxhash.xxh3_64()
-    for values in (rows, uvw, *groups):
-        digest.update(values.data)
-    return groups, digest.hexdigest()
+    def _load(self) -> tuple[NDArray[np.void], NDArray[np.complex64], NDArray[np.float32]]:
+        rows = sum(stretch.count for stretch in self.stretches)
+        columns = max(stretch.weight_columns for stretch in self.stretches)
+        heads = np.empty(rows, HEAD)
+        visibilities = np.empty((rows, self.bands[-1].stop - self.bands[0].start), np.complex64)
+        weights = np.empty((rows, columns), np.float32)
+        start = 0
+        for stretch in self.stretches:
+            here = slice(start, start := start + stretch.count)
+            if stretch.weight_columns == columns:
+                stretch.read_into(heads[here], visibilities[here], weights[here])
+            else:
+                narrow = np.empty((stretch.count, 1), np.float32)
+                stretch.read_into(heads[here], visibilities[here], narrow)
+                weights[here] = narrow
+        return heads, visibilities, weights
 
 
 def _narrow(weights: NDArray[np.float32]) -> NDArray[np.float32]:
-    """[row, 1] if that loses nothing."""
+    """[row, 1] if that loses nothing. A few rows are usually enough to tell that it would."""
     first = weights[:, :1]
-    return first if (weights == first).all() else weights
+    alike = (weights[::16] == first[::16]).all() and (weights == first).all()
+    return np.ascontiguousarray(first) if alike else weights

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from skyfacet.formats.ms.description import Window
-from skyfacet.formats.ms.tables import Rows, Table, filled, select
+from skyfacet.formats.ms.tables import Rows, Table, filled, read_rows, select
 
 _PIECE_SAMPLES = 2**16
 
@@ -18,7 +18,7 @@ def read_stokes_i(
     shape = len(rows), len(window.frequencies[channels])
     visibilities, weights = np.empty(shape, np.complex64), np.empty(shape, np.float32)
     view = select(main, rows)
-    excluded = excluded_rows(view)
+    excluded = excluded_rows(main, rows)
     has_spectrum = filled(view, "WEIGHT_SPECTRUM")
     cells = _Cells(view, window, channels)
     first, second = window.hands
@@ -47,9 +47,10 @@ def read_stokes_i(
     return visibilities, weights
 
 
-def excluded_rows(view: Table) -> NDArray[np.bool_]:
+def excluded_rows(main: Table, rows: Rows) -> NDArray[np.bool_]:
     """Flagged rows and autocorrelations."""
-    return view.getcol("FLAG_ROW") | (view.getcol("ANTENNA1") == view.getcol("ANTENNA2"))
+    first, second = read_rows(main, "ANTENNA1", rows), read_rows(main, "ANTENNA2", rows)
+    return read_rows(main, "FLAG_ROW", rows) | (first == second)
 
 
 def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:

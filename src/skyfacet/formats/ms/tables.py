@@ -91,6 +91,13 @@ def read_column(table: Table, name: str, rows: range) -> NDArray:
     return table.getcol(name, rows.start, len(rows))
 
 
+def read_rows(table: Table, name: str, rows: Rows) -> NDArray:
+    """A small column's cells in ascending rows. Making a view takes longer than reading a run."""
+    if rows[-1] - rows[0] + 1 == len(rows):
+        return table.getcol(name, int(rows[0]), len(rows))
+    return select(table, rows).getcol(name)
+
+
 def filled(view: Table, column: str) -> NDArray[np.bool_]:
     """Which rows have a value in an optional array column; it may exist and yet be empty."""
     if column not in view.colnames():
