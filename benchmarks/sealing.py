@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks import setting
-from skyfacet.cluster import allocator
+from skyfacet import allocator
 from skyfacet.simulate import Simulation
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.catalog import MOST_KEYS, Catalog

@@ -4,7 +4,7 @@ import argparse
 import resource
 import time
 
-from skyfacet.cluster.allocator import peak_memory, reset_peak_memory, return_memory
+from skyfacet.allocator import peak_memory, reset_peak_memory, return_memory
 from skyfacet.planning import Resources, make_plan
 from skyfacet.simulate import Simulation
 

@@ -54,7 +54,7 @@ def test_a_major_cycle(tmp_path):
 
         report = shell.run(f"{SIMULATE} --name sim --ms obs.ms --model sky.fits")
         assert all(words in report for words in ("density ratio", "w depth", IMAGE))
-        shell.run("ingest obs.ms --name obs")
+        shell.run("ingest obs.ms --name obs --processes 2")
         assert json.loads(shell.run(f"plan obs {IMAGE} --facets 4 --json"))["facets"] == 4
 
         shell.run(f"invert obs {IMAGE} --facets 4 --checkpoint-seconds 1 -o dirty.fits")

@@ -49,7 +49,8 @@ def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
             main.putcell("DATA", 20, -main.getcell("DATA", 20))
 
     monkeypatch.setattr(selection, "PROBE_SAMPLES", 1)
-    monkeypatch.setattr(reading, "BAND_SAMPLES", 240)
+    monkeypatch.setattr(reading, "BLOCK_SAMPLES", 240)
+    monkeypatch.setattr(reading, "_FEWEST_ROWS", 1)
     path = build(tmp_path / "a.ms", blemished=False)
     with pytest.raises(KeyboardInterrupt):
         service.client.ingest(path, "obs", progress=interrupt)

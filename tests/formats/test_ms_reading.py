@@ -50,7 +50,6 @@ def samples_of(source):
 def test_chunks_hold_each_sample_once(tmp_path, monkeypatch, setups, manager, small_blocks):
     if small_blocks:
         monkeypatch.setattr(reading, "BLOCK_SAMPLES", 2000)
-        monkeypatch.setattr(reading, "BAND_SAMPLES", 700)
         monkeypatch.setattr(reading, "PART_SAMPLES", 100)
         monkeypatch.setattr(reading, "_FEWEST_ROWS", 20)
         monkeypatch.setattr(stokes, "_PIECE_SAMPLES", 100)

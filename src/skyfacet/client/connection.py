@@ -94,7 +94,7 @@ class Connection:
                     url + path,
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
                     json=json,
-                    content=_pieces(parts) if parts else None,
+                    content=_pieces(parts) if parts else None,  # type: ignore[arg-type]
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                 )
                 return _checked(response, trusted=url in address.urls)
@@ -150,11 +150,11 @@ def _worth_retrying(state: tenacity.RetryCallState) -> bool:
     return isinstance(error, UnavailableError)
 
 
-def _pieces(parts: list[memoryview]) -> Iterator[bytes]:
-    """The HTTP library copies what is left of a piece after each partial write."""
+def _pieces(parts: list[memoryview]) -> Iterator[memoryview]:
+    """The HTTP library copies each piece, and what is left of it after each partial write."""
     for part in parts:
         for start in range(0, len(part), _PIECE):
-            yield bytes(part[start : start + _PIECE])
+            yield part[start : start + _PIECE]
 
 
 def _checked(response: httpx.Response, trusted: bool) -> httpx.Response:

@@ -15,6 +15,7 @@ from typing import TypeVar
 
 import psutil
 
+from skyfacet import allocator
 from skyfacet.errors import SkyfacetError
 
 A = TypeVar("A")
@@ -122,7 +123,9 @@ def _hold_on(far_end: Connection, lifeline: Connection) -> None:
         os._exit(1)
 
     lifeline.close()
+    allocator.reuse_buffers()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a fork inherits the handler
     threading.Thread(target=exit_when_cut, daemon=True).start()
 
 

@@ -10,7 +10,7 @@ from typing import ClassVar, Generic, TypeVar
 import ray
 from threadpoolctl import threadpool_limits
 
-from skyfacet.cluster import allocator
+from skyfacet import allocator
 from skyfacet.cluster.messages import GoneError, Job
 from skyfacet.cluster.peers import forget_peers
 from skyfacet.storage.backends import open_store

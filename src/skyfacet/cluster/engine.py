@@ -20,7 +20,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from skyfacet.cluster.allocator import ONE_ARENA
+from skyfacet.allocator import ONE_ARENA
 from skyfacet.cluster.machine import LOOPBACK
 from skyfacet.cluster.processes import ONE_BLAS_THREAD, python_module
 from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, engine_token

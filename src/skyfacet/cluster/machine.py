@@ -18,6 +18,7 @@ _MIB = 2**20
 _CGROUPS = Path("/sys/fs/cgroup")
 _USABLE_SHARE = 0.8  # the rest is slack, for the system and its page cache
 _NODE_BYTES = 600 * _MIB  # supervisor, API and raylet, and the head and coordinator if it leads
+_MOST_API_PROCESSES = 4  # more would each have too little of the budget for uploads
 _GRIDDERS_SHARE = 0.4
 _SMALLEST_CAP = 640 * _MIB
 _USEFUL_GRIDDER_CAP = 1024 * _MIB  # with much less, wide fields of 4,096 pixels are refused
@@ -57,6 +58,11 @@ def affordable_cores(
     """How many of a node's cores can have a gridder, without the caps adding up to too much."""
     room = _budget(memory) - (facet or _SMALLEST_CAP)
     return max(min(cores, int(room // (gridder or _SMALLEST_CAP))), 1)
+
+
+def api_processes(cores: int) -> int:
+    """Enough for an ingest to use the node's cores, of which its senders may want half."""
+    return min(max(cores // 2, 1), _MOST_API_PROCESSES)
 
 
 def own_address(host: str | None, catalog: str) -> str:

@@ -1,6 +1,6 @@
 """One node: a light process from which all the node's other processes descend.
 
-supervisor -+- API
+supervisor -+- API - its forks
             +- raylet - gridders and the facet worker
             +- Ray head        (on the leader; a new one for each epoch)
             +- coordinator     (on the leader; a new one for each version of `leader`)
@@ -19,6 +19,7 @@ from threading import Event
 
 from skyfacet.cluster import engine
 from skyfacet.cluster.logs import log_to_stderr, trim_logs
+from skyfacet.cluster.machine import api_processes
 from skyfacet.cluster.membership import Condition, Membership, Term
 from skyfacet.cluster.memory_caps import MemoryCaps
 from skyfacet.cluster.processes import (
@@ -93,7 +94,8 @@ class Supervisor:
     def _api_launch(self) -> Launch | None:
         if self._settings.api_port is None:
             return None
-        return Launch(self._command("skyfacet.service", port=self._settings.api_port))
+        port, processes = self._settings.api_port, api_processes(self._settings.cores)
+        return Launch(self._command("skyfacet.service", port=port, processes=processes))
 
     def _raylet_launch(self, term: Term) -> Launch:
         leader = term.leader

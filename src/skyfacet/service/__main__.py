@@ -1,11 +1,15 @@
-"""One API process, as a node's supervisor starts it. The token comes from SKYFACET_TOKEN."""
+"""A node's API, as its supervisor starts it. The token comes from SKYFACET_TOKEN."""
 
 import argparse
 import logging
 import os
 
+from fastapi import FastAPI
+
+from skyfacet import allocator
 from skyfacet.service.app import create_app
-from skyfacet.service.server import make_server
+from skyfacet.service.limits import Limits
+from skyfacet.service.server import serve_in_processes
 from skyfacet.storage.backends import open_catalog, open_store
 
 
@@ -15,14 +19,21 @@ def main() -> None:
     parser.add_argument("--store", required=True)
     parser.add_argument("--host", default="127.0.0.1")
     parser.add_argument("--port", type=int, required=True)
+    parser.add_argument("--processes", type=int, default=1)
     arguments = parser.parse_args()
     token = os.environ.get("SKYFACET_TOKEN")
     if not token:
         parser.error("set SKYFACET_TOKEN to the token that clients must show")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    store = open_store(arguments.store, create=False)
-    app = create_app(open_catalog(arguments.catalog), store, token)
-    make_server(app, arguments.host, arguments.port).run()
+    allocator.reuse_buffers()
+
+    def make_app() -> FastAPI:
+        store, limits = open_store(arguments.store, create=False), Limits()
+        return create_app(
+            open_catalog(arguments.catalog), store, token, limits.shared_by(arguments.processes)
+        )
+
+    serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 import anyio
@@ -25,6 +25,16 @@ class Limits:
     wait_seconds: float = 1.0  # for room, before a refusal
     stall_seconds: float = 15.0  # that a peer may take, on top of what `slowest_rate` allows
     slowest_rate: float = 0.25 * MIB  # bytes/s
+
+    def shared_by(self, processes: int) -> "Limits":
+        """Each one's limits, if several processes together are to keep to these."""
+        return replace(
+            self,
+            upload_bytes=self.upload_bytes // processes,
+            download_bytes=self.download_bytes // processes,
+            plans=math.ceil(self.plans / processes),
+            verifications=math.ceil(self.verifications / processes),
+        )
 
     def seconds_for(self, transferred: int) -> float:
         """How long a transfer may have lasted by the time that it has moved so many bytes."""

@@ -1,9 +1,12 @@
-"""Serving the application, as a process's whole work or on a thread beside other work."""
+"""Serving the application, as the whole work of some processes or on a thread beside other work."""
 
+import multiprocessing
+import os
 import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from multiprocessing.connection import wait
 
 import uvicorn
 from fastapi import FastAPI
@@ -12,12 +15,10 @@ MOST_CONNECTIONS = 2000
 """Each may buffer some hundred kilobytes before any budget has seen it."""
 
 
-def make_server(app: FastAPI, host: str = "127.0.0.1", port: int = 0) -> uvicorn.Server:
+def _make_server(app: FastAPI) -> uvicorn.Server:
     return uvicorn.Server(
         uvicorn.Config(
             app,
-            host,
-            port,
             ws="none",
             lifespan="off",
             log_config=None,
@@ -29,12 +30,45 @@ def make_server(app: FastAPI, host: str = "127.0.0.1", port: int = 0) -> uvicorn
     )
 
 
+def _listen(host: str, port: int) -> socket.socket:
+    listener = socket.create_server((host, port))
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return listener
+
+
+def serve_in_processes(make_app: Callable[[], FastAPI], host: str, port: int, count: int) -> None:
+    """Serve from this process and from forks of it, since one GIL cannot take in enough bytes.
+
+    They accept from one socket, so one that hangs takes no new connection. If any ends, all do,
+    and whoever started them has only one process to watch.
+    """
+
+    def serve(others: list[int]) -> None:
+        def end_with_any() -> None:
+            wait(others)
+            os._exit(1)
+
+        threading.Thread(target=end_with_any, daemon=True).start()
+        _make_server(make_app()).run([listener])
+
+    def serve_in_fork() -> None:
+        parent = multiprocessing.parent_process()
+        assert parent is not None
+        serve([parent.sentinel])
+
+    context = multiprocessing.get_context("fork")
+    with _listen(host, port) as listener:
+        forks = [context.Process(target=serve_in_fork, daemon=True) for _ in range(count - 1)]
+        for fork in forks:
+            fork.start()
+        serve([fork.sentinel for fork in forks])
+
+
 @contextmanager
 def serving(app: FastAPI) -> Iterator[str]:
     """Serve on a free loopback port while the block lasts, and give the URL."""
-    server = make_server(app)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    server = _make_server(app)
+    with _listen("127.0.0.1", 0) as listener:
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         thread = threading.Thread(target=server.run, args=([listener],), daemon=True)
         thread.start()

@@ -4,7 +4,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Collection
 
-from skyfacet.cluster import allocator
+from skyfacet import allocator
 from skyfacet.cluster.decisions.schedule import STORE_PAUSE, Schedule
 from skyfacet.cluster.messages import Worker
 from skyfacet.storage.records import Live

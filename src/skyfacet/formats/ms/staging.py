@@ -82,14 +82,14 @@ class Stretch(NamedTuple):
     file_rows: int
     weight_columns: int
     start: int
-    count: int
+    rows: int
 
     def read_into(self, *columns: NDArray) -> None:
         """Heads, visibilities and weights."""
         offset = 0
         with self.scratch.open() as file:
             for column in columns:
-                row_bytes = column.nbytes // self.count
+                row_bytes = column.nbytes // self.rows
                 file.seek(offset + self.start * row_bytes)
                 if file.readinto(column.data) != column.nbytes:  # type: ignore[attr-defined]
                     raise OSError("a file is cut short")
@@ -118,18 +118,18 @@ class Slab:
             yield index, Chunk(sampling, visibilities[rows, channels], _narrow(own))
 
     def _load(self) -> tuple[NDArray[np.void], NDArray[np.complex64], NDArray[np.float32]]:
-        rows = sum(stretch.count for stretch in self.stretches)
+        rows = sum(stretch.rows for stretch in self.stretches)
         columns = max(stretch.weight_columns for stretch in self.stretches)
         heads = np.empty(rows, HEAD)
         visibilities = np.empty((rows, self.bands[-1].stop - self.bands[0].start), np.complex64)
         weights = np.empty((rows, columns), np.float32)
         start = 0
         for stretch in self.stretches:
-            here = slice(start, start := start + stretch.count)
+            here = slice(start, start := start + stretch.rows)
             if stretch.weight_columns == columns:
                 stretch.read_into(heads[here], visibilities[here], weights[here])
             else:
-                narrow = np.empty((stretch.count, 1), np.float32)
+                narrow = np.empty((stretch.rows, 1), np.float32)
                 stretch.read_into(heads[here], visibilities[here], narrow)
                 weights[here] = narrow
         return heads, visibilities, weights

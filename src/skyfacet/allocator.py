@@ -1,4 +1,4 @@
-"""The memory of a long-lived worker process on Linux with glibc."""
+"""The memory of a process that handles many chunks, on Linux with glibc."""
 
 import ctypes
 from contextlib import suppress

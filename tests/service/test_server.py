@@ -1,0 +1,66 @@
+"""An API of several processes."""
+
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from skyfacet.client import Client
+from skyfacet.cluster.processes import python_module
+from skyfacet.cluster.settings import reserve_port
+from skyfacet.storage.backends import open_store
+from tests.support.clusters import signal_all, tree, wait_for
+from tests.support.service import SMALL, TOKEN
+
+
+@pytest.fixture
+def api(tmp_path):
+    """Its URL, and its three processes with the parent first."""
+    open_store(tmp_path / "store")
+    with reserve_port("127.0.0.1") as holder:
+        port = holder.getsockname()[1]
+        places = f"--catalog=sqlite://{tmp_path}/catalog", f"--store={tmp_path}/store"
+        command = python_module("skyfacet.service", *places, f"--port={port}", "--processes=3")
+        with subprocess.Popen(command, env=os.environ | {"SKYFACET_TOKEN": TOKEN}) as parent:
+            processes = [psutil.Process(parent.pid)]
+            try:
+                wait_for(lambda: len(tree(processes[0])) == 3, "the forks")
+                processes = tree(processes[0])
+                wait_for(lambda: all(map(_polls, processes)), "all to serve")
+                yield f"http://127.0.0.1:{port}", processes
+            finally:
+                signal_all(processes, signal.SIGKILL)
+
+
+def _polls(process):
+    """Its event loop has started, so it will not be paused while it opens the catalog."""
+    folder = f"/proc/{process.pid}/fd"
+    return (
+        "eventpoll" in subprocess.run(["ls", "-l", folder], capture_output=True, text=True).stdout
+    )
+
+
+def _ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_each_serves_while_the_others_hang(api):
+    url, processes = api
+    for number, process in enumerate(processes):
+        signal_all(set(processes) - {process}, signal.SIGSTOP)
+        with Client(url, TOKEN) as client:
+            client.simulate("standin", f"obs{number}", options=SMALL)
+            assert [each.state for each in client.observations()] == ["sealed"] * (number + 1)
+        signal_all(processes, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("victim", [0, 1, 2])
+def test_all_end_if_one_does(api, victim):
+    _, processes = api
+    processes[victim].kill()
+    wait_for(lambda: all(map(_ended, processes)), "the others to end", seconds=30)
