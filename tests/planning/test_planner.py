@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from skyfacet import chunks
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Options, Plan, Resources, make_plan, memory
 from skyfacet.simulate import Simulation
 from tests.support.geometries import examples
 from tests.support.samples import GIB, Samples, band, geometry
@@ -134,3 +134,15 @@ def test_bad_footprints_are_refused():
     footprints["high"][-1, 2] = np.nan
     with pytest.raises(BadInputError, match="not finite"):
         make_plan(image, footprints, CLUSTER)
+
+
+def test_a_facet_worker_with_little_room_gets_fewer_planes_instead_of_a_refusal():
+    samples = Samples.scattered(geometry(512, 12), 3000, band(16), w_depth=60)
+    groups = chunks.partition_rows(samples.uvw, 50)
+    boxes = np.concatenate(
+        [chunks.footprints(samples.uvw[g], [samples.frequencies]) for g in groups]
+    )
+    ample = make_plan(samples.image, boxes, Resources(2, 1, GIB, GIB), Options(facets=4))
+    cap = ample.facet_worker_bytes - 4 * memory.spectrum_bytes(ample.layout)
+    tight = Resources(2, 1, GIB, round(cap / memory.SLACK))
+    assert make_plan(samples.image, boxes, tight, Options(facets=4)).slots < ample.slots

@@ -128,10 +128,10 @@ class _Search:
     def plan(self, layout: Layout, start: Partition, visibilities: int) -> Plan:
         units = self._cutter(layout).cut(start)
         boxes = units.boxes(self._chunks)
-        slots, folds = self._slots_and_folds(layout, boxes)
         images = math.ceil(memory.image_bytes(layout, boxes).max())
         credit = memory.credit_bytes(layout, images)
         overhead = memory.facet_overhead_bytes(layout, credit, self._resources.gridders)
+        slots, folds = self._slots_and_folds(layout, boxes, overhead)
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
         working += int(memory.track_bytes(boxes).max())
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
@@ -208,7 +208,9 @@ class _Search:
         tracks = max(tracks, self._room / 16)
         return Cutter(layout, self._chunks, self._resources.gridders, tracks, images)
 
-    def _slots_and_folds(self, layout: Layout, units: Boxes) -> tuple[int, float]:
+    def _slots_and_folds(
+        self, layout: Layout, units: Boxes, overhead: int = 0
+    ) -> tuple[int, float]:
         """How many spectra a facet should hold, and how many folds that comes to."""
         first, last = costs.plane_range(layout, units)
         order = np.argsort(first + last, kind="stable")
@@ -221,7 +223,7 @@ class _Search:
 
         # Leave a quarter of the room, for other runs and for the facets of a worker that is lost.
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
-        each = 0.75 * spare / self._facets_each - memory.pixel_bytes(layout)
+        each = min(0.75 * spare, spare - overhead) / self._facets_each - memory.pixel_bytes(layout)
         useful = min(layout.plane_count, wanted + wanted // 2)  # units do not end in order
         slots = int(np.clip(each // memory.spectrum_bytes(layout), 1, useful))
         visits = float((last - first + 1).sum())
