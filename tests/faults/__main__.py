@@ -7,6 +7,7 @@ import logging
 import sys
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -16,7 +17,7 @@ import typer
 from skyfacet.client.address import Address, parse_urls
 from skyfacet.storage.backends import open_store
 from tests.faults import checker
-from tests.faults.data import Shape
+from tests.faults.data import CROWDED, Shape, tight_cap
 from tests.faults.history import History
 from tests.faults.workload import Workload
 
@@ -38,6 +39,9 @@ def campaign(
     overlap: Annotated[int, typer.Option(help="Faults at once.")] = 2,
     rest: Annotated[float, typer.Option(help="Mean seconds between faults.")] = 8.0,
     settle: Settle = 300.0,
+    crowded: Annotated[
+        bool, typer.Option(help="Parcels of chunks, many w-planes, and memory for barely one run.")
+    ] = False,
     bug: Annotated[str, typer.Option(help="A bug to seed, from inside/bugs.py.")] = "",
     out: Out = None,
 ) -> None:
@@ -51,7 +55,10 @@ def campaign(
     if cluster != "up":
         sandbox.enter()
     setup = Setup(cluster, nodes, cores, chunk_delay=CHUNK_DELAY, bug=bug)
-    plan = Campaign(seed, setup, Shape(), faults, only.split(","), users, overlap, rest, settle)
+    shape = CROWDED if crowded else Shape()
+    if crowded:
+        setup = replace(setup, facet_memory=str(tight_cap(shape, nodes)))
+    plan = Campaign(seed, setup, shape, faults, only.split(","), users, overlap, rest, settle)
     folder = _new_folder(out)
     _conclude(folder, plan.run(folder))
 

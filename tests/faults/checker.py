@@ -9,7 +9,16 @@ import numpy as np
 
 from skyfacet import reference
 from skyfacet.storage.chunk_format import decode_chunk
-from tests.faults.history import Blackout, Exchange, Fault, History, Objects, SavedWork, Trouble
+from tests.faults.history import (
+    Blackout,
+    Exchange,
+    Fault,
+    History,
+    Objects,
+    Planned,
+    SavedWork,
+    Trouble,
+)
 from tests.faults.record import Record, index_in, succeeded
 from tests.faults.witness import ROUNDING
 
@@ -305,6 +314,11 @@ def _interrupted(record: Record) -> Iterator[str]:
             yield run
 
 
+def _waited_for_memory(record: Record, run: str) -> bool:
+    lives = filter(None, (status.answer["live"] for status in record.statuses(run)))
+    return any(live["waiting_for"].startswith("memory") for live in lives)
+
+
 def _evidence(record: Record) -> dict[str, int]:
     outcomes = map(record.outcome, record.runs)
     exchanges, faults = record.events(Exchange), record.events(Fault)
@@ -319,5 +333,9 @@ def _evidence(record: Record) -> dict[str, int]:
         ),
         "progress held against the store": len(list(_conclusive(record))),
         "inverts resumed after a blackout": len(list(_interrupted(record))),
+        "runs with more planes than slots": len(
+            {each.run for each in record.events(Planned) if each.planes > each.slots}
+        ),
+        "runs that waited for memory": sum(_waited_for_memory(record, run) for run in record.runs),
         **Counter(sorted(f"{each['kind']}s {each['state']}" for each in outcomes)),
     }

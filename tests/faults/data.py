@@ -4,11 +4,13 @@ The visibilities are noise, so no chunk resembles another. Sizes and weights var
 slightest chunk still changes the image by far more than the tolerance.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
 
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet.chunks import Chunk, Sampling, footprints
+from skyfacet.planning import Options, Resources, make_plan, memory
 from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 
 FIELD = 0.2  # radians
@@ -26,10 +28,30 @@ class Shape:
     facets: tuple[int, ...] = (4, 9)
     subgrids: int = 256
     checkpoint_seconds: tuple[float, ...] = (0.2, 0.5, 1.5)
+    depth: float = (
+        0.3  # the spread of the chunks in w, as a share of their distance from the centre
+    )
+    parcel: int = 1  # chunks in a request
 
     @property
     def image(self) -> ImageGeometry:
         return ImageGeometry(self.pixels, FIELD / self.pixels)
+
+
+CROWDED = Shape(depth=3.0, parcel=7)
+"""Some ten w-planes, sent as the real client sends them. Its cluster gets the `tight_cap`."""
+
+
+def tight_cap(shape: Shape, nodes: int) -> int:
+    """Bytes in which a facet worker holds its share of one run, with three planes to a facet."""
+    samplings = [chunk.sampling for chunk in observe(shape, np.random.default_rng(0))]
+    boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
+    facets = min(shape.facets)
+    ample = Resources(nodes, nodes, 2**30, 2**32)
+    plan = make_plan(shape.image, boxes, ample, Options(facets=facets, subgrids=shape.subgrids))
+    facet = memory.pixel_bytes(plan.layout) + 3 * memory.spectrum_bytes(plan.layout)
+    peak = memory.PROCESS_BYTES + plan.overhead_bytes + math.ceil(facets / nodes) * facet
+    return math.ceil(peak / memory.SLACK)
 
 
 def observe(shape: Shape, random: np.random.Generator) -> list[Chunk]:
@@ -39,7 +61,7 @@ def observe(shape: Shape, random: np.random.Generator) -> list[Chunk]:
     for radius in random.permutation(np.linspace(0.1, 1, shape.chunks) ** 2):
         rows = round(shape.rows * 4 ** random.uniform(-1, 1))
         angle = random.uniform(0, np.pi)
-        centre = radius * np.array([np.cos(angle), np.sin(angle), random.normal(0, 0.3)])
+        centre = radius * np.array([np.cos(angle), np.sin(angle), random.normal(0, shape.depth)])
         uvw = edge * (centre + random.uniform(-0.08, 0.08, (rows, 3)))
         samples = rows, len(FREQUENCIES)
         noise = random.normal(size=samples) + 1j * random.normal(size=samples)

@@ -11,6 +11,7 @@ from typing import Any
 import httpx
 import msgspec
 
+from skyfacet.storage.chunk_format import split_chunks
 from skyfacet.storage.store import checksum
 
 
@@ -59,6 +60,14 @@ class Damage(Event):
     key: str
 
 
+class Planned(Event):
+    """How the service planned a run, as found in the store."""
+
+    run: str
+    planes: int
+    slots: int
+
+
 class Blackout(Event):
     """Every process of every node was killed in this time."""
 
@@ -70,7 +79,7 @@ class Trouble(Event):
     problem: str
 
 
-AnyEvent = Exchange | Objects | SavedWork | Fault | Damage | Blackout | Trouble
+AnyEvent = Exchange | Objects | SavedWork | Fault | Planned | Damage | Blackout | Trouble
 
 
 class ClosedError(Exception):
@@ -129,7 +138,18 @@ class Recorder(httpx.HTTPTransport):
             return response
         finally:
             event.end = time.monotonic()
-            self._history.add(event)
+            for each in self._by_chunk(event, request):
+                self._history.add(each)
+
+    def _by_chunk(self, event: Exchange, request: httpx.Request) -> list[Exchange]:
+        """A request with several chunks is recorded as one for each, all with its answer."""
+        if not (indices := request.url.params.get_list("index")):
+            return [event]
+        bodies = (self._history.keep(bytes(b)) for b in split_chunks(request.read(), len(indices)))
+        return [
+            msgspec.structs.replace(event, path=f"{event.path}/{index}", sent=body)
+            for index, body in zip(indices, bodies, strict=True)
+        ]
 
     def _describe(self, message: httpx.Request | httpx.Response) -> Any:
         body = message.read()

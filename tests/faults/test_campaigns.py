@@ -15,11 +15,11 @@ from tests.support.servers import REPOSITORY
 SMALL_MACHINE = len(os.sched_getaffinity(0)) < 8
 
 
-def campaign(folder: Path, cluster: str, seed: int, kinds: list[str]) -> Verdict:
+def campaign(folder: Path, cluster: str, seed: int, kinds: list[str], *flags: str) -> Verdict:
     """Each kind once, by the command itself, which makes its own sandbox."""
     options = {"cluster": cluster, "seed": seed, "only": ",".join(kinds), "faults": len(kinds)}
     options |= {"users": 2 if SMALL_MACHINE else 3, "rest": 1, "out": folder}
-    command = [sys.executable, "-m", "tests.faults", "campaign"]
+    command = [sys.executable, "-m", "tests.faults", "campaign", *flags]
     command += [f"--{name}={value}" for name, value in options.items()]
     outcome = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE)
     assert outcome.stdout, "The campaign broke down before its verdict."
@@ -47,3 +47,11 @@ def test_a_cluster_of_separate_hosts_keeps_the_promises(tmp_path: Path) -> None:
     if not SMALL_MACHINE:
         kinds += ["cut-workers", "fill-store", "damage-chunk", "pause-before-receipt-commit"]
     assert_promises_kept(campaign(tmp_path, "directory", 2, kinds), kinds)
+
+
+def test_a_crowded_cluster_keeps_the_promises(tmp_path: Path) -> None:
+    kinds = ["kill-facet-worker", "crash-after-ingest-put", "crash-before-checkpoint-commit"]
+    verdict = campaign(tmp_path, "up", 3, kinds, "--crowded")
+    assert_promises_kept(verdict, kinds)
+    assert verdict.evidence["runs with more planes than slots"] > 0
+    assert verdict.evidence["runs that waited for memory"] > 0

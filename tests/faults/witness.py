@@ -16,7 +16,7 @@ from skyfacet.storage import chunk_table
 from skyfacet.storage.checkpoints import read_checkpoint
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, checksum
-from tests.faults.history import History, Objects, SavedWork
+from tests.faults.history import History, Objects, Planned, SavedWork
 
 ROUNDING = 1e-9
 LOOKS = 5
@@ -78,7 +78,9 @@ class Witness:
         keys = [key for key in self._store.keys(folder(run)) if "/plan-" in key]
         if len(keys) != 1:
             raise UnavailableError(f"Run {run} has {len(keys)} plans.")
-        return Plan.decode(bytes(self._store.get(keys[0])))
+        plan, now = Plan.decode(bytes(self._store.get(keys[0]))), time.monotonic()
+        self._history.add(Planned(now, now, run, plan.layout.plane_count, plan.slots))
+        return plan
 
     def _keys(self, run: str, name: str) -> list[str]:
         return sorted(self._store.keys(f"{folder(run)}{name}/"))

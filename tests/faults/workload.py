@@ -149,8 +149,12 @@ class User(ABC):
         name, chunks = next(self._names), observe(self._shape, self._random)
         new = NewObservation(owner=self.name, pointing=POINTING, fingerprint=name)
         observation = self._api.open(name, new)
-        for count, index in enumerate(self._random.permutation(len(chunks)).tolist()):
-            self._api.put_chunk(observation, index, chunks[index])
+        order, size = self._random.permutation(len(chunks)).tolist(), self._shape.parcel
+        for count, index in enumerate(order):
+            if size == 1:
+                self._api.put_chunk(observation, index, chunks[index])
+            elif count % size == 0:
+                self._api.put_chunks(observation, {i: chunks[i] for i in order[count:][:size]})
             data = b"".join(encode_chunk(chunks[index]))
             self._workload.witness.chunk_accepted(observation, index, data)
             if count % 10 == 9:
