@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from functools import cache, partial
 from itertools import groupby, product
 
 import numpy as np
@@ -22,17 +22,22 @@ PROMISED_ERROR = 1e-6
 Pieces = Iterable[tuple[int, int, np.ndarray]]
 """An image as (y, x, pixels), so that nobody need hold all of it."""
 
-_RANDOM_PIXELS = 32
+_RANDOM_PIXELS, _BRIGHT_PIXELS = 32, 16
 _QUICK_CHUNKS = 96
 _QUICK_SAMPLES, _FULL_SAMPLES = 2**22, 2**26
 _REFERENCE_BYTES_PER_SAMPLE = 48  # it needs 32, and room for its grid
 
 
 class SpotCheck:
-    """The direct sum over all visibilities, at the seams and inside of every facet."""
+    """An estimate of the error, by the direct sum over all visibilities at a few pixels.
+
+    Some are drawn evenly from every facet, and some in proportion to the image's power, where
+    most of the error lies. Weighted by their chances, they estimate the L2 error of the whole.
+    With the seams, they give the worst. A wrong pixel that swells the power is sure to be drawn.
+    """
 
     def __init__(self, recipe: SimulationRecipe, facet_pixels: int) -> None:
-        size = simulation_of(recipe).image.size
+        self._size = size = simulation_of(recipe).image.size
         spans = [(first, min(first + facet_pixels, size)) for first in range(0, size, facet_pixels)]
         facets = list(product(spans, spans))
         seams = {(0, size - 1), (size - 1, 0)}
@@ -41,24 +46,34 @@ class SpotCheck:
         rng = np.random.default_rng(recipe.seed)
         repeats = math.ceil(_RANDOM_PIXELS / len(facets))
         inside = [(rng.integers(*y), rng.integers(*x)) for y, x in facets * repeats]
-        self._seams = len(seams)
+        self._seams, self._seed = len(seams), recipe.seed
         self._y, self._x = np.transpose([*seams, *inside])
-
-        count, cores = simulation_of(recipe).chunk_count, usable_cores()
-        shares = [range(first, count, cores) for first in range(min(cores, count))]
-        work = partial(_sums, recipe, self._y, self._x)
-        sums, weights = zip(*in_processes(work, shares, len(shares)), strict=True)
-        self._truth = sum(sums) / sum(weights)
+        self._truth = cache(partial(_direct_sum, recipe))
 
     def error(self, pieces: Pieces) -> float:
-        found = np.full(len(self._truth), np.nan)
+        found, power = np.full(len(self._y), np.nan), 0.0
+        bright, rng = np.zeros((3, _BRIGHT_PIXELS)), np.random.default_rng(self._seed)
         for top, left, pixels in pieces:
             y, x = self._y - top, self._x - left
             here = (y >= 0) & (y < pixels.shape[0]) & (x >= 0) & (x < pixels.shape[1])
             found[here] = pixels[y[here], x[here]]
-        # Bright sources lie on the seams, and would hide errors in the faint pixels inside.
-        parts = slice(None), slice(self._seams, None)
-        return max(reference.error(found[part], self._truth[part]) for part in parts)
+            running = np.square(pixels).cumsum(dtype=np.float64)
+            if not math.isfinite(power := power + running[-1]):
+                return math.inf
+            # Each draw falls in this piece, or else stays where it fell among the earlier ones.
+            draws = rng.uniform(0, power, _BRIGHT_PIXELS)
+            here = draws < running[-1]
+            y, x = np.divmod(running.searchsorted(draws[here]), pixels.shape[1])
+            bright[:, here] = top + y, left + x, pixels[y, x]
+        y, x, found = np.hstack([(self._y, self._x, found), bright])
+        if not (power and np.isfinite(found).all()):
+            return math.inf
+        truth = self._truth(tuple(y.astype(int)), tuple(x.astype(int)))
+        misses, drawn = np.abs(found - truth), slice(self._seams, None)
+        evenly = (len(self._y) - self._seams) / self._size**2
+        chances = evenly + _BRIGHT_PIXELS * found[drawn] ** 2 / power
+        typical = math.sqrt((misses[drawn] ** 2 / chances).sum() / power)
+        return max(typical, misses.max() / np.abs(truth).max())
 
 
 class WholeCheck:
@@ -112,6 +127,14 @@ def dense_model(recipe: SimulationRecipe) -> np.ndarray:
 def generated(simulation: Simulation) -> Iterator[Chunk]:
     with threadpool_limits(1):
         yield from in_threads(simulation.chunk, range(simulation.chunk_count), usable_cores())
+
+
+def _direct_sum(recipe: SimulationRecipe, y: tuple[int, ...], x: tuple[int, ...]) -> np.ndarray:
+    count, cores = simulation_of(recipe).chunk_count, usable_cores()
+    shares = [range(first, count, cores) for first in range(min(cores, count))]
+    work = partial(_sums, recipe, np.array(y), np.array(x))
+    sums, weights = zip(*in_processes(work, shares, len(shares)), strict=True)
+    return sum(sums) / sum(weights)
 
 
 def _sums(
