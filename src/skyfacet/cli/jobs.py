@@ -1,6 +1,7 @@
 """Commands that plan and queue runs. Whatever can be checked is checked before a submit."""
 
 import json as jsonlib
+from importlib import import_module
 from pathlib import Path
 from typing import Annotated
 
@@ -75,6 +76,8 @@ def invert(
         if detach:
             _leave(run)
             return
+        if output:
+            import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
         follow(client, run, ensure_workers)
         if output:
             outputs.write_image(client, run, output)

@@ -55,7 +55,8 @@ class Connection:
     ) -> None:
         self.locate = locate
         self.patience = patience
-        self._http = httpx.Client(transport=transport, trust_env=False)
+        self._transport = transport
+        self._clients: dict[bool, httpx.Client] = {}  # by whether they speak TLS
         self._lock = threading.Lock()
         self._address: Address | None = None
         self._learnt: list[str] = []
@@ -63,7 +64,8 @@ class Connection:
         self._turns = itertools.count(random.randrange(2**16))
 
     def close(self) -> None:
-        self._http.close()
+        for client in list(self._clients.values()):
+            client.close()
 
     def learn(self, urls: Iterable[str]) -> None:
         self._learnt = list(urls)
@@ -89,7 +91,7 @@ class Connection:
             nonlocal timeout
             address, url = self._choose(manner.spread)
             try:
-                response = self._http.request(
+                response = self._client(url).request(
                     method,
                     url + path,
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
@@ -117,6 +119,15 @@ class Connection:
             stop=tenacity.stop_after_delay(self.patience * manner.patience),
             reraise=True,
         )(attempt)
+
+    def _client(self, url: str) -> httpx.Client:
+        """Loading the trusted certificates takes 50 ms, so only TLS pays."""
+        secure = not url.startswith("http://")
+        with self._lock:
+            if secure not in self._clients:
+                client = httpx.Client(transport=self._transport, verify=secure, trust_env=False)
+                self._clients[secure] = client
+            return self._clients[secure]
 
     def _choose(self, spread: bool) -> tuple[Address, str]:
         with self._lock:

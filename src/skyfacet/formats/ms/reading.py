@@ -78,12 +78,15 @@ class MeasurementSet:
             self._stamps = file_stamps(main)
             self._selection = selection = Selection.make(main, column, field)
             for description, group, runs in self._groups(main):
-                selection.check(main, description, group)
+                chunk_rows = rows_per_chunk(_widest_band(runs), selection.samples)
+                heads, lost = _grouped(main, group, chunk_rows)
+                selection.check(main, description, group, lost)
                 usable = usable or selection.any_weight(main, description, group)
                 start = min(start, main.getcell("TIME", group[0]))
                 for values in selection.probe(main, description, group):
                     digest.update(values.data)
-                self._add_blocks(main, description, group, runs)
+                if len(heads):
+                    self._add_blocks(description, heads, runs, chunk_rows)
             if not usable:
                 raise BadInputError(
                     f"Every sample of {column} in {self.path} is flagged, not finite, without "
@@ -107,18 +110,23 @@ class MeasurementSet:
 
     def stage(self, block: Block, spread: Spread = map) -> list[Slab]:
         """Read the block into scratch files. Its slabs give the same chunks on every call."""
-        selection = self._selection
-        with _unchanged(self.path, self._stamps) as main:
-            rows = selection.rows(main, block.span, block.description)
-            heads = _grouped(main, rows, block.chunk_rows)
-        if _checksum(heads) != block.sorting:
-            raise SkyfacetError("The Measurement Set changed while it was being read: start again.")
+        selection, heads = self._selection, self._heads(block)
         window = selection.windows[block.description]
         count = min(len(heads), math.ceil(block.visibilities / PART_SAMPLES))
         parts = [(part, ScratchFile()) for part in np.array_split(heads, count)]
         channels = slice(block.bands[0].start, block.bands[-1].stop)
         read = partial(_stage_part, self.path, self._stamps, selection.column, window, channels)
         return _slabs(block, window, parts, list(spread(read, parts)))
+
+    def _heads(self, block: Block) -> NDArray[np.void]:
+        if block.sorting == self._blocks[0].sorting:
+            return self._first_heads
+        with _unchanged(self.path, self._stamps) as main:
+            rows = self._selection.rows(main, block.span, block.description)
+            heads, _ = _grouped(main, rows, block.chunk_rows)
+        if _checksum(heads) != block.sorting:
+            raise SkyfacetError("The Measurement Set changed while it was being read: start again.")
+        return heads
 
     def _groups(self, main: Table) -> Iterator[tuple[int, Rows, list[Bands]]]:
         """Rows of one data description that are sorted together, and their blocks' channels."""
@@ -132,13 +140,13 @@ class MeasurementSet:
                     for group in np.array_split(rows, math.ceil(len(rows) / most_rows)):
                         yield description, group, runs
 
-    def _add_blocks(self, main: Table, description: int, rows: Rows, runs: list[Bands]) -> None:
-        chunk_rows = rows_per_chunk(_widest_band(runs), self._selection.samples)
-        heads = _grouped(main, rows, chunk_rows)
-        if not len(heads):
-            return
+    def _add_blocks(
+        self, description: int, heads: NDArray[np.void], runs: list[Bands], chunk_rows: int
+    ) -> None:
+        if not self._blocks:
+            self._first_heads = heads  # nothing can be sent while they are being found again
         groups, sorting = int(heads["group"].max()) + 1, _checksum(heads)
-        span = range(rows[0], rows[-1] + 1)
+        span = range(heads["row"][0], heads["row"][-1] + 1)
         for run in runs:
             indices = range(self.chunk_count, self.chunk_count + groups * len(run))
             samples = len(heads) * (run[-1].stop - run[0].start)
@@ -158,17 +166,17 @@ def _widest_band(runs: list[Bands]) -> int:
     return max(band.stop - band.start for run in runs for band in run)
 
 
-def _grouped(main: Table, rows: Rows, chunk_rows: int) -> NDArray[np.void]:
-    """The heads of the rows that have a finite uvw. The others are on no grid."""
-    uvw = read_rows(main, "UVW", rows)
+def _grouped(main: Table, rows: Rows, chunk_rows: int) -> tuple[NDArray[np.void], Rows]:
+    """The heads of the rows that have a finite uvw; and the other rows, which are on no grid."""
+    uvw, lost = read_rows(main, "UVW", rows), rows[:0]
     if not np.isfinite(uvw).all():
         finite = np.isfinite(uvw).all(axis=1)
-        rows, uvw = rows[finite], uvw[finite]
+        rows, uvw, lost = rows[finite], uvw[finite], rows[~finite]
     heads = np.empty(len(rows), HEAD)
     heads["row"], heads["uvw"] = rows, uvw
     for group, members in enumerate(partition_rows(uvw, chunk_rows) if len(rows) else ()):
         heads["group"][members] = group
-    return heads
+    return heads, lost
 
 
 def _checksum(heads: NDArray[np.void]) -> str:

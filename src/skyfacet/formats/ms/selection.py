@@ -12,13 +12,14 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.description import Window, choose_field, read_window
 from skyfacet.formats.ms.stokes import excluded_rows, read_stokes_i
-from skyfacet.formats.ms.tables import Rows, Table, filled, read_column, read_rows, segments, select
+from skyfacet.formats.ms.tables import Rows, Table, filled, read_column, segments, select
 
 PROBE_SAMPLES = 2**19
 """How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
 
 _PROBE_RUNS = 64
 _SEARCH_SAMPLES = 2**17
+_SEARCH_ROWS = 2**14
 _REQUIRED_COLUMNS = [
     *("ANTENNA1", "ANTENNA2", "DATA_DESC_ID", "FIELD_ID"),
     *("FLAG", "FLAG_ROW", "TIME", "UVW", "WEIGHT"),
@@ -51,8 +52,8 @@ class Selection:
         chosen &= read_column(main, "FIELD_ID", span) == self.field
         return np.flatnonzero(chosen) + span.start
 
-    def check(self, main: Table, description: int, rows: Rows) -> None:
-        """Refuse cells of the wrong shape, and data that have no coordinates."""
+    def check(self, main: Table, description: int, rows: Rows, lost: Rows) -> None:
+        """Refuse cells of the wrong shape, and data in the `lost` rows, which have no uvw."""
         shape = self.windows[description].cell_shape
         ends = select(main, rows[[0, -1]])
         weights = "WEIGHT_SPECTRUM" if filled(ends, "WEIGHT_SPECTRUM").all() else "WEIGHT"
@@ -63,7 +64,6 @@ class Selection:
                     f"{name} in {main.name()} is empty, or does not have its window's "
                     f"{shape[0]} channels and {shape[1]} correlations: fill or repair it."
                 )
-        lost = rows[~np.isfinite(read_rows(main, "UVW", rows)).all(axis=1)]
         if self.any_weight(main, description, lost):
             raise BadInputError(
                 f"{main.name()} has unflagged rows whose UVW is not finite, at or after row "
@@ -72,15 +72,15 @@ class Selection:
 
     def any_weight(self, main: Table, description: int, rows: Rows) -> bool:
         """Whether any of these rows has a usable sample; it stops at the first that it finds."""
-        if not len(rows):
-            return False
-        rows = rows[~excluded_rows(main, rows)]
         window = self.windows[description]
         step = max(1, _SEARCH_SAMPLES // len(window.frequencies))
-        return any(
-            read_stokes_i(main, self.column, window, rows[i : i + step], slice(None))[1].any()
-            for i in range(0, len(rows), step)
-        )
+        for start in range(0, len(rows), _SEARCH_ROWS):
+            near = rows[start : start + _SEARCH_ROWS]
+            near = near[~excluded_rows(main, near)]
+            pieces = (near[first : first + step] for first in range(0, len(near), step))
+            if any(read_stokes_i(main, self.column, window, each)[1].any() for each in pieces):
+                return True
+        return False
 
     def probe(self, main: Table, description: int, rows: Rows) -> Iterator[NDArray]:
         """What to fingerprint: all of a small set's samples, or spread runs of a large one's.
@@ -94,8 +94,7 @@ class Selection:
         probed = np.zeros(len(rows), bool)
         probed[starts[:, None] + np.arange(length)] = True
         yield window.frequencies
-        yield excluded_rows(main, rows)
-        yield from read_stokes_i(main, self.column, window, rows[probed], slice(None))
+        yield from read_stokes_i(main, self.column, window, rows[probed])
 
 
 def _check_columns(main: Table, column: str) -> None:
@@ -116,7 +115,8 @@ def _count_rows(main: Table) -> Counter[tuple[int, int]]:
     for segment in segments(main):
         fields = read_column(main, "FIELD_ID", segment)
         descriptions = read_column(main, "DATA_DESC_ID", segment)
-        for field in np.unique(fields).tolist():
-            keys, rows = np.unique(descriptions[fields == field], return_counts=True)
-            counts.update({(field, int(key)): int(n) for key, n in zip(keys, rows, strict=True)})
+        pairs = np.stack([fields, descriptions], axis=1).astype(np.int32).view(np.int64)
+        keys, rows = np.unique(pairs, return_counts=True)
+        named = map(tuple, keys.view(np.int32).reshape(-1, 2).tolist())
+        counts.update(dict(zip(named, rows.tolist(), strict=True)))
     return counts

@@ -9,10 +9,11 @@ from skyfacet.formats.ms.description import Window
 from skyfacet.formats.ms.tables import Rows, Table, filled, read_rows, select
 
 _PIECE_SAMPLES = 2**16
+_ALL = slice(None)
 
 
 def read_stokes_i(
-    main: Table, column: str, window: Window, rows: Rows, channels: slice
+    main: Table, column: str, window: Window, rows: Rows, channels: slice = _ALL
 ) -> tuple[NDArray[np.complex64], NDArray[np.float32]]:
     """Visibilities and weights [row, channel]. Both are 0 wherever a sample is unusable."""
     shape = len(rows), len(window.frequencies[channels])
