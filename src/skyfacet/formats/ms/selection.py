@@ -117,6 +117,6 @@ def _count_rows(main: Table) -> Counter[tuple[int, int]]:
         descriptions = read_column(main, "DATA_DESC_ID", segment)
         pairs = np.stack([fields, descriptions], axis=1).astype(np.int32).view(np.int64)
         keys, rows = np.unique(pairs, return_counts=True)
-        named = map(tuple, keys.view(np.int32).reshape(-1, 2).tolist())
-        counts.update(dict(zip(named, rows.tolist(), strict=True)))
+        for (field, key), count in zip(keys[:, None].view(np.int32), rows.tolist(), strict=True):
+            counts[int(field), int(key)] += count
     return counts
