@@ -231,6 +231,22 @@ class TestMoving:
             schedule.saved(action.incarnation, 11.0)
         assert schedule.facets.homeless == {1, 3}
 
+    def test_the_heir_of_a_lost_facet_is_no_laggard_for_being_the_only_one_at_work(self) -> None:
+        schedule = inverting()
+        for _ in range(18):
+            grid(schedule, G1)
+            deliver(schedule, A, B)
+        schedule.worker_lost(B, 0.0)
+        schedule.place({self.C: [2, 3]})
+        for facet in (2, 3):
+            schedule.loaded(schedule.facets.current[facet], np.zeros(20, bool))
+        for now in range(6):
+            deliver(schedule, self.C)
+            grid(schedule, G1, now), grid(schedule, G2, now)
+            schedule.tick(now)
+            schedule.relieve_straggler([], {A, self.C}, 2, now)
+        assert not schedule.facets.away
+
     def test_facets_stay_if_the_new_workers_have_no_room(self) -> None:
         schedule = predicting(4)
         schedule.rebalance([], {A, B, *(w._replace(memory=1) for w in (self.C, self.D))}, 10.0)

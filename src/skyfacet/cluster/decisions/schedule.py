@@ -291,5 +291,6 @@ class Schedule(ABC):
             self.lost_hosts.add(worker)
             self.evict(incarnation)
         self.cuts.forget(worker)
+        self.pace.restart(now)  # waiting for the lost worker made others look slow
         self._by_gridder.pop(worker, None)
         del self.held[worker]

@@ -48,12 +48,13 @@ class Pace:
     """Compares facet workers' seconds per byte, window by window.
 
     One is a laggard only if gridders stand idle and it is far slower than its peers. When all
-    are slow that is back-pressure, and moving facets would only add to it.
+    are slow that is back-pressure, and moving facets would only add to it. In a replay most have
+    nothing to do, so one that gets work done is compared only with others that do.
     """
 
     def __init__(self, window: float, now: float) -> None:
         self._window = window
-        self._restart(now)
+        self.restart(now)
 
     def record(self, host: Worker, seconds: float = 0.0, size: int = 0) -> None:
         self._seconds[host] += seconds
@@ -67,13 +68,16 @@ class Pace:
             return None
         starved = self._starved > STARVED_SHARE * gridders * (now - self._start)
         pace = {host: self._seconds[host] / (self._bytes[host] + 1) for host in hosts}
-        self._restart(now)
+        busy = +self._bytes
+        self.restart(now)
         if not starved or len(pace) < 2:
             return None
         slowest = max(pace, key=pace.__getitem__)
-        return slowest if pace.pop(slowest) > SLOWER * median(pace.values()) else None
+        worst = pace.pop(slowest)
+        peers = [each for host, each in pace.items() if host in busy or slowest not in busy]
+        return slowest if peers and worst > SLOWER * median(peers) else None
 
-    def _restart(self, now: float) -> None:
+    def restart(self, now: float) -> None:
         self._start, self._starved = now, 0.0
         self._seconds: defaultdict[Worker, float] = defaultdict(float)
         self._bytes: Counter[Worker] = Counter()
