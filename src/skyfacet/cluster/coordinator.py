@@ -27,7 +27,7 @@ from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.fleet import Clock, Fleet
 from skyfacet.cluster.logs import log_to_stderr
-from skyfacet.cluster.messages import Worker, explain
+from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.invert import InvertPass
 from skyfacet.cluster.passes.predict import PredictPass
@@ -91,6 +91,7 @@ class Coordinator:
         self._overflows, self._deaths = Overflows(), Deaths()
         self._queue: dict[str, _Entry] = {}
         self._passes: list[Pass[Any]] = []
+        self._released: dict[Worker, Released] = {}
 
     async def run(self) -> None:
         """Ends only by an exception, such as `DeposedError`."""
@@ -230,7 +231,7 @@ class Coordinator:
 
     async def _new_pass(self, fenced: FencedRun) -> Pass[Any]:
         plan = await persist(self._runs.plan, fenced.run)
-        context = Context(self._fleet, self._clock, self._feed, self._feed_all)
+        context = Context(self._fleet, self._clock, self._feed, self._feed_all, self._released)
         model = await persist(self._runs.model, fenced.run)
         if model is None:
             return InvertPass(context, fenced, plan)
@@ -310,6 +311,7 @@ class Coordinator:
 
     def _worker_lost(self, worker: Worker, is_facet_worker: bool) -> None:
         suspects = self._record_death(worker, is_facet_worker)
+        self._released.pop(worker, None)
         schedules = [each.schedule for each in self._passes]
         on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
         for each in self._passes:

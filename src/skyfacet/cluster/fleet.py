@@ -64,6 +64,7 @@ class Clock:
 class _Member:
     handle: ActorHandle
     calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
+    heard: float = 0.0  # when it last answered
 
 
 class Fleet:
@@ -133,6 +134,8 @@ class Fleet:
         try:
             return await outcome
         finally:
+            if reply.done():
+                member.heard = self._clock.now()
             del member.calls[outcome]
 
     def _answered(
@@ -199,13 +202,23 @@ class Fleet:
                 self._expected.pop(worker.node, None)
                 self._processes[worker.node, pid] = worker
             for turn in count():
-                await asyncio.sleep(max(1.0, len(self._members) / PINGS_PER_SECOND))
+                period = max(1.0, len(self._members) / PINGS_PER_SECOND)
+                await (
+                    self._quiet_for(period, worker) if role is Gridder else asyncio.sleep(period)
+                )
                 if role is FacetWorker and turn % PINGS_PER_PROBE == 0:
                     await self._probe(worker)
                 else:
                     await self.call(worker, "ping", seconds=SILENCE[role])
         except WorkerLostError:
             staff.remove(worker)
+
+    async def _quiet_for(self, seconds: float, worker: Worker) -> None:
+        """A worker that keeps answering other calls needs no ping."""
+        while member := self._members.get(worker):
+            if (left := member.heard + seconds - self._clock.now()) <= 0:
+                return
+            await asyncio.sleep(left)
 
     async def _probe(self, worker: Worker) -> None:
         while True:

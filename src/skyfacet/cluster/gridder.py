@@ -27,6 +27,7 @@ from skyfacet.cluster.messages import (
     Job,
     Piece,
     Predicted,
+    Released,
     Spent,
     Worker,
 )
@@ -103,9 +104,9 @@ class Gridder(Actor[_State]):
     def _new_state(self, job: Job) -> _State:
         return _State(job.layout, ChunkSource(self._store, job.observation))
 
-    def grid(self, job: Job, attempt: int, chunks: list[int]) -> Gridded:
+    def grid(self, job: Job, attempt: int, released: Released, chunks: list[int]) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released."""
-        with self._attempt(job, attempt) as (state, check):
+        with self._attempt(job, attempt, released) as (state, check):
             sizes = [(index, state.source.most_bytes(index)) for index in chunks]
             with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
                 turn = _Turn()
@@ -142,15 +143,23 @@ class Gridder(Actor[_State]):
     @ray.method(concurrency_group="control")
     def release(self, job: str, attempt: int) -> None:
         """Free an attempt's images, or call it off if it is still running."""
+        self._release(job, attempt)
+
+    def _release(self, job: str, attempt: int) -> None:
         if state := self._jobs.get(job):
             state.running.discard(attempt)
             state.outbox.pop(attempt, None)
 
     def predict(
-        self, job: Job, attempt: int, chunks: list[int], hosts: dict[Worker, list[Incarnation]]
+        self,
+        job: Job,
+        attempt: int,
+        released: Released,
+        chunks: list[int],
+        hosts: dict[Worker, list[Incarnation]],
     ) -> Predicted:
         """Predict a whole unit. On return its chunks are durable, under keys that nothing names."""
-        with self._attempt(job, attempt) as (state, check):
+        with self._attempt(job, attempt, released) as (state, check):
             samplings = deque(self._readers.map(state.source.sampling, chunks))
             with self._core:
                 turn = _Turn()
@@ -172,8 +181,12 @@ class Gridder(Actor[_State]):
             return Predicted(receipt, spent, subgrids * job.layout.facet_count, model.pulls)
 
     @contextmanager
-    def _attempt(self, job: Job, attempt: int) -> Iterator[tuple[_State, Callable[[], None]]]:
+    def _attempt(
+        self, job: Job, attempt: int, released: Released
+    ) -> Iterator[tuple[_State, Callable[[], None]]]:
         """Gives the job's state, and a check that raises once the attempt is no longer wanted."""
+        for each in released:
+            self._release(*each)
         state = self._open(job)
 
         def check() -> None:

@@ -28,6 +28,10 @@ class Incarnation(NamedTuple):
     host: Worker
 
 
+Released = list[tuple[str, int]]
+"""Jobs and attempts whose images a gridder may free."""
+
+
 @dataclass(frozen=True)
 class Job:
     """What workers need to know of a pass. Every call carries it, so none has to come first."""

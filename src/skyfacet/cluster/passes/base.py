@@ -19,7 +19,7 @@ from skyfacet.cluster.decisions.schedule import (
     Schedule,
 )
 from skyfacet.cluster.fleet import Clock, Fleet, WorkerLostError
-from skyfacet.cluster.messages import GoneError, Incarnation, Job, Worker, explain
+from skyfacet.cluster.messages import GoneError, Incarnation, Job, Released, Worker, explain
 from skyfacet.cluster.passes.report import Report
 from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.storage.commits import FencedRun
@@ -68,6 +68,8 @@ class Context:
     clock: Clock
     feed: Callable[[Worker], None]  # gives a gridder more units, if it has room
     feed_all: Callable[[], None]
+    released: dict[Worker, Released]
+    """Goes with each gridder's next unit, of any run: only then is the room needed."""
 
 
 class Pass(ABC, Generic[S]):
@@ -85,6 +87,7 @@ class Pass(ABC, Generic[S]):
         )
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
+        self._released = context.released
         self._fenced = fenced
         self._committing = asyncio.Lock()
         self._report = Report(schedule, self._now())
@@ -144,7 +147,10 @@ class Pass(ABC, Generic[S]):
     async def _perform(self, action: object) -> None:
         match action:
             case Release(attempt):
-                await self._tell(attempt.gridder, "release", attempt.id)
+                if attempt.id in self.schedule.running:
+                    await self._tell(attempt.gridder, "release", attempt.id)
+                elif attempt.gridder in self._fleet.gridders:
+                    self._released.setdefault(attempt.gridder, []).append((self.job.id, attempt.id))
                 self._feed(attempt.gridder)
             case Load(incarnation):
                 await self._tend(incarnation, self._load)
@@ -191,7 +197,8 @@ class Pass(ABC, Generic[S]):
     async def _call_gridder(self, attempt: Attempt, method: str, *arguments: object) -> Any:
         self._used.add(attempt.gridder)
         chunks = self.schedule.plan.unit(attempt.unit).tolist()
-        arguments = (self.job, attempt.id, chunks, *arguments)
+        released = self._released.pop(attempt.gridder, [])
+        arguments = (self.job, attempt.id, released, chunks, *arguments)
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         return await self._fleet.call(attempt.gridder, method, *arguments, seconds=seconds)
 

@@ -16,7 +16,8 @@ from skyfacet.storage.store import Ref
 
 UNPACED_HOSTS = 16
 PAUSE_PER_HOST = 0.02
-"""Seconds between calls to a facet worker, for each host beyond those, so that calls stay few."""
+"""Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
+There is no pause once the last unit has been gridded."""
 
 
 class InvertPass(Pass[InvertSchedule]):
@@ -59,7 +60,7 @@ class InvertPass(Pass[InvertSchedule]):
                 for delivery in await call:
                     self.schedule.delivered(host, delivery, self._now())
                 self.act()
-                if (many := len(self._collecting) - UNPACED_HOSTS) > 0:
+                if (many := len(self._collecting) - UNPACED_HOSTS) > 0 and self.schedule.running:
                     await asyncio.sleep(many * PAUSE_PER_HOST)
         self._collecting.remove(host)
 
