@@ -1,12 +1,9 @@
-"""Fit a model of an invert's seconds to recorded runs, and apply it to the true 400 TB run.
-
-    seconds = fixed + folding x (pixels of one node's facets)
-            + (slowness x the plan's core-seconds + reading x stored visibilities) / cores
+"""Fit the factors of skyfacet.planning.capacity to recorded inverts, and try them on the others.
 
 Planning and replayed work are left out. Each group of like runs is also predicted from the rest.
 """
 
-from collections import defaultdict
+from itertools import groupby
 from pathlib import Path
 
 import msgspec
@@ -15,23 +12,25 @@ import typer
 from scipy.optimize import nnls
 
 from benchmarks.at_scale import Record
+from skyfacet.planning import capacity
 
 RECORDS = Path("docs/figures/scaling.jsonl")
-WANTED_RATE = 2.5e9  # visibilities/s
-TERMS = "fixed s", "folding s/pixel", "slowness", "reading s/visibility"
+FITTED_NODES = 64
+"""Stored runs on more nodes than this are kept out of the fit, to check it."""
 
 
-def read_records(path: Path = RECORDS) -> list[Record]:
-    return msgspec.json.Decoder(Record).decode_lines(path.read_bytes())
+def read_inverts(path: Path = RECORDS) -> list[Record]:
+    records = msgspec.json.Decoder(Record).decode_lines(path.read_bytes())
+    return [run for run in records if run.kind == "invert"]
 
 
-def terms(plan: dict[str, float], nodes: int, cores: int, stored: bool) -> list[float]:
-    pixels = np.ceil(plan["facets"] / nodes) * plan["facet_pixels"] ** 2
-    return [1, pixels, plan["core_seconds"] / cores, stored * plan["visibilities"] / cores]
+def is_fitted(run: Record) -> bool:
+    return run.generated or run.nodes <= FITTED_NODES
 
 
-def terms_of(run: Record) -> list[float]:
-    return terms(run.plan, run.nodes, run.cores, not run.generated)
+def terms_of(run: Record) -> capacity.Terms:
+    source = capacity.source_of(run.generated, remote=True)
+    return capacity.terms(run.plan, run.nodes, run.cores, source)
 
 
 def seconds_of(run: Record) -> float:
@@ -40,42 +39,29 @@ def seconds_of(run: Record) -> float:
     return run.seconds - run.planning_seconds - replayed * found["stream_seconds"]
 
 
-def fit(runs: list[Record]) -> np.ndarray:
+def fit(runs: list[Record]) -> capacity.Terms:
     """By relative error, so that short runs count as much as long ones."""
     rows = np.array([np.divide(terms_of(run), seconds_of(run)) for run in runs])
     scales = np.maximum(rows.max(axis=0), 1e-30)
-    return nnls(rows / scales, np.ones(len(runs)))[0] / scales
+    return capacity.Terms(*(nnls(rows / scales, np.ones(len(runs)))[0] / scales).tolist())
 
 
-def main(
-    core_seconds: float,
-    exchange_bytes: float,
-    visibilities: float,
-    records: Path = RECORDS,
-    fit_up_to_nodes: int = 100,
-) -> None:
-    """Give three figures of a plan, from `skyfacet plan` or benchmarks.true_plan."""
-    runs = [run for run in read_records(records) if run.kind == "invert"]
-    fitted = [run for run in runs if run.nodes <= fit_up_to_nodes]
-    groups = defaultdict(list)
-    for run in runs:
-        groups[run.preset, run.nodes, run.cores].append(run)
-    for (preset, nodes, cores), own in sorted(groups.items()):
-        predicted = fit([run for run in fitted if run not in own]) @ terms_of(own[0])
+def main(records: Path = RECORDS) -> None:
+    def kind(run: Record) -> tuple[str, int, int]:
+        return run.preset, run.nodes, run.cores
+
+    runs = sorted(read_inverts(records), key=kind)
+    fitted = list(filter(is_fitted, runs))
+    for (preset, nodes, cores), group in groupby(runs, kind):
+        own = list(group)
         measured = np.median([seconds_of(run) for run in own])
+        shipped = np.dot(capacity.SECONDS_FOR_EACH, terms_of(own[0]))
+        unseen = np.dot(fit([run for run in fitted if run not in own]), terms_of(own[0]))
         print(
-            f"{preset} on {nodes} nodes, {cores} cores: {measured:.0f} s; from the others "
-            f"{predicted:.0f} s ({predicted / measured - 1:+.0%})"
+            f"{preset} on {nodes} nodes, {cores} cores: {measured:.0f} s; estimated {shipped:.0f} s"
+            f" ({shipped / measured - 1:+.0%}); from the others {unseen / measured - 1:+.0%}"
         )
-    _, _, slowness, reading = factors = fit(fitted)
-    print(", ".join(f"{name} {value:.3g}" for name, value in zip(TERMS, factors, strict=True)))
-    seconds = visibilities / WANTED_RATE
-    print(
-        f"To invert {WANTED_RATE:.2g} stored visibilities/s for {seconds / 3600:.1f} hours: "
-        f"{(slowness * core_seconds + reading * visibilities) / seconds:.0f} cores, "
-        f"{8 * WANTED_RATE / 1e9:.0f} GB/s from the store, "
-        f"{exchange_bytes / seconds / 1e9:.1f} GB/s between workers."
-    )
+    print(fit(fitted))
 
 
 if __name__ == "__main__":

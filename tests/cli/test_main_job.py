@@ -55,7 +55,11 @@ def test_a_major_cycle(tmp_path):
         report = shell.run(f"{SIMULATE} --name sim --ms obs.ms --model sky.fits")
         assert all(words in report for words in ("density ratio", "w depth", IMAGE))
         shell.run("ingest obs.ms --name obs --processes 2")
-        assert json.loads(shell.run(f"plan obs {IMAGE} --facets 4 --json"))["facets"] == 4
+        plan = json.loads(shell.run(f"plan obs {IMAGE} --facets 4 --json"))
+        assert (plan["facets"], plan["nodes"], plan["cores"]) == (4, 2, 2)
+        read = plan["store_bytes_per_second"] * plan["estimated_seconds"]
+        assert read == pytest.approx(8 * plan["visibilities"])
+        assert re.search(r"\nstore +[\d.]+ .?B/s\n", shell.run(f"plan obs {IMAGE}"))
 
         shell.run(f"invert obs {IMAGE} --facets 4 --checkpoint-seconds 1 -o dirty.fits")
         image = pixels(tmp_path / "dirty.fits")

@@ -1,6 +1,7 @@
 """What commands show. Results go to standard output; progress and asides, to a terminal only."""
 
 import json
+import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -59,7 +60,7 @@ def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> No
 
 def print_figures(figures: Mapping[str, object]) -> None:
     """A line for each figure, whose name says how to write it."""
-    names = [name.removesuffix("_bytes").replace("_", " ") for name in figures]
+    names = [re.sub("_bytes.*", "", name).replace("_", " ") for name in figures]
     width = max(map(len, names))
     for label, (name, value) in zip(names, figures.items(), strict=True):
         print(f"{label:<{width}}  {_figure(name, value)}")
@@ -70,7 +71,9 @@ def _figure(name: str, value: object) -> str:
         return str(value)
     if name.endswith("_bytes"):
         return size_text(value)
-    return f"{int(value):,}" if float(value).is_integer() else f"{value:.4g}"
+    if name.endswith("_bytes_per_second"):
+        return f"{size_text(value)}/s"
+    return f"{int(value):,}" if float(value).is_integer() or value >= 1e4 else f"{value:.4g}"
 
 
 def size_text(size: float) -> str:

@@ -35,7 +35,7 @@ def plan(
     subgrids: Subgrids = None,
     json: Json = False,
 ) -> None:
-    """Show how a run would be laid out and what it would need, without running it."""
+    """Show how a run would be laid out and what an invert would need here, without running it."""
     image = ImageGeometry(size, parsing.angle(scale))
     options = _options(accuracy=accuracy, facets=facets, subgrids=subgrids)
     with connect_with_workers() as (client, ensure_workers):

@@ -3,9 +3,9 @@
 from contextlib import suppress
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Options, Plan, Resources, capacity, make_plan
 from skyfacet.planning.strays import without_strays
-from skyfacet.schemas import BusyError, NewInvert, NewPredict, RunOptions
+from skyfacet.schemas import BusyError, NewInvert, NewPredict, PlanRequest, RunOptions
 from skyfacet.service.context import Context
 from skyfacet.sky import ImageGeometry, separation
 from skyfacet.storage.nodes import all_nodes, live_nodes
@@ -29,19 +29,28 @@ def submit(context: Context, id: str, new: NewInvert | NewPredict) -> Run:
     # Several nodes may pass this check at once, so the queue can overshoot by a few runs.
     if len(context.runs.waiting()) >= context.limits.queued_runs:
         raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
-    plan = plan_run(context, observation, image, new.options, inverting=model is None)
+    plan, _ = _plan(context, observation, image, new.options, inverting=model is None)
     return context.runs.submit(
         id, new.owner, new.kind, observation, plan, new.options.checkpoint_seconds, model
     )
 
 
-def plan_run(
+def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
+    """The figures of the plan that an invert would get, and its estimate for this cluster."""
+    observation = context.observations.get(request.observation)
+    plan, resources = _plan(context, observation, request.image, request.options, inverting=True)
+    source = capacity.source_of(observation.streamed, context.store.remote)
+    figures = plan.summary()
+    return figures | capacity.estimate(figures, resources.facet_workers, resources.gridders, source)
+
+
+def _plan(
     context: Context,
     observation: Observation,
     image: ImageGeometry,
     wishes: RunOptions,
-    inverting: bool = True,
-) -> Plan:
+    inverting: bool,
+) -> tuple[Plan, Resources]:
     """Plan for the nodes that are here, or failing that, for those that may come back.
 
     Who is here changes by the second, which is no ground for a final refusal.
@@ -54,10 +63,15 @@ def plan_run(
     if not known:
         raise UnavailableError("No node with cores has joined the cluster yet: start one.")
     options = Options(wishes.accuracy, wishes.facets, wishes.subgrids)
+
+    def plan_for(nodes: list[Node]) -> tuple[Plan, Resources]:
+        resources = _resources(nodes)
+        return make_plan(image, footprints, resources, options), resources
+
     if 0 < len(live) < len(known):
         with suppress(BadInputError):
-            return make_plan(image, footprints, _resources(live), options)
-    return make_plan(image, footprints, _resources(known), options)
+            return plan_for(live)
+    return plan_for(known)
 
 
 def _resources(nodes: list[Node]) -> Resources:

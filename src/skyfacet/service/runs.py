@@ -17,12 +17,7 @@ router = APIRouter(tags=["runs"])
 @router.post("/plans")
 async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
     """What a run would need, with nothing stored. Refused as the run itself would be."""
-
-    def summarise() -> dict[str, float]:
-        observation = context.observations.get(request.observation)
-        return admission.plan_run(context, observation, request.image, request.options).summary()
-
-    return await context.planning.run(summarise)
+    return await context.planning.run(partial(admission.forecast, context, request))
 
 
 @router.put("/runs/{id}")

@@ -23,6 +23,8 @@ _MOST_KNOWN_FOLDERS = 4096
 
 
 class DirectoryStore:
+    remote = False
+
     def __init__(self, root: Path, create: bool = True) -> None:
         """Without `create`, it is unavailable for as long as the folder holds no store."""
         self._root = root.absolute()

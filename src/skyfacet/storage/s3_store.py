@@ -24,6 +24,8 @@ PART_BYTES = 16 * 2**20
 class S3Store:
     """A gateway that is silent for `timeout` seconds is left for the next."""
 
+    remote = True
+
     def __init__(
         self, bucket: str, prefix: str, endpoints: Sequence[str], timeout: float = 20.0
     ) -> None:

@@ -21,6 +21,10 @@ _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 class Store(Protocol):
     """Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever."""
 
+    @property
+    def remote(self) -> bool:
+        """Whether objects are known to cross a network."""
+
     def put(self, key: str, *parts: Bytes) -> None:
         """Write the parts as one object, which appears whole, and is durable on return."""
 

@@ -1,0 +1,61 @@
+"""How long an invert takes on a cluster, and what it asks of it meanwhile.
+
+The seconds are a sum of terms, whose factors benchmarks/capacity.py fits to recorded runs.
+docs/scaling.md says how well they fit. They leave out planning, other runs and faults.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+VISIBILITY_BYTES = 8
+
+Source = Literal["generated", "folder", "network"]
+"""Where chunks come from."""
+
+
+class Terms(NamedTuple):
+    gridding: float  # the plan's core-seconds, for each gridder
+    generating: float  # visibilities that each gridder makes for itself
+    fetching: float  # bytes that each node reads over the network
+    finishing: float  # pixels of the node that has the most facets
+
+
+SECONDS_FOR_EACH = Terms(gridding=1.5, generating=0.0, fetching=3e-9, finishing=1e-7)
+
+
+def source_of(streamed: bool, remote: bool) -> Source:
+    return "generated" if streamed else "network" if remote else "folder"
+
+
+def terms(plan: Mapping[str, float], nodes: int, gridders: int, source: Source) -> Terms:
+    """`plan` is a `Plan.summary`."""
+    return Terms(
+        gridding=plan["core_seconds"] / gridders,
+        generating=(source == "generated") * plan["visibilities"] / gridders,
+        fetching=(source == "network") * VISIBILITY_BYTES * plan["visibilities"] / nodes,
+        finishing=math.ceil(plan["facets"] / nodes) * plan["facet_pixels"] ** 2,
+    )
+
+
+def estimate(
+    plan: Mapping[str, float],
+    nodes: int,
+    gridders: int,
+    source: Source,
+    factors: Terms = SECONDS_FOR_EACH,
+) -> dict[str, float]:
+    """Memory and rates are for the whole cluster, and the rates are means over the pass."""
+    found = terms(plan, nodes, gridders, source)
+    seconds = sum(term * factor for term, factor in zip(found, factors, strict=True))
+    stored = (source != "generated") * VISIBILITY_BYTES * plan["visibilities"]
+    sent = plan["exchange_bytes"] + (source == "network") * stored
+    hosts = min(nodes, plan["facets"])
+    return {
+        "estimated_seconds": seconds,
+        "nodes": nodes,
+        "cores": gridders,
+        "memory_bytes": gridders * plan["gridder_bytes"] + hosts * plan["facet_worker_bytes"],
+        "store_bytes_per_second": stored / seconds,
+        "network_bytes_per_second": sent / seconds,
+    }
