@@ -46,12 +46,14 @@ def tight_cap(shape: Shape, nodes: int) -> int:
     """Bytes in which a facet worker holds its share of one run, with three planes to a facet."""
     samplings = [chunk.sampling for chunk in observe(shape, np.random.default_rng(0))]
     boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
-    facets = min(shape.facets)
     ample = Resources(nodes, nodes, 2**30, 2**32)
-    plan = make_plan(shape.image, boxes, ample, Options(facets=facets, subgrids=shape.subgrids))
-    facet = memory.pixel_bytes(plan.layout) + 3 * memory.spectrum_bytes(plan.layout)
-    peak = memory.PROCESS_BYTES + plan.overhead_bytes + math.ceil(facets / nodes) * facet
-    return math.ceil(peak / memory.SLACK)
+
+    def peak(facets: int) -> int:
+        plan = make_plan(shape.image, boxes, ample, Options(facets=facets, subgrids=shape.subgrids))
+        facet = memory.pixel_bytes(plan.layout) + 3 * memory.spectrum_bytes(plan.layout)
+        return memory.PROCESS_BYTES + plan.overhead_bytes + math.ceil(facets / nodes) * facet
+
+    return math.ceil(max(map(peak, shape.facets)) / memory.SLACK)
 
 
 def observe(shape: Shape, random: np.random.Generator) -> list[Chunk]:
