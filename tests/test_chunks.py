@@ -42,6 +42,13 @@ def test_every_row_is_in_one_group_of_no_more_than_the_limit(uvw, most):
     assert all(0 < len(group) <= most for group in groups)
 
 
+@pytest.mark.parametrize("wild", [(6e9, 1e9, 0), (1, 1, -1e300)])
+def test_a_wild_row_does_not_spoil_the_groups_of_the_rest(wild):
+    uvw = Samples.scattered(geometry(64, 1), 2000, band(1), w_depth=0).uvw
+    usual = len(list(chunks.partition_rows(uvw, 1000)))
+    assert len(list(chunks.partition_rows(np.vstack([uvw, wild]), 1000))) > 0.7 * usual
+
+
 def test_groups_of_rows_hardly_overlap():
     uvw = Samples.scattered(geometry(64, 1), 20000, band(1), w_depth=0).uvw
     areas = [

@@ -150,6 +150,14 @@ def test_a_row_far_off_the_grid_is_left_out(wild):
     assert not predicted[-1].any()
 
 
+@pytest.mark.filterwarnings("ignore:overflow")
+def test_whole_chunks_of_rubbish_coordinates_are_left_out():
+    samples = Samples.scattered(geometry(1100, 1), 50, band(2))
+    uvw = np.vstack([samples.uvw, 1e300 * noise(40_000, 3).real])
+    out = Samples(samples.image, uvw, samples.frequencies).invert(np.ones((len(uvw), 2)))
+    assert reference.error(out, samples.invert(np.ones(samples.shape))) <= BOUND
+
+
 def test_a_flagged_row_on_the_grid_may_have_any_w_in_an_invert():
     samples = Samples(SMALL.image, np.vstack([SMALL.uvw, [1, 1, 1e9]]), SMALL.frequencies)
     weights = np.vstack([np.ones((len(SMALL.uvw), 1)), 0])

@@ -20,6 +20,7 @@ LARGEST_CHUNK = 2**22
 """Visibilities in any chunk."""
 
 _ALL = slice(None)
+_FARTHEST = 1e30  # metres: off any grid, but finite as a float32
 
 
 @dataclass(frozen=True)
@@ -130,7 +131,8 @@ def folded_extent(
     """The wanted rows' folded box as [(low, high), 3], and their mean |u| + |v|, in metres."""
     folded = np.multiply(uvw.T, fold_signs(uvw), order="C")[:, wanted]
     box = np.array([folded.min(axis=1), folded.max(axis=1)])
-    return box, float(np.abs(folded[:2]).sum()) / folded.shape[1]
+    length = float(np.abs(folded[:2]).sum()) / folded.shape[1]
+    return box.clip(-_FARTHEST, _FARTHEST), min(length, _FARTHEST)
 
 
 def spread_over_bands(
@@ -177,9 +179,11 @@ def partition_rows(
     A k-d tree: groups are halved across their longest side. Sparse groups are halved further,
     towards `breadth` times the longest baseline, because broad chunks make units overlap.
     """
-    points = (uvw.T * np.where(uvw[:, 1] < 0, -1.0, 1.0)).astype(np.float32)
+    points = (
+        (uvw.T * np.where(uvw[:, 1] < 0, -1.0, 1.0)).clip(-_FARTHEST, _FARTHEST).astype(np.float32)
+    )
     points[2] *= 0.25  # depth in w costs less than breadth in u and v
-    widest = np.abs(points[:2]).max() * breadth
+    widest = _longest(np.abs(points[:2]).max(axis=0)) * breadth
     stack = [(np.arange(len(uvw)), points)]
     while stack:
         rows, points = stack.pop()
@@ -199,3 +203,9 @@ def partition_rows(
             continue
         halves = [np.flatnonzero(lower), np.flatnonzero(~lower)]
         stack += [(rows[half], points.take(half, axis=1)) for half in reversed(halves)]
+
+
+def _longest(lengths: NDArray[np.float32]) -> np.float32:
+    """Leaving out the wild ones, such as flagged rows may have."""
+    usual = np.quantile(lengths[:: len(lengths) // 10_000 + 1], 0.9, method="higher")
+    return lengths.max(initial=0, where=lengths <= 30 * usual)
