@@ -19,6 +19,8 @@ setup(
                 "-fopenmp-simd",
                 "-fno-math-errno",
                 "-fno-trapping-math",
+                "-fno-strict-aliasing",
+                "-fno-tree-loop-distribute-patterns",  # short stretches are cleared faster inline
                 "-Wno-psabi",
             ],
         )

@@ -23,7 +23,7 @@ FACET = 8  # the last, which overhangs the image
 @pytest.fixture(scope="module")
 def layout():
     layout = SAMPLES.plan(Options(facets=9)).layout
-    layout = replace(layout, plane_slabs=7, storey_slabs=3, subgrid_tiles=8)
+    layout = replace(layout, plane_slabs=7, subgrid_tiles=8)
     assert layout.plane_count > 3
     return layout
 

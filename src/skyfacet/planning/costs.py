@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning.boxes import Boxes, Floats
-from skyfacet.transform._native import LANES, TILE
+from skyfacet.transform._native import GROUP, TILE
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
 
 VISIBILITY = 6e-9  # read, checksum and condense
@@ -58,8 +58,7 @@ def towers(layout: Layout, boxes: Boxes) -> Towers:
     reach = np.minimum(reach, layout.plane_slabs / 2)
     orders = (cells + 2 * layout.bleed(reach) + 2) / layout.period
     planes = last - first + 1.0
-    storeys = np.maximum(planes, np.ceil(boxes.sides[2] / layout.storey_slabs))
-    layers = boxes.sides[2] + (LANES - 1) * storeys + LANES / 2 * planes  # whole groups of lanes
+    layers = boxes.sides[2] + 1.25 * GROUP * planes  # the kernel's, and whole vectors
     return Towers(subgrids.prod(axis=0), planes, layers, cells + layout.support - 1, orders)
 
 

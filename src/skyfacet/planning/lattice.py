@@ -9,7 +9,7 @@ from itertools import count
 from skyfacet.errors import BadInputError
 from skyfacet.planning.request import Options, Resources
 from skyfacet.sky import ImageGeometry
-from skyfacet.transform._native import LANES, WIDEST
+from skyfacet.transform._native import GROUP, WIDEST
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import EDITION, FACET_QUANTA, Lattice, fast_size
 
@@ -17,7 +17,7 @@ FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
 MOST_FACETS_PER_AXIS = 32
-SUPPORTS = (LANES, WIDEST)
+SUPPORTS = (GROUP, WIDEST)
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
 # to single precision. Condensing can double the kernels' errors: see journal/accuracy-budget.md.
@@ -97,7 +97,7 @@ def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None
             quantum,
             period=_period(side, SUPPORTS[0], accuracy),
             support=SUPPORTS[0],
-            w_oversampling=_oversampling(LANES, _W_KERNEL_SHARE * allowed),
+            w_oversampling=_oversampling(GROUP, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             condensing_error=_CONDENSING_SHARE * allowed,
             edition=EDITION,

@@ -42,9 +42,8 @@ def track_bytes(units: Boxes) -> Floats:
 
 def tower_bytes(layout: Layout) -> int:
     """The scratch of the largest tower, with its image and its w-screen."""
-    subgrid, u, v = _largest_tower(layout)
-    points = layout.covered_quanta**2 * subgrid.x.order * subgrid.y.order
-    return scratch_bytes(layout, subgrid, u, v, layout.plane_slabs) + 48 * points
+    subgrid, *box = _largest_tower(layout)
+    return scratch_bytes(layout, subgrid, *box) + 48 * math.prod(layout.image_shape(subgrid))
 
 
 def credit_bytes(layout: Layout, unit_image_bytes: float) -> int:
@@ -73,11 +72,11 @@ def facet_overhead_bytes(layout: Layout, credit: int, gridders: int) -> int:
     return overhead_bytes(credit) + gridders * _PEER + min(8 * layout.facet_size**2, 96 * MIB)
 
 
-def _largest_tower(layout: Layout) -> tuple[Subgrid, int, int]:
-    """Its subgrid, and its tiles along u and v."""
+def _largest_tower(layout: Layout) -> tuple[Subgrid, range, range, range]:
+    """Its subgrid, its tiles along u and v, and its slabs."""
     u, v = (
-        min(layout.high[axis] // TILE - layout.low[axis] // TILE + 1, layout.subgrid_tiles)
+        range(min(layout.high[axis] // TILE - layout.low[axis] // TILE + 1, layout.subgrid_tiles))
         for axis in range(2)
     )
     slabs = range(layout.low[2], layout.low[2] + layout.plane_slabs)
-    return layout.subgrid(0, range(u), range(v), slabs), u, v
+    return layout.subgrid(0, u, v, slabs), u, v, slabs

@@ -24,7 +24,6 @@ from skyfacet.transform.layout import Lattice, Layout
 
 _SUBGRID_TILES = (8, 16, 24, 32, 40, 48, 64)
 _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
-_STOREY_SLABS = (73, 57, 41, 33, 25, 17, 9)  # with the kernel's 7 layers, multiples of 8
 _TRIAL_CHUNKS = 10_000
 _VAST = 200_000
 
@@ -155,7 +154,7 @@ class _Search:
         )
 
     def _layouts(self) -> Iterator[Layout]:
-        """Each width of subgrid with each thickness of plane, with storeys as tall as will fit."""
+        """Each width of subgrid with each thickness of plane."""
         shared = {f.name: getattr(self._lattice, f.name) for f in fields(Lattice)}
         u, v, slab = self._chunks.low.min(axis=1).tolist()
         high = tuple(self._chunks.high.max(axis=1).tolist())
@@ -166,19 +165,13 @@ class _Search:
             widths = (math.ceil(self._lattice.cells / side / TILE),)
         for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
             for tiles in widths:
-                layout = Layout(
+                yield Layout(
                     **shared,
                     low=(u, v, slab),
                     high=high,
                     plane_slabs=math.ceil(slabs / planes),
                     subgrid_tiles=tiles,
-                    storey_slabs=1,
                 )
-                heights = [
-                    replace(layout, storey_slabs=min(height, layout.plane_slabs))
-                    for height in _STOREY_SLABS
-                ]
-                yield next((o for o in heights if self._tower_excess(o) <= 1), heights[-1])
 
     def _best(self, units: Boxes) -> tuple[float, Layout]:
         """The cheapest layout for these units, with its core-seconds,

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-LANES: int  # also the kernel's taps along w
+GROUP: int  # also the kernel's taps along w
 WIDEST: int  # the most taps along u and v
 TERMS: int
 TILE: int

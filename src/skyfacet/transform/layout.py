@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.errors import ConflictError
 from skyfacet.sky import ImageGeometry
-from skyfacet.transform._native import LANES, TILE
+from skyfacet.transform._native import GROUP, TILE
 from skyfacet.transform.kernel import Kernel
 
 EDITION = 1
@@ -118,7 +118,7 @@ class Lattice:
 
     @property
     def w_kernel(self) -> Kernel:
-        return Kernel(LANES, self.w_oversampling)
+        return Kernel(GROUP, self.w_oversampling)
 
     @property
     def cells_per_wavelength(self) -> NDArray[np.float64]:
@@ -173,13 +173,16 @@ class Lattice:
     def bleed(self, slabs: ArrayLike) -> NDArray[np.float64]:
         """Cells by which a contribution reaches beyond samples so many slabs from their plane."""
         from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
-        return self.support / 2 + (np.asarray(slabs) + LANES / 2) * self.drift + from_window
+        return self.support / 2 + (np.asarray(slabs) + GROUP / 2) * self.drift + from_window
 
     def band(self, low: float, high: float, slabs: float) -> Band:
         """The band that holds the contributions of samples between two cell positions."""
         order = int(fast_size((high - low + 2 * self.bleed(slabs) + 2) / self.period))
         middle = (low + high) / 2 * PADDED_QUANTA / self.period
         return Band(round(middle - (PADDED_QUANTA * order - 1) / 2), order)
+
+    def image_shape(self, subgrid: Subgrid) -> tuple[int, int]:
+        return self.covered_quanta * subgrid.y.order, self.covered_quanta * subgrid.x.order
 
     def contribution_bytes(self, subgrid: Subgrid) -> int:
         return 16 * subgrid.y.bins * subgrid.x.bins
@@ -193,7 +196,6 @@ class Layout(Lattice):
     high: tuple[int, int, int]
     plane_slabs: int  # slabs that share a w-plane
     subgrid_tiles: int  # the most tiles across a subgrid
-    storey_slabs: int  # slabs of a tower that are gridded at a time
 
     @property
     def subgrid_cells(self) -> int:
@@ -209,7 +211,7 @@ class Layout(Lattice):
 
     def first_layer_height(self, slab: int, plane: int) -> float:
         """How far above a plane the lowest of a slab's layers lies."""
-        return slab - (LANES - 1) / 2 - self.plane_height(plane)
+        return slab - (GROUP - 1) / 2 - self.plane_height(plane)
 
     def subgrid(self, plane: int, tiles_u: range, tiles_v: range, slabs: range) -> Subgrid:
         """The smallest that holds the contributions of samples in this box."""

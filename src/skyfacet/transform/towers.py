@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import LANES, TILE, WIDEST
+from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Band, Layout, Subgrid
 
 Image = NDArray[np.complex128]
@@ -35,13 +35,15 @@ class Tower:
     edges: NDArray[np.int64]  # [tile of u, slab]: where its runs start, and where the last end
 
 
-def scratch_bytes(layout: Layout, subgrid: Subgrid, tiles_u: int, tiles_v: int, slabs: int) -> int:
-    """For one storey: its layers once transformed along v, two strips, and two lines."""
-    groups = math.ceil((min(slabs, layout.storey_slabs) + LANES - 1) / LANES)
-    u, v, span = (tiles * TILE + WIDEST for tiles in (tiles_u, tiles_v, 1))
-    half = groups * (u * layout.covered_quanta * subgrid.y.order + WIDEST * v)
-    lines = 2 * layout.period * max(subgrid.x.order, subgrid.y.order)
-    return 16 * LANES * (half + 2 * span * v + lines + 1)
+def scratch_bytes(layout: Layout, subgrid: Subgrid, u: range, v: range, slabs: range) -> int:
+    """For a tower over these tiles: one group of layers, before and after its transform along v."""
+    height, width = layout.image_shape(subgrid)
+    return _native.scratch_bytes(*_axes(layout, subgrid, u, v), width, height, len(slabs))
+
+
+def _axes(layout: Layout, subgrid: Subgrid, u: range, v: range) -> list[tuple[int, int, int]]:
+    pairs = (u, subgrid.x), (v, subgrid.y)
+    return [(tiles.start, len(tiles), layout.period * band.order) for tiles, band in pairs]
 
 
 class Workspace:
@@ -67,33 +69,25 @@ class Towers:
         self._towers = list(self._sort()) if tracks.samples else []
         self.subgrids = [tower.subgrid for tower in self._towers]
         needs = (
-            scratch_bytes(layout, t.subgrid, len(t.tiles_u), len(t.tiles_v), len(t.slabs))
-            for t in self._towers
+            scratch_bytes(layout, t.subgrid, t.tiles_u, t.tiles_v, t.slabs) for t in self._towers
         )
         self._scratch = (workspace or Workspace()).scratch(max(needs, default=0))
 
     def grid(self, index: int) -> Image:
-        subgrid = self.subgrids[index]
-        shape = [self._layout.covered_quanta * band.order for band in (subgrid.y, subgrid.x)]
-        image = np.zeros(shape, np.complex128)
-        self._each_storey(self._tracks.grid, self._towers[index], image)
+        image = np.empty(self._layout.image_shape(self.subgrids[index]), np.complex128)
+        self._climb(self._tracks.grid, self._towers[index], image)
         return image
 
     def degrid(self, index: int, image: Image) -> None:
         """Give the tower's samples their values from its image: the adjoint of `grid`."""
-        self._each_storey(self._tracks.degrid, self._towers[index], image)
+        self._climb(self._tracks.degrid, self._towers[index], image)
 
-    def _each_storey(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
-        """A tall tower is done a few slabs at a time, to bound the scratch."""
+    def _climb(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
         layout, subgrid = self._layout, tower.subgrid
         z = layout.screen(self._points(subgrid.y), self._points(subgrid.x))
-        along_u = tower.tiles_u.start, len(tower.tiles_u), layout.period * subgrid.x.order
-        along_v = tower.tiles_v.start, len(tower.tiles_v), layout.period * subgrid.y.order
-        runs = self._runs, self._keys_per_slab
-        for first in range(0, len(tower.slabs), layout.storey_slabs):
-            edges = tower.edges[:, first : first + layout.storey_slabs + 1]
-            height = layout.first_layer_height(tower.slabs[first], subgrid.plane)
-            step(*runs, edges, along_u, along_v, z, height, image, self._scratch)
+        axes = _axes(layout, subgrid, tower.tiles_u, tower.tiles_v)
+        height = layout.first_layer_height(tower.slabs[0], subgrid.plane)
+        step(self._runs, self._keys_per_slab, tower.edges, *axes, z, height, image, self._scratch)
 
     def _points(self, band: Band) -> NDArray[np.float64]:
         """The pixel positions at which a subgrid's image is sampled."""

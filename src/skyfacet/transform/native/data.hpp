@@ -6,28 +6,22 @@
 #include <complex>
 #include <cstdint>
 #include <stdexcept>
+#include <utility>
 #include <vector>
 
-constexpr int LANES = 8;    // w-layers side by side in a cell, and taps of the kernel along w
+constexpr int GROUP = 8;    // w-layers that are finished together, and taps of the kernel along w
 constexpr int WIDEST = 10;  // taps along u and v are 8 or 10
 constexpr int TERMS = 10;   // of the polynomial that gives a tap's weight
 constexpr int TILE_SHIFT = 4;
 constexpr int TILE = 1 << TILE_SHIFT;  // cells across a tile
+constexpr int SPAN = TILE + WIDEST - 1;  // the most cells that a tile's samples can reach
 
 using Complex = std::complex<double>;
 
-struct alignas(64) Cell {
-  double real[LANES], imaginary[LANES];
-};
-
-using Polynomials = double[TERMS][2 * LANES];  // [power, highest first][tap]
-
 struct Kernel {
-  alignas(64) Polynomials across, up;  // the taps along w repeat, so that they can be read rotated
-  int support;                         // along u and v
-  double turns[3];                     // a sample's phase is these times its position
-
-  int span() const { return TILE + support - 1; }  // cells that a tile's samples can touch
+  alignas(64) double up[TERMS][GROUP], across[TERMS][WIDEST];  // [power, highest first][tap]
+  int support;      // along u and v
+  double turns[3];  // a sample's phase is these times its position
 };
 
 // One row's samples. Sample k lies at rate * nodes[k], in cells of u and v and layers of w.
@@ -95,11 +89,15 @@ struct Fft {
   std::vector<int> radices, positions;
 };
 
+// To whole vectors, of any width.
+inline size_t padded(int points) { return (points + 7) / 8 * 8; }
+
 // One axis of a subgrid: its cells, and the points at which its image is wanted.
 struct Axis {
   Axis(int first_tile, int tiles, int period, int points, int support)
       : first_tile(first_tile), tiles(tiles), cells(tiles * TILE + support - 1), points(points),
-        fft(period), cell_in(cells), cell_out(cells), point_in(points), point_out(points) {
+        fft(period), cell_in(cells), cell_out(cells), point_in(padded(points), period),
+        point_out(point_in) {
     if (cells > period || points > period) throw std::invalid_argument("the period is too short");
     for (int c = 0; c < cells; ++c) {
       const int cell = first_tile * TILE - (support / 2 - 1) + c;
@@ -110,10 +108,26 @@ struct Axis {
   }
   const int first_tile, tiles, cells, points;
   const Fft fft;
-  std::vector<int> cell_in, cell_out, point_in, point_out;  // places in the FFT's line
+  std::vector<int> cell_in, cell_out, point_in, point_out;  // places in the FFT's line, or after it
 };
 
-struct Storey {
+// The bytes of each piece of a tower's scratch.
+struct Room {
+  int cells_u, cells_v, points_u, points_v, period, slabs;
+
+  int groups() const { return (slabs + 2 * (GROUP - 1)) / GROUP; }
+  size_t columns() const { return cells_u + (groups() + 1) * SPAN; }
+  // A sample's columns then fall in different sets of the first-level cache.
+  size_t length() const { return (cells_v + 18) / 32 * 32 + 13; }
+
+  size_t sheets() const { return GROUP * sizeof(Complex) * columns() * length(); }
+  size_t half() const { return GROUP * sizeof(Complex) * cells_u * points_v; }
+  size_t image() const { return sizeof(Complex) * padded(points_u) * points_v; }
+  size_t line() const { return GROUP * sizeof(Complex) * (period + 1); }
+  size_t all() const { return sheets() + half() + 2 * image() + line(); }
+};
+
+struct Tower {
   const Axis &u, &v;
   int slabs;
   const int64_t* edges;  // [strip][slabs + 1]: where each slab's runs start
@@ -125,18 +139,18 @@ struct Storey {
   double height;    // of the first layer
   Complex* image;
 
-  int groups() const { return (slabs + 2 * (LANES - 1)) / LANES; }
-  size_t scratch_cells() const {
-    return groups() * (size_t(u.cells) * v.points + WIDEST * v.cells) + 2 * (TILE + WIDEST) * v.cells +
-           std::max(u.fft.size, v.fft.size) + u.points;
+  int64_t edge(int strip, int slab) const { return edges[strip * (slabs + 1) + std::min(slab, slabs)]; }
+  Room room() const {
+    return {u.cells, v.cells, u.points, v.points, std::max(u.fft.size, v.fft.size), slabs};
   }
+  int groups() const { return room().groups(); }
 };
 
 // The entrances to one instruction set's loops.
 struct Loops {
   const char* name;
-  void (*grid)(const Kernel&, const Track*, const Storey&, Cell* scratch);
-  void (*degrid)(const Kernel&, const Track*, const Storey&, Cell* scratch);
+  void (*grid)(const Kernel&, const Track*, const Tower&, char* scratch);
+  void (*degrid)(const Kernel&, const Track*, const Tower&, char* scratch);
   size_t (*cut)(const Track*, size_t count, const uint64_t* const keys[3], const int low[3], Run*);
   void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
   void (*narrow)(const double* values, int count, float* out);

@@ -1,31 +1,83 @@
-// Arithmetic on eight w-layers at once, WIDTH lanes to a register.
+// Arithmetic on WIDTH w-layers at once.
 //
-// With layers side by side in a vector's lanes, gridding touches only aligned vectors, and an FFT
-// is the scalar algorithm, with no shuffles.
+// With layers side by side in a vector's lanes, an FFT is the scalar algorithm, with no shuffles.
 
-typedef double Vector __attribute__((vector_size(8 * WIDTH), may_alias));
-typedef double Unaligned __attribute__((vector_size(8 * WIDTH), may_alias, aligned(8)));
+typedef double Vector __attribute__((vector_size(8 * WIDTH)));
+typedef double Unaligned __attribute__((vector_size(8 * WIDTH), aligned(8)));
+typedef double Pair __attribute__((vector_size(16)));
+typedef int64_t Lanes __attribute__((vector_size(8 * WIDTH)));
+typedef int Integers __attribute__((vector_size(4 * WIDTH)));
 
-// `WIDTH` of a cell's lanes, as complex numbers in registers.
+inline Vector& lanes(double* values, int first) { return *(Vector*)(values + first); }
+inline const Vector& lanes(const double* values, int first) { return *(const Vector*)(values + first); }
+
+// The first `count` values, and then zeros.
+inline Vector partly(const double* values, size_t count) {
+  if (count == WIDTH) return *(const Unaligned*)values;
+  Vector some = {};
+  for (size_t i = 0; i < count; ++i) some[i] = values[i];
+  return some;
+}
+
+// Each lane takes the one that `source` names, among those of `a` followed by those of `b`.
+template <typename Source>
+inline __attribute__((always_inline)) Vector shuffled(const Vector& a, const Vector& b, Source source) {
+  Lanes sources;
+#pragma GCC unroll 8
+  for (int lane = 0; lane < WIDTH; ++lane) sources[lane] = source(lane);
+  return __builtin_shuffle(a, b, sources);
+}
+
+inline Vector doubled(Vector values) {
+  return shuffled(values, values, [](int lane) { return lane / 2; });
+}
+
+inline Vector alternating(double even, double odd) {
+  return shuffled(even - Vector{}, odd - Vector{}, [](int lane) { return lane + lane % 2 * WIDTH; });
+}
+
+// Swaps the odd blocks of `Block` lanes in `a` with the even ones in `b`.
+template <int Block>
+inline void trade(Vector& a, Vector& b) {
+  const Vector low = shuffled(a, b, [](int lane) { return lane & Block ? WIDTH + lane - Block : lane; });
+  b = shuffled(a, b, [](int lane) { return lane & Block ? WIDTH + lane : lane + Block; });
+  a = low;
+}
+
+// WIDTH complex numbers.
 struct Part {
   Vector real, imaginary;
 
-  static Part load(const Cell& cell, int lane) {
-    return {*(const Vector*)(cell.real + lane), *(const Vector*)(cell.imaginary + lane)};
-  }
-  void store(Cell& cell, int lane) const {
-    *(Vector*)(cell.real + lane) = real, *(Vector*)(cell.imaginary + lane) = imaginary;
-  }
   Part operator+(const Part& b) const { return {real + b.real, imaginary + b.imaginary}; }
   Part operator-(const Part& b) const { return {real - b.real, imaginary - b.imaginary}; }
+  Part operator*(const Part& b) const { return times(b.real, b.imaginary); }
   Part times_i() const { return {-imaginary, real}; }
-  template <typename Real>
-  Part times(const Real& factor) const { return {real * factor, imaginary * factor}; }
+  Part times(double factor) const { return {real * factor, imaginary * factor}; }
   template <typename Real>
   Part times(const Real& cosine, const Real& sine) const {
     return {real * cosine - imaginary * sine, real * sine + imaginary * cosine};
   }
+
+  // From two vectors of (real, imaginary) pairs, or back. Pair k ends up in lane_of(k).
+  Part zipped() const {
+    Part out = *this;
+    trade<1>(out.real, out.imaginary);
+    return out;
+  }
 };
+
+constexpr int lane_of(int pair) { return 2 * pair % WIDTH + 2 * pair / WIDTH; }
+
+template <int Block = 1>
+inline __attribute__((always_inline)) void transpose(Part (&rows)[WIDTH]) {
+#pragma GCC unroll 8
+  for (int r = 0; r < WIDTH; ++r)
+    if (!(r & Block)) {
+      trade<Block>(rows[r].real, rows[r + Block].real);
+      trade<Block>(rows[r].imaginary, rows[r + Block].imaginary);
+    }
+  if constexpr (2 * Block < WIDTH) transpose<2 * Block>(rows);
+}
 
 // Adding a number this large pushes the fraction out of a double.
 inline Vector nearest(const Vector& value) { return (value + 0x1.8p52) - 0x1.8p52; }
@@ -47,41 +99,28 @@ inline Part phasor(const Vector& turns) {
 void phasors(const double* __restrict turns, double scale, size_t count, double* __restrict out) {
   for (size_t first = 0; first < count; first += WIDTH) {
     const size_t lanes = std::min<size_t>(WIDTH, count - first);
-    Vector some = {};
-    if (lanes == WIDTH) some = *(const Unaligned*)(turns + first);
-    else std::copy_n(turns + first, lanes, (double*)&some);
-    const Part found = phasor(some * scale);
+    const Part found = phasor(partly(turns + first, lanes) * scale);
     for (size_t i = 0; i < lanes; ++i) *out++ = found.real[i], *out++ = found.imaginary[i];
   }
 }
 
-inline double sum_lanes(const Vector& vector) {
-  typedef double Pair __attribute__((vector_size(16), may_alias));
-  Pair sum = *(const Pair*)&vector;
-  for (int pair = 1; pair < WIDTH / 2; ++pair) sum += ((const Pair*)&vector)[pair];
-  return sum[0] + sum[1];
+inline Pair sum_pairs(const Vector& vector) {
+  Pair sum = {vector[0], vector[1]};
+  for (int lane = 2; lane < WIDTH; lane += 2) sum += Pair{vector[lane], vector[lane + 1]};
+  return sum;
 }
 
-inline void clear(Cell* cells, size_t count) {
-  for (size_t c = 0; c < count; ++c)
-    for (int lane = 0; lane < LANES; lane += WIDTH) Part{}.store(cells[c], lane);
-}
-
-inline void copy(Cell& to, const Cell& from) {
-  for (int lane = 0; lane < LANES; lane += WIDTH) Part::load(from, lane).store(to, lane);
-}
-
-inline void move(Cell& to, Cell& from) { copy(to, from), clear(&from, 1); }
-
-inline void add(Cell& to, const Cell& from) {
-  for (int lane = 0; lane < LANES; lane += WIDTH)
-    (Part::load(to, lane) + Part::load(from, lane)).store(to, lane);
+inline void clear(Part* parts, size_t count) {
+  for (size_t i = 0; i < count; ++i) parts[i].real = parts[i].imaginary = Vector{};
 }
 
 // A copy that does not first read the old contents into the cache.
-inline void stream(Cell& to, const Cell& from) {
-  for (int part = 0; part < 2 * LANES / WIDTH; ++part)
-    store_past_cache((double*)&to + part * WIDTH, ((const Vector*)&from)[part]);
+inline void stream(Part& to, const Part& from) {
+  store_past_cache((double*)&to.real, from.real), store_past_cache((double*)&to.imaginary, from.imaginary);
+}
+
+inline void stream(const Part* from, const int* places, int count, Part* to, size_t stride) {
+  for (int i = 0; i < count; ++i) stream(to[i * stride], from[places[i]]);
 }
 
 template <int Radix>
@@ -114,30 +153,31 @@ inline void butterfly(Part (&x)[Radix], const Fft::Root (&unit)[Radix]) {
 
 // Splits each transform of `span` points, among the first `count`, into `Radix` shorter ones.
 template <int Radix>
-void split(const Fft& fft, Cell* line, int count, int span) {
+void split(const Fft& fft, Part* line, int count, int span) {
   const int apart = span / Radix, step = fft.size / span;
   const Fft::Root* const roots = fft.roots.data();
   Fft::Root unit[Radix];
   for (int r = 0; r < Radix; ++r) unit[r] = roots[r * (fft.size / Radix)];
-  for (Cell* first = line; first < line + count; first += span)
-    for (int k = 0; k < apart; ++k)
-      for (int lane = 0; lane < LANES; lane += WIDTH) {
-        Part x[Radix];
-        for (int r = 0; r < Radix; ++r) x[r] = Part::load(first[k + r * apart], lane);
-        butterfly(x, unit);
-        if (k)
-          for (int r = 1; r < Radix; ++r)
-            x[r] = x[r].times(roots[k * r * step].cosine, roots[k * r * step].sine);
-        for (int r = 0; r < Radix; ++r) x[r].store(first[k + r * apart], lane);
-      }
+  for (Part* first = line; first < line + count; first += span)
+    for (int k = 0; k < apart; ++k) {
+      Part x[Radix];
+#pragma GCC unroll 7
+      for (int r = 0; r < Radix; ++r) x[r] = first[k + r * apart];
+      butterfly(x, unit);
+      if (k)
+        for (int r = 1; r < Radix; ++r)
+          x[r] = x[r].times(roots[k * r * step].cosine, roots[k * r * step].sine);
+#pragma GCC unroll 7
+      for (int r = 0; r < Radix; ++r) first[k + r * apart] = x[r];
+    }
 }
 
 // Afterwards line[fft.position(s)] = sum_j (the former line[j]) exp(2 pi i j s / size).
 // Once a block fits in the first-level cache, it goes through all its remaining stages.
-void transform(const Fft& fft, Cell* line, int count, size_t stage = 0) {
+void transform(const Fft& fft, Part* line, int count, size_t stage = 0) {
   constexpr decltype(&split<2>) SPLITS[] = {0, 0, split<2>, split<3>, split<4>, split<5>, 0, split<7>};
   for (int span = count; stage < fft.radices.size(); span /= fft.radices[stage++]) {
-    if (span < count && count > 192) {
+    if (span < count && count * sizeof(Part) > 24576) {
       for (int first = 0; first < count; first += span) transform(fft, line + first, span, stage);
       return;
     }

@@ -1,13 +1,14 @@
 // The hot loops. module.cpp includes this once for each instruction set, in a namespace that
-// defines NAME, WIDTH and store_past_cache.
+// defines NAME, WIDTH, REGISTERS, store_past_cache and finish_streaming.
 
 #include "lanes.hpp"
 #include "spreader.hpp"
 #include "tower.hpp"
 
 template <bool Grid>
-void build(const Kernel& kernel, const Track* tracks, const Storey& storey, Cell* scratch) {
-  Builder<Grid>(kernel, tracks, storey, scratch).run();
+void build(const Kernel& kernel, const Track* tracks, const Tower& tower, char* scratch) {
+  if (kernel.support == WIDEST) Builder<Grid, WIDEST>(kernel, tracks, tower, scratch).run();
+  else Builder<Grid, GROUP>(kernel, tracks, tower, scratch).run();
 }
 
 // It has no branch that depends on the samples, since runs may be of any length.

@@ -24,9 +24,10 @@ namespace {
 
 namespace portable {
 constexpr auto NAME = "portable";
-constexpr int WIDTH = 2;
+constexpr int WIDTH = 2, REGISTERS = 16;
 template <typename Vector>
 void store_past_cache(double* to, const Vector& value) { std::memcpy(to, &value, sizeof value); }
+inline void finish_streaming() {}
 #include "loops.hpp"
 }  // namespace portable
 
@@ -35,15 +36,17 @@ void store_past_cache(double* to, const Vector& value) { std::memcpy(to, &value,
 #pragma GCC target("avx2,fma")
 namespace avx2 {
 constexpr auto NAME = "avx2";
-constexpr int WIDTH = 4;
+constexpr int WIDTH = 4, REGISTERS = 16;
 inline void store_past_cache(double* to, __m256d value) { _mm256_stream_pd(to, value); }
+inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
 }  // namespace avx2
 #pragma GCC target("avx512f,avx512dq,avx512vl")
 namespace avx512 {
 constexpr auto NAME = "avx512";
-constexpr int WIDTH = 8;
+constexpr int WIDTH = 8, REGISTERS = 32;
 inline void store_past_cache(double* to, __m512d value) { _mm512_stream_pd(to, value); }
+inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
 }  // namespace avx512
 #pragma GCC pop_options
@@ -84,16 +87,23 @@ void use_instruction_set(const std::string& name) {
 using Triple = std::array<double, 3>;
 using Span = std::array<int, 3>;  // first tile, tiles, period
 
+constexpr size_t ALIGNMENT = 64;
+
+size_t scratch_bytes(Span along_u, Span along_v, int points_u, int points_v, int slabs) {
+  const int cells_u = along_u[1] * TILE + WIDEST - 1, cells_v = along_v[1] * TILE + WIDEST - 1;
+  const Room room{cells_u, cells_v, points_u, points_v, std::max(along_u[2], along_v[2]), slabs};
+  return room.all() + ALIGNMENT;
+}
+
 class Tracks {
  public:
   Tracks(Packed<double> across, Packed<double> up, Triple scale, Triple turns) : scale(scale) {
     kernel.support = across.size() / TERMS;
-    require(kernel.support == LANES || kernel.support == WIDEST, "bad support");
-    for (int term = 0; term < TERMS; ++term)
-      for (int tap = 0; tap < 2 * LANES; ++tap) {
-        kernel.across[term][tap] = across.at(term, tap % kernel.support);
-        kernel.up[term][tap] = up.at(term, tap % LANES);
-      }
+    require(kernel.support == GROUP || kernel.support == WIDEST, "bad support");
+    for (int term = 0; term < TERMS; ++term) {
+      for (int tap = 0; tap < kernel.support; ++tap) kernel.across[term][tap] = across.at(term, tap);
+      for (int tap = 0; tap < GROUP; ++tap) kernel.up[term][tap] = up.at(term, tap);
+    }
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
@@ -104,6 +114,7 @@ class Tracks {
     require(values.size() == 2 * rows * stride && stride <= Run::MOST_NODES,
             "values are [row, 2, node]");
     require(std::is_sorted(nodes.data(), nodes.data() + stride), "nodes must ascend");
+    require(size + rows <= UINT32_MAX, "too many rows");
     reserve(size + rows);
     owners.push_back(nodes), owners.push_back(values);
     double* first_value = values.mutable_data();
@@ -137,7 +148,7 @@ class Tracks {
   }
 
   template <bool Grid>
-  void storey(Packed<uint64_t> runs, uint64_t keys_per_slab,
+  void tower(Packed<uint64_t> runs, uint64_t keys_per_slab,
               Packed<int64_t> edges, Span along_u, Span along_v,
               Packed<double> z, double height, Packed<Complex> image,
               Packed<uint8_t> scratch) {
@@ -148,16 +159,16 @@ class Tracks {
     require(edges.ndim() == 2 && edges.shape(0) == u.tiles && edge < end, "edges are [strip, slab]");
     require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size(),
             "edges must ascend within the runs");
-    const Storey storey{u, v, int(edges.shape(1) - 1), edge,
+    const Tower tower{u, v, int(edges.shape(1) - 1), edge,
                         reinterpret_cast<const Run*>(runs.data()), runs.size(),
                         key_shift(), keys_per_slab, z.data(), height,
                         Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
     void* cells = scratch.mutable_data();
     size_t bytes = scratch.size();
-    require(std::align(alignof(Cell), storey.scratch_cells() * sizeof(Cell), cells, bytes),
+    require(std::align(ALIGNMENT, tower.room().all(), cells, bytes),
             "the scratch array is too small");
     py::gil_scoped_release release;
-    (Grid ? loops->grid : loops->degrid)(kernel, tracks(), storey, (Cell*)cells);
+    (Grid ? loops->grid : loops->degrid)(kernel, tracks(), tower, (char*)cells);
   }
 
   int key_shift() const { return Run::SAMPLE_BITS + 64 - __builtin_clzll(size | 1); }
@@ -245,12 +256,13 @@ Packed<Complex> phasors(Packed<double> turns, double scale) {
 PYBIND11_MODULE(_native, module) {
   using namespace pybind11::literals;
   loops = usable().back();
-  module.attr("LANES") = LANES;
+  module.attr("GROUP") = GROUP;
   module.attr("WIDEST") = WIDEST;
   module.attr("TERMS") = TERMS;
   module.attr("TILE") = TILE;
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
+  module.def("scratch_bytes", scratch_bytes);
   module.def("phasors", phasors, "turns"_a, "scale"_a = 1.0);
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
@@ -263,7 +275,7 @@ PYBIND11_MODULE(_native, module) {
       .def_property_readonly("key_shift", &Tracks::key_shift)
       .def("add", &Tracks::add, "uvw"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)
-      .def("grid", &Tracks::storey<true>, "runs"_a, "keys_per_slab"_a, "edges"_a,
+      .def("grid", &Tracks::tower<true>, "runs"_a, "keys_per_slab"_a, "edges"_a,
            "along_u"_a, "along_v"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
-      .def("degrid", &Tracks::storey<false>);
+      .def("degrid", &Tracks::tower<false>);
 }

@@ -1,239 +1,253 @@
 // Gridding and degridding of the samples in one strip of a subgrid and one group of slabs.
 
-// A column of tiles, as [cells of u][`length` cells of v], in two groups of eight layers.
+// A sheet is a grid of vectors, [u][v], each holding (real, imaginary) of WIDTH / 2 layers. A slab's
+// eight layers lie in a few neighbouring sheets, and the lanes that are left over get no weight.
+constexpr int SHEET_LAYERS = WIDTH / 2, GROUP_SHEETS = GROUP / SHEET_LAYERS;
+
+// The sheets of the two groups of layers that one group of slabs reaches, from one strip's start.
 struct Strip {
-  Cell *lower, *upper;
-  int length, tile_v;
+  Vector* sheets[2 * GROUP_SHEETS];
+  int length, tile_v, tiles;
 };
 
-// A slab's eight layers are the top lanes of the lower group and the bottom lanes of the upper.
-// A sparse tile's samples visit both. A dense tile's visit one small buffer, in which the two
-// parts lie side by side, and which is split or joined once.
-//
 // Degridding works on complex conjugates throughout, so that it needs only the same FFT.
-template <bool Grid>
+template <bool Grid, int Support>
 class Spreader {
-  static constexpr int BATCH = 64, DENSE = 16;
+  static constexpr int MOST_WAITING = 1024, FEWEST_TO_SORT = 32, BATCH = 32;
+  static constexpr int APART = 2;  // the most cells between two samples that are gridded together
 
  public:
-  Spreader(const Kernel& kernel, const Track* tracks, const Storey& storey)
-      : kernel(kernel), tracks(tracks), storey(storey), span(kernel.span()) {
-    for (int slab = 0; slab < LANES; ++slab)
-      for (int lane = 0; lane < LANES; ++lane)
-        in_lower[slab][lane] = lane >= slab, in_upper[slab][lane] = lane < slab;
-  }
+  Spreader(const Kernel& kernel, const Track* tracks, const Tower& tower)
+      : kernel(kernel), tracks(tracks), tower(tower) {}
 
-  // Slab s has the runs from edges[s] to edges[s + 1]. All slabs advance together, tile by tile.
-  void over(const Strip& where, const int64_t (&edges)[LANES + 1]) {
+  // All the group's slabs advance together, tile by tile, while the tile's cells are in cache.
+  void over(const Strip& where, int strip_index, int group) {
     strip = where;
-    int64_t next[LANES];
-    std::copy(edges, edges + LANES, next);
+    int64_t next[GROUP], stops[GROUP];
+    for (int slab = 0; slab < GROUP; ++slab) {
+      next[slab] = tower.edge(strip_index, group * GROUP + slab);
+      stops[slab] = tower.edge(strip_index, group * GROUP + slab + 1);
+    }
     const auto tile_of = [&](int slab) {
-      if (next[slab] == edges[slab + 1]) return UINT64_MAX;
-      return storey.runs[next[slab]].key(storey.key_shift) - slab * storey.keys_per_slab;
+      if (next[slab] == stops[slab]) return UINT64_MAX;
+      return tower.runs[next[slab]].key(tower.key_shift) - slab * tower.keys_per_slab;
     };
     while (true) {
-      uint64_t first = UINT64_MAX;
-      for (int slab = 0; slab < LANES; ++slab) first = std::min(first, tile_of(slab));
-      if (first == UINT64_MAX) break;
-      for (int slab = 0; slab < LANES; ++slab) {
-        const int64_t start = next[slab];
-        int64_t samples = 0;
-        while (tile_of(slab) == first) samples += storey.runs[next[slab]++].count();
-        take(start, next[slab], slab, slab > 0 && samples >= DENSE);
+      uint64_t tile = UINT64_MAX;
+      for (int slab = 0; slab < GROUP; ++slab) tile = std::min(tile, tile_of(slab));
+      if (tile == UINT64_MAX) break;
+      for (int slab = 0; slab < GROUP; ++slab) {
+        while (tile_of(slab) == tile) take(next[slab]++, slab);
+        if (slab % SHEET_LAYERS == 0 || (slab + 1) % SHEET_LAYERS == 0) flush();  // other sheets
       }
     }
-    finish_batch();
-    open(0, -1);
   }
 
  private:
-  void take(int64_t first, int64_t stop, int slab, bool is_dense) {
-    const Run* const runs = storey.runs;
-    const int shift = storey.key_shift;
-    for (int64_t r = first; r < stop; ++r) {
-      if (r + 16 < storey.run_count) {
-        const Track *distant = &tracks[runs[r + 16].track(shift)], &near = tracks[runs[r + 8].track(shift)];
-        __builtin_prefetch(distant), __builtin_prefetch(&distant->sign);
-        __builtin_prefetch(near.values + runs[r + 8].first());
-        __builtin_prefetch(near.values + near.stride + runs[r + 8].first());
-      }
-      const Track track = tracks[runs[r].track(shift)];
-      for (int k = runs[r].first(), end = k + runs[r].count(); k < end; ++k) {
-        const double node = track.nodes[k];
-        for (int axis = 0; axis < 3; ++axis) at[axis][size] = track.rate[axis] * node;
-        samples[size] = {track.values + k, track.sign, track.stride, uint8_t(slab), is_dense};
-        if (++size == BATCH) finish_batch();
-      }
+  struct Sample {
+    uint32_t track;
+    uint8_t node, slab;
+  };
+
+  void take(int64_t r, uint8_t slab) {
+    const Run* const runs = tower.runs;
+    const int shift = tower.key_shift;
+    if (r + 16 < tower.run_count) {
+      const Track *distant = &tracks[runs[r + 16].track(shift)], &near = tracks[runs[r + 8].track(shift)];
+      __builtin_prefetch(distant), __builtin_prefetch(&distant->sign);
+      __builtin_prefetch(near.values + runs[r + 8].first());
+      __builtin_prefetch(near.values + near.stride + runs[r + 8].first());
     }
+    if (waiting + Run::LONGEST > MOST_WAITING) flush();
+    const Run run = runs[r];
+    for (int k = 0; k < Run::LONGEST; ++k)
+      taken[waiting + k] = {uint32_t(run.track(shift)), uint8_t(run.first() + k), slab};
+    waiting += run.count();
   }
 
-  void finish_batch() {
-    locate();
-    kernel.support == WIDEST ? visit_batch<WIDEST>() : visit_batch<LANES>();
-    size = 0;
+  // The waiting samples share a tile and their sheets.
+  void flush() {
+    const Sample* samples = waiting < FEWEST_TO_SORT ? taken : sort();
+    for (int first = 0; first < waiting; first += BATCH) {
+      const int count = std::min(BATCH, waiting - first);
+      load(samples + first, count);
+      Grid ? grid(samples + first, count) : degrid(samples + first, count);
+    }
+    waiting = 0;
   }
 
-  // Splits each position into a cell and an offset in [-1, 1], and finds the sample's phase.
-  void locate() {
+  // Along a snake four cells wide, so that neighbours overlap and stay in the first-level cache.
+  const Sample* sort() {
+    uint8_t places[MOST_WAITING];
+    uint16_t starts[TILE * TILE] = {}, total = 0;
+    for (int s = 0; s < waiting; ++s) {
+      const Track& track = tracks[taken[s].track];
+      const double node = track.nodes[taken[s].node];
+      const int u = cell_at(track.rate[0] * node) & (TILE - 1);
+      const int v = cell_at(track.rate[1] * node) & (TILE - 1);
+      const int along = v & 4 ? TILE - 1 - u : u, across = (u & 1 ? ~v : v) & 3;
+      ++starts[places[s] = (v / 4 * TILE + along) * 4 + across];
+    }
+    for (uint16_t& start : starts) total += std::exchange(start, total);
+    for (int s = 0; s < waiting; ++s) sorted[starts[places[s]]++] = taken[s];
+    return sorted;
+  }
+
+  // Finds each sample's cells, taps and phase, WIDTH samples at a time.
+  __attribute__((noinline)) void load(const Sample* samples, int count) {
+    for (int s = 0; s < count; ++s) {
+      const Track& track = tracks[samples[s].track];
+      const int k = samples[s].node;
+      for (int axis = 0; axis < 3; ++axis) at[axis][s] = track.rate[axis] * track.nodes[k];
+      if (Grid) real[s] = track.values[k], imaginary[s] = track.values[track.stride + k] * track.sign;
+    }
     const double* const turns = kernel.turns;
-    for (int s = 0; s < size; s += WIDTH) {
-      Vector &u = *(Vector*)&at[0][s], &v = *(Vector*)&at[1][s], &w = *(Vector*)&at[2][s];
-      const Part phase = phasor(u * turns[0] + v * turns[1] + w * turns[2]);
-      *(Vector*)&cosine[s] = phase.real, *(Vector*)&sine[s] = phase.imaginary;
-      for (int axis = 0; axis < 2; ++axis) {
-        Vector& position = axis ? v : u;
-        const Vector near = nearest(position), below = near > position ? near - 1 : near;
-        *(Vector*)&cell[axis][s] = below, position = 2 * (position - below) - 1;
-      }
-      w = 2 * (w - nearest(w));
+    for (int s = 0; s < count; s += WIDTH) {
+      const Vector u = lanes(at[0], s), v = lanes(at[1], s), w = lanes(at[2], s);
+      Part phase = phasor(u * turns[0] + v * turns[1] + w * turns[2]);
+      if (Grid) phase = phase.times(lanes(real, s), lanes(imaginary, s));
+      lanes(real, s) = phase.real, lanes(imaginary, s) = phase.imaginary;
+      weigh(u, s, cell[0], taps[0]), weigh(v, s, cell[1], taps[1]);
+      lanes(at[2], s) = 2 * (w - nearest(w));
     }
-  }
-
-  template <int Support>
-  void visit_batch() {
-    for (int s = 0; s < size; ++s) {
-      weigh<Support>(taps[s].u, kernel.across, 0, at[0][s]);
-      weigh<Support>(taps[s].v, kernel.across, 0, at[1][s]);
-      weigh<LANES>(taps[s].w, kernel.up, LANES - samples[s].slab, at[2][s]);
-    }
-    for (int s = 0; s < size; ++s) {
-      const Sample sample = samples[s];
-      const int64_t u = int64_t(cell[0][s]) & (TILE - 1);
-      const int64_t v = int64_t(cell[1][s]) - strip.tile_v * TILE;
-      if (v < 0 || (v & -TILE) + span > strip.length)
+    for (int s = 0; s < count; ++s) {
+      cell[0][s] &= TILE - 1, cell[1][s] -= strip.tile_v * TILE;
+      if (unsigned(cell[1][s]) >= unsigned(strip.tiles * TILE))
         throw std::out_of_range("a sample lies outside its subgrid");
-      double real = 0, imaginary = 0;
-      if (Grid) {
-        real = sample.value[0], imaginary = sample.value[sample.stride] * sample.sign;
-        turn(s, real, imaginary);
-      }
-      Cell* corner = strip.lower + u * strip.length + v;
-      const double* mask = in_lower[sample.slab];
-      int stride = strip.length, visits = sample.slab ? 2 : 1;
-      if (sample.dense) {
-        open(sample.slab, v & -TILE);
-        corner = tile + u * span + (v & (TILE - 1)), mask = in_lower[0], stride = span, visits = 1;
-      }
-      for (; visits--; corner = strip.upper + u * stride + v, mask = in_upper[sample.slab])
-        visit<Support>(corner, stride, taps[s], mask, real, imaginary);
-      if (!Grid) {
-        turn(s, real, imaginary);
-        sample.value[0] = real, sample.value[sample.stride] = -imaginary * sample.sign;
+      for (int tap = 0; tap < GROUP; tap += WIDTH) {
+        Vector sum = lanes(kernel.up[0], tap);
+        for (int term = 1; term < TERMS; ++term) sum = sum * at[2][s] + lanes(kernel.up[term], tap);
+        lanes(taps_w[s], WIDTH + tap) = sum;
       }
     }
   }
 
-  void turn(int s, double& real, double& imaginary) const {
-    const double turned = real * cosine[s] - imaginary * sine[s];
-    imaginary = real * sine[s] + imaginary * cosine[s], real = turned;
+  using Taps = double[APART + Support + APART][BATCH];  // [tap][sample], between rows of zeros
+
+  // The kernel is symmetric, so a tap and its mirror image share their even and odd powers.
+  void weigh(const Vector& position, int s, int* cells, Taps& out) const {
+    const Vector near = nearest(position), below = near > position ? near - 1 : near;
+    *(Integers*)(cells + s) = __builtin_convertvector(below, Integers);
+    const Vector offset = 2 * (position - below) - 1, square = offset * offset;
+    for (int tap = 0; tap < Support / 2; ++tap) {
+      Vector odd = Vector{} + kernel.across[0][tap], even = Vector{} + kernel.across[1][tap];
+      for (int term = 2; term < TERMS; term += 2)
+        odd = odd * square + kernel.across[term][tap], even = even * square + kernel.across[term + 1][tap];
+      lanes(out[APART + tap], s) = even + odd * offset;
+      lanes(out[APART + Support - 1 - tap], s) = even - odd * offset;
+    }
+  }
+
+  // A sample's weights for one sheet's layers, each twice.
+  Vector along_w(int s, int slab, int sheet) const {
+    return doubled(*(const Unaligned*)&taps_w[s][WIDTH + sheet * SHEET_LAYERS - slab]);
+  }
+
+  static int first_sheet(int slab) { return slab / SHEET_LAYERS; }
+  static int last_sheet(int slab) { return (slab + GROUP - 1) / SHEET_LAYERS; }
+
+  // Stores are what limits gridding, so two samples that nearly coincide share them.
+  __attribute__((noinline)) void grid(const Sample* samples, int count) {
+    const int *const u = cell[0], *const v = cell[1];
+    for (int s = 0; s < count; ++s) {
+      const int apart = s + 1 < count && std::abs(u[s + 1] - u[s]) <= APART ? std::abs(v[s + 1] - v[s]) : -1;
+      if (apart == 0) grid_together<2, Support>(samples, s++);
+      else if (apart == 1) grid_together<2, Support + 1>(samples, s++);
+      else if (apart == APART) grid_together<2, Support + APART>(samples, s++);
+      else grid_together<1, Support>(samples, s);
+    }
   }
 
   template <int Count>
-  static void weigh(double* out, const Polynomials& terms, int first_tap, double offset) {
-    for (int tap = 0; tap < Count; tap += WIDTH) {
-      Vector sum = *(const Unaligned*)&terms[0][first_tap + tap];
-      for (int term = 1; term < TERMS; ++term)
-        sum = sum * offset + *(const Unaligned*)&terms[term][first_tap + tap];
-      *(Vector*)(out + tap) = sum;
-    }
-  }
-
-  struct alignas(64) Taps {
-    double u[2 * LANES], v[2 * LANES], w[LANES];
+  struct Stencil {
+    const double *u[Count], *v[Count];  // each sample's taps, from the common corner on
+    Vector w[Count];
+    int rows;
   };
 
-  // Adds a value to a square of cells, or adds those cells to the value.
-  template <int Support>
-  static void visit(Cell* corner, size_t stride, const Taps& taps, const double* mask, double& real,
-                    double& imaginary) {
-    Part total{};
+  template <int Count, int Columns>
+  void grid_together(const Sample* samples, int first) {
+    const int *const u = cell[0] + first, *const v = cell[1] + first;
+    const int left = std::min(u[0], u[Count - 1]), bottom = std::min(v[0], v[Count - 1]);
+    Stencil<Count> stencil;
+    Vector values[Count];
+    stencil.rows = Support + std::abs(u[0] - u[Count - 1]);
+    for (int i = 0; i < Count; ++i) {
+      stencil.u[i] = &taps[0][APART + left - u[i]][first + i];
+      stencil.v[i] = &taps[1][APART + bottom - v[i]][first + i];
+      values[i] = alternating(real[first + i], imaginary[first + i]);
+    }
+    const int slab = samples[first].slab;
+    for (int sheet = first_sheet(slab); sheet <= last_sheet(slab); ++sheet) {
+      for (int i = 0; i < Count; ++i)
+        stencil.w[i] = along_w(first + i, samples[first + i].slab, sheet) * values[i];
+      spread<Count, 0, Columns>(strip.sheets[sheet] + size_t(left) * strip.length + bottom, stencil);
+    }
+  }
+
+  // As many columns at a time as there are registers for.
+  template <int Count, int First, int Columns>
+  __attribute__((always_inline)) void spread(Vector* row, const Stencil<Count>& stencil) const {
+    if constexpr (Count * Columns > REGISTERS - 4) {
+      spread<Count, First, Columns / 2>(row, stencil);
+      spread<Count, First + Columns / 2, Columns - Columns / 2>(row, stencil);
+    } else {
+      const size_t length = strip.length;
+      Vector along_v[Count][Columns];
+      for (int i = 0; i < Count; ++i)
+        for (int v = 0; v < Columns; ++v) along_v[i][v] = stencil.w[i] * stencil.v[i][(First + v) * BATCH];
 #pragma GCC unroll 1
-    for (int lane = 0; lane < LANES; lane += WIDTH) {
-      const Vector along_w = *(const Vector*)(taps.w + lane) * *(const Vector*)(mask + lane);
-      if constexpr (Grid) {
-        spread<Support>(corner->real + lane, stride, taps, along_w * real);
-        spread<Support>(corner->imaginary + lane, stride, taps, along_w * imaginary);
-      } else {
-        total.real += gather<Support>(corner->real + lane, stride, taps) * along_w;
-        total.imaginary += gather<Support>(corner->imaginary + lane, stride, taps) * along_w;
-      }
-    }
-    if (!Grid) real += sum_lanes(total.real), imaginary += sum_lanes(total.imaginary);
-  }
-
-  template <int Support>
-  static void spread(double* row, size_t stride, const Taps& taps, const Vector& along_w) {
-    Vector along_v[Support];
-    for (int v = 0; v < Support; ++v) along_v[v] = along_w * taps.v[v];
-#pragma GCC unroll 2
-    for (int u = 0; u < Support; ++u, row += stride * 2 * LANES) {
-      const double weight = taps.u[u];
-      for (int v = 0; v < Support; ++v) *(Vector*)(row + v * 2 * LANES) += along_v[v] * weight;
-    }
-  }
-
-  template <int Support>
-  static Vector gather(const double* row, size_t stride, const Taps& taps) {
-    Vector along_v[Support] = {}, even = {}, odd = {};
-#pragma GCC unroll 2
-    for (int u = 0; u < Support; ++u, row += stride * 2 * LANES)
-      for (int v = 0; v < Support; ++v)
-        along_v[v] += *(const Vector*)(row + v * 2 * LANES) * taps.u[u];
-    for (int v = 0; v < Support; v += 2)
-      even += along_v[v] * taps.v[v], odd += along_v[v + 1] * taps.v[v + 1];
-    return even + odd;
-  }
-
-  // Makes the dense buffer stand for one slab of the tile at this row; -1 is no tile.
-  void open(int slab, int row) {
-    if (slab == open_slab && row == open_row) return;
-    if (Grid && open_row >= 0) trade_tile();
-    open_slab = slab, open_row = row;
-    if (!Grid && open_row >= 0) trade_tile();
-  }
-
-  // Gridding empties the dense buffer into the strip; degridding fills it from there.
-  __attribute__((noinline)) void trade_tile() {
-    const int cells = span;
-    for (int u = 0; u < cells; ++u) {
-      const size_t corner = size_t(u) * strip.length + open_row;
-      Cell *lower = strip.lower + corner, *upper = strip.upper + corner, *both = tile + u * cells;
-      for (int lane = 0; lane < LANES; lane += WIDTH) {
-        const Vector below = *(Vector*)(in_lower[open_slab] + lane), above = 1 - below;
-        for (int v = 0; v < cells; ++v) {
-          const Part low = Part::load(lower[v], lane), high = Part::load(upper[v], lane);
-          if constexpr (Grid) {
-            const Part part = Part::load(both[v], lane);
-            (low + part.times(below)).store(lower[v], lane);
-            (high + part.times(above)).store(upper[v], lane);
-            Part{}.store(both[v], lane);
-          } else {
-            (low.times(below) + high.times(above)).store(both[v], lane);
-          }
+      for (int u = 0; u < stencil.rows * BATCH; u += BATCH, row += length) {
+        const double one = stencil.u[0][u], other = stencil.u[Count - 1][u];
+#pragma GCC unroll 12
+        for (int v = 0; v < Columns; ++v) {
+          const Vector sum = row[First + v] + along_v[0][v] * one;
+          row[First + v] = Count == 1 ? sum : sum + along_v[Count - 1][v] * other;
         }
       }
     }
   }
 
+  __attribute__((noinline)) void degrid(const Sample* samples, int count) {
+    const size_t length = strip.length;
+    for (int s = 0; s < count; ++s) {
+      const Sample sample = samples[s];
+      Vector total = {};
+      for (int sheet = first_sheet(sample.slab); sheet <= last_sheet(sample.slab); ++sheet)
+        total += gather(strip.sheets[sheet] + cell[0][s] * length + cell[1][s], length, s) *
+                 along_w(s, sample.slab, sheet);
+      const Pair sum = sum_pairs(total);
+      const Track& track = tracks[sample.track];
+      track.values[sample.node] = sum[0] * real[s] - sum[1] * imaginary[s];
+      track.values[track.stride + sample.node] = -(sum[0] * imaginary[s] + sum[1] * real[s]) * track.sign;
+    }
+  }
+
+  Vector gather(const Vector* row, size_t length, int s) const {
+    Vector along_v[Support];
+    for (int v = 0; v < Support; ++v) along_v[v] = row[v] * taps[0][APART][s];
+#pragma GCC unroll 9
+    for (int u = 1; u < Support; ++u) {
+      row += length;
+      for (int v = 0; v < Support; ++v) along_v[v] += row[v] * taps[0][APART + u][s];
+    }
+    Vector even = along_v[0] * taps[1][APART][s], odd = along_v[1] * taps[1][APART + 1][s];
+    for (int v = 2; v < Support; v += 2)
+      even += along_v[v] * taps[1][APART + v][s], odd += along_v[v + 1] * taps[1][APART + v + 1][s];
+    return even + odd;
+  }
+
   const Kernel kernel;
   const Track* const tracks;
-  const Storey storey;
-  const int span;
+  const Tower tower;
   Strip strip{};
-  alignas(64) double in_lower[LANES][LANES], in_upper[LANES][LANES];  // [slab][lane]: 1 or 0
 
-  Cell tile[(TILE + WIDEST - 1) * (TILE + WIDEST - 1)] = {};
-  int open_slab = 0, open_row = -1;
+  Sample taken[MOST_WAITING], sorted[MOST_WAITING];
+  int waiting = 0;
 
-  struct Sample {
-    double* value;
-    float sign;
-    uint16_t stride;
-    uint8_t slab;
-    bool dense;
-  } samples[BATCH];
-  int size = 0;
-  alignas(64) double at[3][BATCH] = {}, cell[2][BATCH], cosine[BATCH], sine[BATCH];
-  Taps taps[BATCH];
+  // Of one batch. `real` and `imaginary` are the phases, in gridding times the values.
+  alignas(64) double at[3][BATCH] = {}, real[BATCH] = {}, imaginary[BATCH] = {};
+  alignas(64) int cell[2][BATCH];
+  alignas(64) Taps taps[2] = {};
+  alignas(64) double taps_w[BATCH][WIDTH + GROUP + WIDTH] = {};  // between zeros
 };

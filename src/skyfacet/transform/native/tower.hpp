@@ -1,169 +1,279 @@
-// One storey of a w-tower: from its samples to its share of the subgrid's image, or back.
+// A w-tower: from its samples to the subgrid's image, or back.
 //
-//   samples  <->  a strip, eight layers at a time  <-(FFT along v)->  half[group][u and y]
-//            <-(FFT along u, w-screens)->  image[y][x]
+//   samples  <->  sheets[u][v]  <-(FFT along v)->  half[y][u]  <-(FFT along u, Horner)->  image[y][x]
 //
-// The subgrid's cells never exist all at once: a strip is transformed while it is in cache.
+// Gridding descends the tower a group of eight layers at a time, and crosses each group a strip at
+// a time. Degridding takes the same steps backwards. Layers are transformed WIDTH at a time, as one
+// part, and only where samples reach: most of a tower is empty.
 
-template <bool Grid>
-class Builder {
+constexpr int GROUP_PARTS = GROUP / WIDTH;
+
+// Which blocks of cells the samples reach: a bit for each block along v, for each part and column.
+class Occupancy {
  public:
-  Builder(const Kernel& kernel, const Track* tracks, const Storey& storey, Cell* scratch)
-      : spreader(kernel, tracks, storey), storey(storey), u(storey.u), v(storey.v),
-        groups(storey.groups()), span(kernel.span()), sums(scratch), line(sums + u.points),
-        lower(line + std::max(u.fft.size, v.fft.size)), upper(lower + span * v.cells),
-        overlaps(upper + span * v.cells), half(overlaps + size_t(groups) * (span - TILE) * v.cells),
-        steps(u.points), columns(groups) {
-    clear(lower, 2 * span * v.cells);
-    for (int group = 0; group < groups; ++group)
-      for (int strip = 0; strip < u.tiles; ++strip)
-        for (int c = strip * TILE; filled(strip, group) && c < strip * TILE + span; ++c)
-          if (columns[group].empty() || columns[group].back() < c) columns[group].push_back(c);
+  Occupancy(const Track* tracks, const Tower& tower, int support)
+      : tower(tower), marks(size_t(tower.groups()) * GROUP_PARTS * tower.u.cells) {
+    while (tower.v.cells >> shift >= 63) ++shift;
+    for (int strip = 0; strip < tower.u.tiles; ++strip)
+      for (int slab = 0; slab < tower.slabs; ++slab) {
+        uint64_t blocks[SPAN] = {};
+        const Run *run = tower.runs + tower.edge(strip, slab), *stop = tower.runs + tower.edge(strip, slab + 1);
+        if (run == stop) continue;
+        while (run < stop) run = mark_tile(tracks, run, stop, support, blocks);
+        for (int part = slab / WIDTH; part <= (slab + GROUP - 1) / WIDTH; ++part)
+          for (int c = 0; c < TILE + support - 1; ++c) marks[index(part, strip * TILE + c)] |= blocks[c];
+      }
   }
 
-  void run() {
-    for (int y = 0; !Grid && y < v.points; ++y) row_from_image(y);
-    for (int strip = 0; strip < u.tiles; ++strip) {
-      if (!Grid) strip_from_half(strip, 0, lower);
-      for (int group = 0; group < groups; ++group) {
-        if (!Grid) strip_from_half(strip, group + 1, upper);
-        visit_samples(strip, group);
-        if (Grid) strip_to_half(strip, group);
-        std::swap(lower, upper);
-      }
+  bool any(int part, int column) const { return marks[index(part, column)]; }
+
+  std::vector<int> columns(int part) const {
+    std::vector<int> found;
+    for (int column = 0; column < tower.u.cells; ++column)
+      if (any(part, column)) found.push_back(column);
+    return found;
+  }
+
+  // Calls `reached` or `missed` with the first and the stop of each stretch of a column's cells.
+  template <typename Reached, typename Missed>
+  void stretches(int part, int column, Reached reached, Missed missed) const {
+    uint64_t bits = marks[index(part, column)];
+    for (int first = 0, stop; first < tower.v.cells; first = stop) {
+      const int blocks = __builtin_ctzll((bits & 1 ? ~bits : bits) | uint64_t(1) << 63);
+      stop = std::min(tower.v.cells, first + (blocks << shift));
+      bits & 1 ? reached(first, stop) : missed(first, stop);
+      bits >>= blocks;
     }
-    for (int y = 0; Grid && y < v.points; ++y) row_to_image(y);
   }
 
  private:
-  int64_t edge(int strip, int slab) const {
-    return storey.edges[strip * (storey.slabs + 1) + std::clamp(slab, 0, storey.slabs)];
+  static constexpr int CROWD = 4;  // so many runs are taken to fill their tile
+
+  size_t index(int part, int column) const { return size_t(part) * tower.u.cells + column; }
+
+  // Marks the box around a run, or around its tile. Returns the first run that is not inside.
+  const Run* mark_tile(const Track* tracks, const Run* run, const Run* stop, int support, uint64_t* blocks) {
+    const Track& track = tracks[run->track(tower.key_shift)];
+    const double ends[2] = {track.nodes[run->first()], track.nodes[run->first() + run->count() - 1]};
+    int u[2], v[2];
+    for (int end = 0; end < 2; ++end) {
+      u[end] = cell_at(track.rate[0] * ends[end]) & (TILE - 1);
+      v[end] = cell_at(track.rate[1] * ends[end]) - tower.v.first_tile * TILE;
+    }
+    std::sort(u, u + 2), std::sort(v, v + 2);
+    if (v[0] < 0 || v[1] >= tower.v.tiles * TILE) throw std::out_of_range("a sample lies outside its subgrid");
+    const auto in_tile = [&](const Run& other) { return other.key(tower.key_shift) == run->key(tower.key_shift); };
+    const Run* next = run + 1;
+    if (stop - run >= CROWD && in_tile(run[CROWD - 1])) {
+      next = std::partition_point(run, stop, in_tile);
+      u[0] = 0, u[1] = TILE - 1, v[0] &= -TILE, v[1] = v[0] + TILE - 1;
+    }
+    const uint64_t bits = (uint64_t(2) << ((v[1] + support - 1) >> shift)) - (uint64_t(1) << (v[0] >> shift));
+    for (int c = u[0]; c < u[1] + support; ++c) blocks[c] |= bits;
+    return next;
   }
 
-  bool filled(int strip, int group) const {
-    return strip >= 0 && strip < u.tiles &&
-           edge(strip, (group - 1) * LANES + 1) < edge(strip, (group + 1) * LANES);
+  const Tower& tower;
+  std::vector<uint64_t> marks;
+  int shift = 2;  // a block has 2^shift cells
+};
+
+template <bool Grid, int Support>
+class Builder {
+ public:
+  Builder(const Kernel& kernel, const Track* tracks, const Tower& tower, char* scratch)
+      : spreader(kernel, tracks, tower), occupancy(tracks, tower, Support), tower(tower), u(tower.u),
+        v(tower.v), room(tower.room()), sheets((Vector*)scratch), half((Part*)(scratch + room.sheets())),
+        sums(half + room.half() / sizeof(Part)), steps(sums + room.image() / sizeof(Part)),
+        line(steps + room.image() / sizeof(Part)), row_parts(padded(u.points) / WIDTH) {}
+
+  void run() {
+    begin_image();
+    const int groups = tower.groups();
+    for (int step = 0; step <= groups; ++step) {
+      const int upper = Grid ? groups - step : step, lower = upper - 1;  // either may not exist
+      if (!Grid && upper < groups) cross_rows(upper);
+      for (int count = 0; count < u.tiles; ++count) {
+        const int strip = Grid ? count : u.tiles - 1 - count;
+        if (!Grid && upper < groups) cross_columns(upper, strip);
+        if (Grid && lower >= 0) clear_ahead(lower, strip);
+        if (lower >= 0) visit_samples(lower, strip);
+        if (Grid && upper < groups) cross_columns(upper, strip);
+      }
+      finish_streaming();
+      if (Grid && upper < groups) cross_rows(upper);
+    }
+    if (Grid) end_image();
+  }
+
+ private:
+  // A group lies one strip's span before the group above it, in the same memory. So a column takes
+  // the place of one that has just been transformed, which is still in cache.
+  Vector* column_at(int sheet, int column) const {
+    const size_t group = sheet / GROUP_SHEETS, within = sheet % GROUP_SHEETS;
+    return sheets + (within * room.columns() + group * SPAN + column) * room.length();
   }
 
   // `half` is too large for any cache. It is laid out to be read in order, and written past it.
-  Cell& in_half(int group, int column, int y) const {
-    const size_t first = size_t(group) * u.cells * v.points;
+  Part& in_half(int part, int column, int y) const {
+    const size_t first = size_t(part % GROUP_PARTS) * u.cells * v.points;
     return half[first + (Grid ? size_t(y) * u.cells + column : size_t(column) * v.points + y)];
   }
 
-  // A strip's last columns are the next strip's first, and wait here to be transformed only once.
-  Cell* overlap(int group, int column) const {
-    return overlaps + (size_t(group) * (span - TILE) + column) * v.cells;
+  void visit_samples(int group, int index) {
+    Strip strip{{}, int(room.length()), v.first_tile, v.tiles};
+    for (int sheet = 0; sheet < 2 * GROUP_SHEETS; ++sheet)
+      strip.sheets[sheet] = column_at(group * GROUP_SHEETS + sheet, index * TILE);
+    spreader.over(strip, index, group);
   }
 
-  void visit_samples(int strip, int group) {
-    int64_t edges[LANES + 1];
-    for (int slab = 0; slab <= LANES; ++slab) edges[slab] = edge(strip, group * LANES + slab);
-    spreader.over({lower, upper, v.cells, v.first_tile}, edges);
-  }
-
-  __attribute__((noinline)) void strip_to_half(int strip, int group) {
-    if (!filled(strip, group)) return;
-    const int inherited = filled(strip - 1, group) ? span - TILE : 0;
-    const int finished = filled(strip + 1, group) ? TILE : span;
-    for (int c = 0; c < finished; ++c) {
-      Cell* cells = lower + c * v.cells;
-      pad(v.fft, v.cell_in);
-      for (int r = 0; r < v.cells; ++r) {
-        move(line[v.cell_in[r]], cells[r]);
-        if (c < inherited) add(line[v.cell_in[r]], overlap(group, c)[r]);
+  // The columns that this strip is the first to reach.
+  __attribute__((noinline)) void clear_ahead(int group, int strip) {
+    for (int part = group * GROUP_PARTS; part < (group + 1) * GROUP_PARTS; ++part)
+      for (int c = strip ? strip * TILE + Support - 1 : 0; c < (strip + 1) * TILE + Support - 1; ++c) {
+        Vector *a = column_at(2 * part, c), *b = column_at(2 * part + 1, c);
+        const auto zero = [=](int first, int stop) {
+          for (int r = first; r < stop; ++r) a[r] = b[r] = Vector{};
+        };
+        occupancy.stretches(part, c, zero, [](int, int) {});
       }
-      transform(v.fft, line, v.fft.size);
-      for (int y = 0; y < v.points; ++y)
-        stream(in_half(group, strip * TILE + c, y), line[v.point_out[y]]);
-    }
-    for (int at = 0; at < (span - finished) * v.cells; ++at)
-      move(overlap(group, 0)[at], lower[TILE * v.cells + at]);
   }
 
-  __attribute__((noinline)) void strip_from_half(int strip, int group, Cell* cells) {
-    if (!filled(strip, group)) return;
-    const int inherited = filled(strip - 1, group) ? span - TILE : 0;
-    std::copy_n(overlap(group, 0), inherited * v.cells, cells);
-    for (int c = inherited; c < span; ++c) {
-      pad(v.fft, v.point_in);
-      for (int y = 0; y < v.points; ++y) copy(line[v.point_in[y]], in_half(group, strip * TILE + c, y));
-      transform(v.fft, line, v.fft.size);
-      for (int r = 0; r < v.cells; ++r) copy(cells[c * v.cells + r], line[v.cell_out[r]]);
-    }
-    if (filled(strip + 1, group))
-      std::copy_n(cells + TILE * v.cells, (span - TILE) * v.cells, overlap(group, 0));
+  // The transform along v, of the columns that no later strip reaches.
+  __attribute__((noinline)) void cross_columns(int group, int strip) {
+    for (int part = group * GROUP_PARTS; part < (group + 1) * GROUP_PARTS; ++part)
+      for (int c = strip * TILE; c < (strip + 1 < u.tiles ? (strip + 1) * TILE : u.cells); ++c)
+        if (occupancy.any(part, c)) Grid ? column_to_half(part, c) : column_from_half(part, c);
   }
 
-  // Horner's rule over the groups, from the top down, and then a sum over the lanes.
-  __attribute__((noinline)) void row_to_image(int y) {
-    find_steps(y);
-    clear(sums, u.points);
-    for (int group = groups - 1; group >= 0; --group) {
-      clear(line, u.fft.size);
-      for (int c : columns[group]) copy(line[u.cell_in[c]], in_half(group, c, y));
-      if (!columns[group].empty()) transform(u.fft, line, u.fft.size);
-      for (int x = 0; x < u.points; ++x)
-        for (int lane = 0; lane < LANES; lane += WIDTH)
-          (step_up(x, lane) + Part::load(line[u.point_out[x]], lane)).store(sums[x], lane);
-    }
-    for (int x = 0; x < u.points; ++x) {
-      Part total{};
-      for (int lane = 0; lane < LANES; lane += WIDTH) {
-        const Part phase = screen(y, x, lane);
-        total = total + Part::load(sums[x], lane).times(phase.real, phase.imaginary);
+  void column_to_half(int part, int c) {
+    const Vector *a = column_at(2 * part, c), *b = column_at(2 * part + 1, c);
+    const int* const places = v.cell_in.data();
+    pad(v.fft, places, v.cells);
+    const auto copy = [=, line = line](int first, int stop) {
+      for (int r = first; r < stop; ++r) line[places[r]] = Part{a[r], b[r]}.zipped();
+    };
+    const auto zero = [=, line = line](int first, int stop) {
+      for (int r = first; r < stop; ++r) line[places[r]] = Part{};
+    };
+    occupancy.stretches(part, c, copy, zero);
+    transform(v.fft, line, v.fft.size);
+    stream(line, v.point_out.data(), v.points, &in_half(part, c, 0), u.cells);
+  }
+
+  void column_from_half(int part, int c) {
+    pad(v.fft, v.point_in.data(), v.points);
+    const Part* const from = &in_half(part, c, 0);
+    const int* const points = v.point_in.data();
+    for (int y = 0, count = v.points; y < count; ++y) line[points[y]] = from[y];
+    transform(v.fft, line, v.fft.size);
+    Vector *a = column_at(2 * part, c), *b = column_at(2 * part + 1, c);
+    const auto copy = [=, line = line, places = v.cell_out.data()](int first, int stop) {
+      for (int r = first; r < stop; ++r) {
+        const Part both = line[places[r]].zipped();
+        a[r] = both.real, b[r] = both.imaginary;
       }
-      storey.image[size_t(y) * u.points + x] +=
-          Complex(sum_lanes(total.real), sum_lanes(total.imaginary));
+    };
+    occupancy.stretches(part, c, copy, [](int, int) {});
+  }
+
+  // The transform along u, and one step of Horner's rule for each layer.
+  __attribute__((noinline)) void cross_rows(int group) {
+    std::vector<int> columns[GROUP_PARTS];
+    for (int i = 0; i < GROUP_PARTS; ++i) columns[i] = occupancy.columns(group * GROUP_PARTS + i);
+    for (int y = 0; y < v.points; ++y)
+      for (int count = 0; count < GROUP_PARTS; ++count) {
+        const int i = Grid ? GROUP_PARTS - 1 - count : count;
+        Grid ? row_to_sums(i, columns[i], y) : row_from_sums(i, columns[i], y);
+      }
+  }
+
+  void row_to_sums(int part, const std::vector<int>& columns, int y) {
+    Part* const line = this->line;
+    const Part* const from = &in_half(part, 0, y);
+    const int *const in = u.cell_in.data(), *const out = u.point_out.data();
+    pad(u.fft, in, u.cells);
+    int next = 0;
+    for (int c : columns) {
+      for (; next < c; ++next) line[in[next]] = Part{};
+      line[in[next++]] = from[c];
+    }
+    for (; next < u.cells; ++next) line[in[next]] = Part{};
+    if (!columns.empty()) transform(u.fft, line, u.fft.size);
+    Part *const sum = sums + size_t(y) * row_parts, *const step = steps + size_t(y) * row_parts;
+    for (int x = 0, count = row_parts; x < count; ++x) {
+      Part block[WIDTH], total = sum[x];
+#pragma GCC unroll 8
+      for (int i = 0; i < WIDTH; ++i) block[i] = line[out[x * WIDTH + i]];
+      transpose(block);
+#pragma GCC unroll 8
+      for (int layer = WIDTH - 1; layer >= 0; --layer) total = total * step[x] + block[lane_of(layer)];
+      sum[x] = total;
     }
   }
 
-  __attribute__((noinline)) void row_from_image(int y) {
-    find_steps(y);
-    for (int x = 0; x < u.points; ++x) {
-      const Complex value = storey.image[size_t(y) * u.points + x];
-      for (int lane = 0; lane < LANES; lane += WIDTH)
-        screen(y, x, lane).times(value.real(), -value.imag()).store(sums[x], lane);
+  void row_from_sums(int part, const std::vector<int>& columns, int y) {
+    Part* const line = this->line;
+    const int *const in = u.point_in.data(), *const out = u.cell_out.data();
+    pad(u.fft, in, u.points);
+    Part *const sum = sums + size_t(y) * row_parts, *const step = steps + size_t(y) * row_parts;
+    for (int x = 0, count = row_parts; x < count; ++x) {
+      Part block[WIDTH], value = sum[x];
+#pragma GCC unroll 8
+      for (int layer = 0; layer < WIDTH; ++layer) block[lane_of(layer)] = value, value = value * step[x];
+      sum[x] = value;
+      transpose(block);
+#pragma GCC unroll 8
+      for (int i = 0; i < WIDTH; ++i) line[in[x * WIDTH + i]] = block[i];
     }
-    for (int group = 0; group < groups; ++group) {
-      pad(u.fft, u.point_in);
-      for (int x = 0; x < u.points; ++x) {
-        copy(line[u.point_in[x]], sums[x]);
-        for (int lane = 0; lane < LANES; lane += WIDTH) step_up(x, lane).store(sums[x], lane);
-      }
-      if (!columns[group].empty()) transform(u.fft, line, u.fft.size);
-      for (int c : columns[group]) stream(in_half(group, c, y), line[u.cell_out[c]]);
-    }
+    if (!columns.empty()) transform(u.fft, line, u.fft.size);
+    Part* const to = &in_half(part, 0, y);
+    const size_t stride = v.points;
+    for (int c : columns) stream(to[c * stride], line[out[c]]);
   }
 
   // Clears the places in the line that are not among these consecutive ones.
-  void pad(const Fft& fft, const std::vector<int>& places) {
-    const int first = places.front(), stop = places.back() + 1;
+  void pad(const Fft& fft, const int* places, int count) {
+    const int first = places[0], stop = places[count - 1] + 1;
     if (first < stop) clear(line, first), clear(line + stop, fft.size - stop);
     else clear(line + stop, first - stop);
   }
 
-  // The w-screen of the lowest group's layers.
-  Part screen(int y, int x, int lane) const {
-    alignas(64) static constexpr double RUNGS[LANES] = {0, 1, 2, 3, 4, 5, 6, 7};
-    const Vector heights = *(const Vector*)(RUNGS + lane) + storey.height;
-    return phasor(heights * storey.z[size_t(y) * u.points + x]);
+  // Calls `visit` with each part of the image, its z, its first point and its number of points.
+  template <typename Visit>
+  void each_part(Visit visit) {
+    for (int y = 0; y < v.points; ++y)
+      for (int x = 0; x < row_parts; ++x) {
+        const size_t point = size_t(y) * u.points + x * WIDTH;
+        const int count = std::clamp(u.points - x * WIDTH, 0, WIDTH);
+        visit(size_t(y) * row_parts + x, partly(tower.z + point, count), tower.image + point, count);
+      }
   }
 
-  // What the screen is multiplied by from one group to the next, along a row.
-  void find_steps(int y) {
-    phasors(storey.z + size_t(y) * u.points, LANES, u.points, (double*)steps.data());
+  __attribute__((noinline)) void begin_image() {
+    clear(line, std::max(u.fft.size, v.fft.size) + 1);
+    each_part([&](size_t at, const Vector& z, const Complex* points, int count) {
+      steps[at] = phasor(z), sums[at] = Part{};
+      if (Grid) return;
+      Part conjugate{};
+      for (int i = 0; i < count; ++i) conjugate.real[i] = points[i].real(), conjugate.imaginary[i] = -points[i].imag();
+      sums[at] = conjugate * phasor(z * tower.height);
+    });
   }
 
-  Part step_up(int x, int lane) const {
-    return Part::load(sums[x], lane).times(steps[x].real(), steps[x].imag());
+  __attribute__((noinline)) void end_image() {
+    each_part([&](size_t at, const Vector& z, Complex* points, int count) {
+      const Part value = sums[at] * phasor(z * tower.height);
+      for (int i = 0; i < count; ++i) points[i] = {value.real[i], value.imaginary[i]};
+    });
   }
 
-  Spreader<Grid> spreader;
-  const Storey storey;
+  Spreader<Grid, Support> spreader;
+  const Occupancy occupancy;
+  const Tower& tower;
   const Axis &u, &v;
-  const int groups, span;
-  Cell *const sums, *const line, *lower, *upper, *const overlaps, *const half;
-  std::vector<Complex> steps;
-  std::vector<std::vector<int>> columns;  // that hold samples, in each group
+  const Room room;
+  Vector* const sheets;
+  Part *const half, *const sums, *const steps, *const line;  // a step is one layer's w-screen
+  const int row_parts;
 };
