@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-GROUP: int  # also the kernel's taps along w
+GROUP: int  # layers that are finished together, and the kernel's taps along w
 WIDEST: int  # the most taps along u and v
 TERMS: int
 TILE: int
@@ -28,6 +28,15 @@ def narrow(
 ) -> None:
     """out[rows] = values[row, (real, imaginary), channel]."""
 
+def scratch_bytes(
+    along_u: tuple[int, int, int],
+    along_v: tuple[int, int, int],
+    width: int,
+    height: int,
+    slabs: int,
+) -> int:
+    """What `Tracks.grid` and `Tracks.degrid` need, for an image of this width and height."""
+
 class Tracks:
     """Rows of samples along straight lines through the origin of (u, v, w)."""
 
@@ -50,11 +59,11 @@ class Tracks:
         signs: NDArray[np.float64],
         counts: NDArray[np.int64],
         nodes: NDArray[np.float64],
-        values: NDArray[np.float64],
-    ) -> None:
+    ) -> NDArray[np.float64]:
         """Add rows whose sample k < counts[row] lies at signs[row] * uvw[row] * nodes[k].
 
-        values[row, (real, imaginary), node] is kept, not copied: `degrid` writes to it.
+        Returns their values[row, (real, imaginary), node], to be set before `grid` or by `degrid`.
+        Those from counts[row] on are 0.
         """
 
     def cut(
@@ -77,7 +86,7 @@ class Tracks:
         image: NDArray[np.complex128],
         scratch: NDArray[np.uint8],
     ) -> None:
-        """image += sum over layers k of exp(2 pi i (height + k) z) * (the transform of layer k).
+        """image = sum over layers k of exp(2 pi i (height + k) z) * (the transform of layer k).
 
         runs[edges[strip, slab] : edges[strip, slab + 1]] lie in one strip of tiles and one slab,
         and those with equal keys in one tile. Each axis is (first tile, tiles, period of its

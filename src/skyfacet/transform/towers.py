@@ -38,7 +38,8 @@ class Tower:
 def scratch_bytes(layout: Layout, subgrid: Subgrid, u: range, v: range, slabs: range) -> int:
     """For a tower over these tiles: one group of layers, before and after its transform along v."""
     height, width = layout.image_shape(subgrid)
-    return _native.scratch_bytes(*_axes(layout, subgrid, u, v), width, height, len(slabs))
+    along_u, along_v = _axes(layout, subgrid, u, v)
+    return _native.scratch_bytes(along_u, along_v, width, height, len(slabs))
 
 
 def _axes(layout: Layout, subgrid: Subgrid, u: range, v: range) -> list[tuple[int, int, int]]:

@@ -86,9 +86,8 @@ class ChunkTracks:
             counts = np.clip(self._on_grid - first, 0, len(block)) * wanted
             for rows, found in _group_rows(lattice, sampling.uvw, block, counts):
                 nodes, matrix = (block[found.nodes], found.matrix) if found else (block, None)
-                values = np.zeros((len(rows), 2, len(nodes)))
                 on_grid = np.minimum(counts[rows], len(nodes))
-                tracks.add(sampling.uvw.take(rows, axis=0), signs[rows], on_grid, nodes, values)
+                values = tracks.add(sampling.uvw.take(rows, axis=0), signs[rows], on_grid, nodes)
                 self._bundles.append(Bundle(rows, channels, matrix, values))
 
     def fill(self, chunk: Chunk) -> float:

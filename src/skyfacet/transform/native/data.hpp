@@ -16,6 +16,8 @@ constexpr int TILE_SHIFT = 4;
 constexpr int TILE = 1 << TILE_SHIFT;  // cells across a tile
 constexpr int SPAN = TILE + WIDEST - 1;  // the most cells that a tile's samples can reach
 
+constexpr auto OUTSIDE = "a sample lies outside its subgrid";
+
 using Complex = std::complex<double>;
 
 struct Kernel {

@@ -151,9 +151,21 @@ inline void butterfly(Part (&x)[Radix], const Fft::Root (&unit)[Radix]) {
   }
 }
 
+// Memory that will be read after a transform, and is fetched while that keeps the processor busy.
+struct Ahead {
+  const Part *next, *stop;
+
+  void fetch() {
+    if (next >= stop) return;
+    for (size_t at = 0; at < sizeof(Part); at += 64) __builtin_prefetch((const char*)next + at, 0, 2);
+    ++next;
+  }
+};
+
 // Splits each transform of `span` points, among the first `count`, into `Radix` shorter ones.
 template <int Radix>
-void split(const Fft& fft, Part* line, int count, int span) {
+void split(const Fft& fft, Part* line, int count, int span, Ahead& wanted) {
+  Ahead ahead = wanted;
   const int apart = span / Radix, step = fft.size / span;
   const Fft::Root* const roots = fft.roots.data();
   Fft::Root unit[Radix];
@@ -163,6 +175,7 @@ void split(const Fft& fft, Part* line, int count, int span) {
       Part x[Radix];
 #pragma GCC unroll 7
       for (int r = 0; r < Radix; ++r) x[r] = first[k + r * apart];
+      ahead.fetch();
       butterfly(x, unit);
       if (k)
         for (int r = 1; r < Radix; ++r)
@@ -170,17 +183,20 @@ void split(const Fft& fft, Part* line, int count, int span) {
 #pragma GCC unroll 7
       for (int r = 0; r < Radix; ++r) first[k + r * apart] = x[r];
     }
+  wanted = ahead;
 }
 
-// Afterwards line[fft.position(s)] = sum_j (the former line[j]) exp(2 pi i j s / size).
 // Once a block fits in the first-level cache, it goes through all its remaining stages.
-void transform(const Fft& fft, Part* line, int count, size_t stage = 0) {
+void stages(const Fft& fft, Part* line, int count, size_t stage, Ahead& ahead) {
   constexpr decltype(&split<2>) SPLITS[] = {0, 0, split<2>, split<3>, split<4>, split<5>, 0, split<7>};
   for (int span = count; stage < fft.radices.size(); span /= fft.radices[stage++]) {
     if (span < count && count * sizeof(Part) > 24576) {
-      for (int first = 0; first < count; first += span) transform(fft, line + first, span, stage);
+      for (int first = 0; first < count; first += span) stages(fft, line + first, span, stage, ahead);
       return;
     }
-    SPLITS[fft.radices[stage]](fft, line, count, span);
+    SPLITS[fft.radices[stage]](fft, line, count, span, ahead);
   }
 }
+
+// Afterwards line[fft.position(s)] = sum_j (the former line[j]) exp(2 pi i j s / size).
+inline void transform(const Fft& fft, Part* line, Ahead ahead) { stages(fft, line, fft.size, 0, ahead); }

@@ -107,30 +107,17 @@ class Tracks {
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
-  void add(Packed<double> uvw, Packed<double> signs, Packed<int64_t> counts,
-           Packed<double> nodes, Packed<double> values) {
+  py::object add(Packed<double> uvw, Packed<double> signs, Packed<int64_t> counts, Packed<double> nodes) {
     const py::ssize_t rows = signs.size(), stride = nodes.size();
     require(uvw.size() == 3 * rows && counts.size() == rows, "one uvw and count for each row");
-    require(values.size() == 2 * rows * stride && stride <= Run::MOST_NODES,
-            "values are [row, 2, node]");
+    require(stride <= Run::MOST_NODES, "too many nodes");
     require(std::is_sorted(nodes.data(), nodes.data() + stride), "nodes must ascend");
     require(size + rows <= UINT32_MAX, "too many rows");
     reserve(size + rows);
-    owners.push_back(nodes), owners.push_back(values);
-    double* first_value = values.mutable_data();
-    py::gil_scoped_release release;
-    for (py::ssize_t row = 0; row < rows; ++row) {
-      const double *at = uvw.data() + 3 * row, sign = signs.data()[row];
-      const int64_t count = counts.data()[row];
-      require(0 < count && count <= stride, "a count is out of range");
-      const Track track{{sign * at[0] * scale[0], sign * at[1] * scale[1], sign * at[2] * scale[2]},
-                        nodes.data(), first_value + 2 * row * stride,
-                        uint16_t(count), uint16_t(stride), float(sign)};
-      include(track, 0);
-      if (count > 1) include(track, count - 1);
-      tracks()[size++] = track;
-      samples += count;
-    }
+    owners.push_back(nodes);
+    Packed<double> values = allot(rows, stride);
+    lay(uvw.data(), signs.data(), counts.data(), nodes.data(), values.mutable_data(), rows, stride);
+    return values;
   }
 
   py::object cut(Packed<uint64_t> by_u, Packed<uint64_t> by_v, Packed<uint64_t> by_slab) {
@@ -187,6 +174,35 @@ class Tracks {
     storage = larger;
   }
 
+  // Values come from a few large blocks, for the same reason, and because gridding visits them in
+  // no order: with small pages most visits would miss the page table's cache.
+  Packed<double> allot(py::ssize_t rows, py::ssize_t stride) {
+    const py::ssize_t count = 2 * rows * stride;
+    if (used + count > block.size()) {
+      block = Packed<double>(std::max(count, std::min(2 * samples, LARGEST_BLOCK))), used = 0;
+      owners.push_back(block);
+    }
+    used += count;
+    return Packed<double>({rows, py::ssize_t(2), stride}, block.data() + used - count, block);
+  }
+
+  void lay(const double* uvw, const double* signs, const int64_t* counts, const double* nodes,
+           double* values, py::ssize_t rows, py::ssize_t stride) {
+    py::gil_scoped_release release;
+    for (py::ssize_t row = 0; row < rows; ++row) {
+      const double *at = uvw + 3 * row, sign = signs[row];
+      const int64_t count = counts[row];
+      require(0 < count && count <= stride, "a count is out of range");
+      const Track track{{sign * at[0] * scale[0], sign * at[1] * scale[1], sign * at[2] * scale[2]},
+                        nodes, values + 2 * row * stride, uint16_t(count), uint16_t(stride), float(sign)};
+      include(track, 0);
+      if (count > 1) include(track, count - 1);
+      tracks()[size++] = track;
+      samples += count;
+      for (double* part : {track.values, track.values + stride}) std::fill(part + count, part + stride, 0.0);
+    }
+  }
+
   void include(const Track& track, int k) {
     for (double rate : track.rate)
       require(std::abs(rate * track.nodes[k]) < 1e9, "a sample lies absurdly far out");
@@ -196,10 +212,14 @@ class Tracks {
       low[axis] = std::min(low[axis], along[axis]), high[axis] = std::max(high[axis], along[axis]);
   }
 
+  static constexpr py::ssize_t LARGEST_BLOCK = 1 << 21;
+
   const Triple scale;
   Kernel kernel;
   Packed<uint8_t> storage;
   size_t size = 0;
+  Packed<double> block;
+  py::ssize_t used = 0;
   std::vector<py::object> owners;  // of the memory that tracks point into
 };
 
@@ -273,7 +293,7 @@ PYBIND11_MODULE(_native, module) {
       .def_readonly("high", &Tracks::high)
       .def_readonly("samples", &Tracks::samples)
       .def_property_readonly("key_shift", &Tracks::key_shift)
-      .def("add", &Tracks::add, "uvw"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
+      .def("add", &Tracks::add, "uvw"_a, "signs"_a, "counts"_a, "nodes"_a)
       .def("cut", &Tracks::cut)
       .def("grid", &Tracks::tower<true>, "runs"_a, "keys_per_slab"_a, "edges"_a,
            "along_u"_a, "along_v"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)

@@ -7,13 +7,14 @@ constexpr int SHEET_LAYERS = WIDTH / 2, GROUP_SHEETS = GROUP / SHEET_LAYERS;
 // The sheets of the two groups of layers that one group of slabs reaches, from one strip's start.
 struct Strip {
   Vector* sheets[2 * GROUP_SHEETS];
-  int length, tile_v, tiles;
+  int length, first_cell, cells;  // along v: of a column, and those that samples may start at
 };
 
 // Degridding works on complex conjugates throughout, so that it needs only the same FFT.
 template <bool Grid, int Support>
 class Spreader {
   static constexpr int MOST_WAITING = 1024, FEWEST_TO_SORT = 32, BATCH = 32;
+  static constexpr int CROWD = 256 / WIDTH;  // runs in one tile and slab that are worth a crowd's sheets
   static constexpr int APART = 2;  // the most cells between two samples that are gridded together
 
  public:
@@ -29,14 +30,16 @@ class Spreader {
       stops[slab] = tower.edge(strip_index, group * GROUP + slab + 1);
     }
     const auto tile_of = [&](int slab) {
-      if (next[slab] == stops[slab]) return UINT64_MAX;
-      return tower.runs[next[slab]].key(tower.key_shift) - slab * tower.keys_per_slab;
+      return next[slab] < stops[slab] ? key_of(next[slab]) - slab * tower.keys_per_slab : UINT64_MAX;
     };
     while (true) {
       uint64_t tile = UINT64_MAX;
       for (int slab = 0; slab < GROUP; ++slab) tile = std::min(tile, tile_of(slab));
       if (tile == UINT64_MAX) break;
       for (int slab = 0; slab < GROUP; ++slab) {
+        const int64_t far = next[slab] + CROWD;
+        if (slab % SHEET_LAYERS && far < stops[slab] && key_of(far) - slab * tower.keys_per_slab == tile)
+          next[slab] = visit_crowd(next[slab], stops[slab], slab);
         while (tile_of(slab) == tile) take(next[slab]++, slab);
         if (slab % SHEET_LAYERS == 0 || (slab + 1) % SHEET_LAYERS == 0) flush();  // other sheets
       }
@@ -49,30 +52,82 @@ class Spreader {
     uint8_t node, slab;
   };
 
-  void take(int64_t r, uint8_t slab) {
-    const Run* const runs = tower.runs;
-    const int shift = tower.key_shift;
-    if (r + 16 < tower.run_count) {
-      const Track *distant = &tracks[runs[r + 16].track(shift)], &near = tracks[runs[r + 8].track(shift)];
-      __builtin_prefetch(distant), __builtin_prefetch(&distant->sign);
-      __builtin_prefetch(near.values + runs[r + 8].first());
-      __builtin_prefetch(near.values + near.stride + runs[r + 8].first());
+  uint64_t key_of(int64_t run) const { return tower.runs[run].key(tower.key_shift); }
+
+  // Many samples in one tile and slab get sheets of their own, which their layers fill exactly.
+  // Returns the first run of another tile.
+  __attribute__((noinline)) int64_t visit_crowd(int64_t first, int64_t stop, int slab) {
+    flush();
+    const Strip whole = strip;
+    const Run run = tower.runs[first];
+    strip = {{}, CROWD_LENGTH, place_of(tracks[run.track(tower.key_shift)], run.first()).tile_v * TILE, TILE};
+    for (int sheet = 0; sheet < GROUP_SHEETS; ++sheet) strip.sheets[sheet] = crowd[0][sheet];
+    if (!Grid) trade_crowd(whole, slab);
+    for (const uint64_t key = key_of(first); first < stop && key_of(first) == key;) take(first++, 0);
+    flush();
+    if (Grid) trade_crowd(whole, slab);
+    strip = whole;
+    return first;
+  }
+
+  // Gridding empties the crowd's sheets into the strip's; degridding fills them from there.
+  void trade_crowd(const Strip& whole, int slab) {
+    const int offset = strip.first_cell - whole.first_cell, shift = 2 * (slab % SHEET_LAYERS);
+    if (offset < 0 || offset >= whole.cells) throw std::out_of_range(OUTSIDE);
+    Lanes sources;
+    for (int lane = 0; lane < WIDTH; ++lane) sources[lane] = lane + (Grid ? WIDTH - shift : shift);
+    for (int u = 0; u < TILE + Support - 1; ++u) {
+      Vector* theirs[GROUP_SHEETS + 1];
+      for (int k = 0; k <= GROUP_SHEETS; ++k)
+        theirs[k] = whole.sheets[first_sheet(slab) + k] + size_t(u) * whole.length + offset;
+      for (int v = 0; v < TILE + Support - 1; ++v) {
+        Vector below = Grid ? Vector{} : theirs[0][v];
+#pragma GCC unroll 8
+        for (int k = 0; k < GROUP_SHEETS; ++k) {
+          Vector& ours = crowd[u][k][v];
+          const Vector above = Grid ? std::exchange(ours, Vector{}) : theirs[k + 1][v];
+          if (Grid) theirs[k][v] += __builtin_shuffle(below, above, sources);
+          else ours = __builtin_shuffle(below, above, sources);
+          below = above;
+        }
+        if (Grid) theirs[GROUP_SHEETS][v] += __builtin_shuffle(below, Vector{}, sources);
+      }
     }
+  }
+
+  void take(int64_t r, uint8_t slab) {
     if (waiting + Run::LONGEST > MOST_WAITING) flush();
-    const Run run = runs[r];
-    for (int k = 0; k < Run::LONGEST; ++k)
-      taken[waiting + k] = {uint32_t(run.track(shift)), uint8_t(run.first() + k), slab};
+    const Run run = tower.runs[r];
+    const uint32_t track = run.track(tower.key_shift);
+    for (int k = 0; k < Run::LONGEST; ++k) taken[waiting + k] = {track, uint8_t(run.first() + k), slab};
     waiting += run.count();
+    wishes[wished++] = r;
+  }
+
+  // Runs lie anywhere in memory. Those that follow the waiting ones are fetched a few at a time,
+  // between samples: a burst of fetches would stall the processor.
+  void fetch_ahead() {
+    if (!wished) return;
+    const int64_t r = wishes[--wished] + lead;
+    if (r + lead >= tower.run_count) return;
+    const Run run = tower.runs[r];
+    const Track &track = tracks[run.track(tower.key_shift)], &later = tracks[tower.runs[r + lead].track(tower.key_shift)];
+    for (const double* values : {track.values, track.values + track.stride})
+      __builtin_prefetch(values + run.first(), 0, 2), __builtin_prefetch(values + run.first() + run.count() - 1, 0, 2);
+    __builtin_prefetch(&later, 0, 2), __builtin_prefetch(&later.sign, 0, 2);
   }
 
   // The waiting samples share a tile and their sheets.
   void flush() {
+    if (!waiting) return;
+    lead = wished + 2;
     const Sample* samples = waiting < FEWEST_TO_SORT ? taken : sort();
     for (int first = 0; first < waiting; first += BATCH) {
       const int count = std::min(BATCH, waiting - first);
       load(samples + first, count);
       Grid ? grid(samples + first, count) : degrid(samples + first, count);
     }
+    while (wished) fetch_ahead();
     waiting = 0;
   }
 
@@ -111,9 +166,8 @@ class Spreader {
       lanes(at[2], s) = 2 * (w - nearest(w));
     }
     for (int s = 0; s < count; ++s) {
-      cell[0][s] &= TILE - 1, cell[1][s] -= strip.tile_v * TILE;
-      if (unsigned(cell[1][s]) >= unsigned(strip.tiles * TILE))
-        throw std::out_of_range("a sample lies outside its subgrid");
+      cell[0][s] &= TILE - 1, cell[1][s] -= strip.first_cell;
+      if (unsigned(cell[1][s]) >= unsigned(strip.cells)) throw std::out_of_range(OUTSIDE);
       for (int tap = 0; tap < GROUP; tap += WIDTH) {
         Vector sum = lanes(kernel.up[0], tap);
         for (int term = 1; term < TERMS; ++term) sum = sum * at[2][s] + lanes(kernel.up[term], tap);
@@ -150,6 +204,7 @@ class Spreader {
   __attribute__((noinline)) void grid(const Sample* samples, int count) {
     const int *const u = cell[0], *const v = cell[1];
     for (int s = 0; s < count; ++s) {
+      fetch_ahead();
       const int apart = s + 1 < count && std::abs(u[s + 1] - u[s]) <= APART ? std::abs(v[s + 1] - v[s]) : -1;
       if (apart == 0) grid_together<2, Support>(samples, s++);
       else if (apart == 1) grid_together<2, Support + 1>(samples, s++);
@@ -211,6 +266,7 @@ class Spreader {
   __attribute__((noinline)) void degrid(const Sample* samples, int count) {
     const size_t length = strip.length;
     for (int s = 0; s < count; ++s) {
+      fetch_ahead();
       const Sample sample = samples[s];
       Vector total = {};
       for (int sheet = first_sheet(sample.slab); sheet <= last_sheet(sample.slab); ++sheet)
@@ -223,7 +279,7 @@ class Spreader {
     }
   }
 
-  Vector gather(const Vector* row, size_t length, int s) const {
+  __attribute__((always_inline)) Vector gather(const Vector* row, size_t length, int s) const {
     Vector along_v[Support];
     for (int v = 0; v < Support; ++v) along_v[v] = row[v] * taps[0][APART][s];
 #pragma GCC unroll 9
@@ -243,7 +299,11 @@ class Spreader {
   Strip strip{};
 
   Sample taken[MOST_WAITING], sorted[MOST_WAITING];
-  int waiting = 0;
+  int64_t wishes[MOST_WAITING];  // the runs of the waiting samples
+  int waiting = 0, wished = 0, lead = 0;
+
+  static constexpr int CROWD_LENGTH = GROUP_SHEETS * (SPAN + 1);
+  Vector crowd[SPAN][GROUP_SHEETS][SPAN + 1] = {};
 
   // Of one batch. `real` and `imaginary` are the phases, in gridding times the values.
   alignas(64) double at[3][BATCH] = {}, real[BATCH] = {}, imaginary[BATCH] = {};

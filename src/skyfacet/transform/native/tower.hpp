@@ -61,7 +61,7 @@ class Occupancy {
       v[end] = cell_at(track.rate[1] * ends[end]) - tower.v.first_tile * TILE;
     }
     std::sort(u, u + 2), std::sort(v, v + 2);
-    if (v[0] < 0 || v[1] >= tower.v.tiles * TILE) throw std::out_of_range("a sample lies outside its subgrid");
+    if (v[0] < 0 || v[1] >= tower.v.tiles * TILE) throw std::out_of_range(OUTSIDE);
     const auto in_tile = [&](const Run& other) { return other.key(tower.key_shift) == run->key(tower.key_shift); };
     const Run* next = run + 1;
     if (stop - run >= CROWD && in_tile(run[CROWD - 1])) {
@@ -121,7 +121,7 @@ class Builder {
   }
 
   void visit_samples(int group, int index) {
-    Strip strip{{}, int(room.length()), v.first_tile, v.tiles};
+    Strip strip{{}, int(room.length()), v.first_tile * TILE, v.tiles * TILE};
     for (int sheet = 0; sheet < 2 * GROUP_SHEETS; ++sheet)
       strip.sheets[sheet] = column_at(group * GROUP_SHEETS + sheet, index * TILE);
     spreader.over(strip, index, group);
@@ -157,7 +157,7 @@ class Builder {
       for (int r = first; r < stop; ++r) line[places[r]] = Part{};
     };
     occupancy.stretches(part, c, copy, zero);
-    transform(v.fft, line, v.fft.size);
+    transform(v.fft, line, {});
     stream(line, v.point_out.data(), v.points, &in_half(part, c, 0), u.cells);
   }
 
@@ -166,7 +166,8 @@ class Builder {
     const Part* const from = &in_half(part, c, 0);
     const int* const points = v.point_in.data();
     for (int y = 0, count = v.points; y < count; ++y) line[points[y]] = from[y];
-    transform(v.fft, line, v.fft.size);
+    const bool more = c + 1 < u.cells && occupancy.any(part, c + 1);
+    transform(v.fft, line, {from + v.points, from + v.points * (1 + more)});
     Vector *a = column_at(2 * part, c), *b = column_at(2 * part + 1, c);
     const auto copy = [=, line = line, places = v.cell_out.data()](int first, int stop) {
       for (int r = first; r < stop; ++r) {
@@ -199,7 +200,8 @@ class Builder {
       line[in[next++]] = from[c];
     }
     for (; next < u.cells; ++next) line[in[next]] = Part{};
-    if (!columns.empty()) transform(u.fft, line, u.fft.size);
+    if (!columns.empty())
+      transform(u.fft, line, {from + u.cells + columns.front(), from + u.cells + columns.back()});
     Part *const sum = sums + size_t(y) * row_parts, *const step = steps + size_t(y) * row_parts;
     for (int x = 0, count = row_parts; x < count; ++x) {
       Part block[WIDTH], total = sum[x];
@@ -226,7 +228,7 @@ class Builder {
 #pragma GCC unroll 8
       for (int i = 0; i < WIDTH; ++i) line[in[x * WIDTH + i]] = block[i];
     }
-    if (!columns.empty()) transform(u.fft, line, u.fft.size);
+    if (!columns.empty()) transform(u.fft, line, {sum + row_parts, sum + 2 * row_parts});
     Part* const to = &in_half(part, 0, y);
     const size_t stride = v.points;
     for (int c : columns) stream(to[c * stride], line[out[c]]);
