@@ -2,13 +2,18 @@
 
 Many processes may open it, but one that is paused in mid-commit blocks every other writer.
 Processes that may be paused should go through `catalog_socket` instead.
+
+Commits that wait for the same fsync go into one transaction. Each is still judged on its own, in
+order, and none is answered until all are durable.
 """
 
 import sqlite3
 import threading
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from concurrent.futures import CancelledError, Future
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from tenacity import retry, retry_if_exception, stop_after_delay, wait_random
@@ -30,11 +35,26 @@ RETURNING version
 """
 
 
+@dataclass(frozen=True)
+class _Change:
+    expect: Mapping[str, int]
+    put: Mapping[str, bytes]
+    delete: set[str]
+
+
+@dataclass(frozen=True)
+class _Batch:
+    changes: list[_Change] = field(default_factory=list)
+    versions: Future[list[int | None]] = field(default_factory=Future)  # cancelled if it fails
+
+
 class SqliteCatalog:
     def __init__(self, path: Path) -> None:
         # Two connections, so that reads do not queue behind a commit's fsync.
         self._writer = _Connection(path)
         self._reader = _Connection(path)
+        self._gathering = _Batch()
+        self._joining = threading.Lock()
 
     def get(self, key: str) -> Entry | None:
         with self._reader.held() as database:
@@ -53,21 +73,31 @@ class SqliteCatalog:
     ) -> int | None:
         delete = set(delete)
         check_commit(expect, put, delete)
-        with self._writer.held() as database, database:
-            database.execute("BEGIN IMMEDIATE")
-            for key, expected in expect.items():
-                entry = _select(database, key)
-                if (entry.version if entry else ABSENT) != expected:
-                    return None
-            [(version,)] = database.execute(_NEXT_VERSION)
-            database.executemany(
-                "REPLACE INTO entries VALUES (?, ?, ?)",
-                [(key.encode(), value, version) for key, value in put.items()],
-            )
-            database.executemany(
-                "DELETE FROM entries WHERE key = ?", [(key.encode(),) for key in delete]
-            )
-            return version
+        with self._joining:
+            batch, place = self._gathering, len(self._gathering.changes)
+            batch.changes.append(_Change(expect, put, delete))
+        if place == 0:
+            self._write(batch)
+        with suppress(CancelledError, TimeoutError):
+            return batch.versions.result(BUSY_SECONDS)[place]
+        raise self._writer.unavailable("a commit failed or is slow")
+
+    def _write(self, batch: _Batch) -> None:
+        """Others may join the batch until it has the database."""
+        try:
+            with self._writer.held() as database, database:
+                database.execute("BEGIN IMMEDIATE")
+                self._close(batch)
+                versions = [_apply(database, change) for change in batch.changes]
+            batch.versions.set_result(versions)
+        finally:
+            self._close(batch)
+            batch.versions.cancel()
+
+    def _close(self, batch: _Batch) -> None:
+        with self._joining:
+            if self._gathering is batch:
+                self._gathering = _Batch()
 
 
 class _Connection:
@@ -84,20 +114,20 @@ class _Connection:
             weakref.finalize(self, self._database.close).atexit = False
             _set_up(self._database)
         except (sqlite3.DatabaseError, OSError) as error:
-            raise self._unavailable(error) from error
+            raise self.unavailable(error) from error
 
     @contextmanager
     def held(self) -> Iterator[sqlite3.Connection]:
         if not self._lock.acquire(timeout=BUSY_SECONDS):
-            raise self._unavailable("it is too busy")
+            raise self.unavailable("it is too busy")
         try:
             yield self._database
         except sqlite3.DatabaseError as error:
-            raise self._unavailable(error) from error
+            raise self.unavailable(error) from error
         finally:
             self._lock.release()
 
-    def _unavailable(self, reason: object) -> UnavailableError:
+    def unavailable(self, reason: object) -> UnavailableError:
         return UnavailableError(f"The catalog at {self._path} failed ({reason}): check its disk.")
 
 
@@ -110,6 +140,22 @@ class _Connection:
 def _set_up(database: sqlite3.Connection) -> None:
     """SQLite does not wait for the lock that a change to WAL needs."""
     database.executescript(_SETUP)
+
+
+def _apply(database: sqlite3.Connection, change: _Change) -> int | None:
+    for key, expected in change.expect.items():
+        entry = _select(database, key)
+        if (entry.version if entry else ABSENT) != expected:
+            return None
+    [(version,)] = database.execute(_NEXT_VERSION)
+    database.executemany(
+        "REPLACE INTO entries VALUES (?, ?, ?)",
+        [(key.encode(), value, version) for key, value in change.put.items()],
+    )
+    database.executemany(
+        "DELETE FROM entries WHERE key = ?", [(key.encode(),) for key in change.delete]
+    )
+    return version
 
 
 def _select(database: sqlite3.Connection, key: str) -> Entry | None:
