@@ -315,7 +315,9 @@ def _interrupted(record: Record) -> Iterator[str]:
 
 
 def _waited_for_memory(record: Record, run: str) -> bool:
-    lives = filter(None, (status.answer["live"] for status in record.statuses(run)))
+    """In the queue: one that is running also says so for a moment, whenever it loses a worker."""
+    queued = (each.answer for each in record.statuses(run) if each.answer["state"] == "queued")
+    lives = filter(None, (status["live"] for status in queued))
     return any(live["waiting_for"].startswith("memory") for live in lives)
 
 
