@@ -12,4 +12,4 @@ and what we guessed wrong.
 | **Storage** | [catalogs](catalog-backends.md), [chunks](chunk-storage.md), [SeaweedFS](seaweedfs.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [ingest requests](ingest-requests.md), [writing MODEL_DATA](model-column-swap.md), [the simulator](simulator-speed.md), [`karoo`'s chunks](karoo-chunks.md) |
 | **At scale** | [65,536 pixels, 64 nodes and 500](scaling.md) |
-| **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md) |
+| **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md), [loose ends](loose-ends.md) |

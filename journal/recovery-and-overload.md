@@ -110,7 +110,5 @@ the load above 250, so it has no verdict.
 
 ## Left undone
 
-- A facet worker that dies every time *without* passing its cap, as by the kernel's hand, looks like
-  an outside fault, and is retried for ever.
-- Nothing collects the tiles of a model whose upload was interrupted, or the objects of an ingest
-  whose abandonment crashed. They waste space, and nothing reads them.
+Nothing collects the objects of an ingest whose abandonment crashed. They waste space, and nothing
+reads them. Crashing facet workers, interrupted uploads and the miss above were [taken up later](loose-ends.md).
