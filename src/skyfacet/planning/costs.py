@@ -1,6 +1,7 @@
 """Estimated core-seconds and bytes of exchange, for choosing a layout and cutting equal units.
 
-The constants were measured on one AVX-512 core. Only their ratios shape a plan.
+The constants were fitted to units that eight AVX-512 cores gridded side by side.
+Only their ratios shape a plan.
 """
 
 from dataclasses import dataclass
@@ -12,17 +13,22 @@ from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.transform._native import GROUP, TILE
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
 
-VISIBILITY = 6e-9  # read, checksum and condense
-SAMPLE = 22e-9  # for each that the planner's bound allows, which is about 1.15 for each real one
-TAP = 0.8e-9  # for each cell of u and v that a sample touches
+VISIBILITY = 11e-9  # read, checksum and weigh
+SAMPLE = 55e-9  # for each that the planner's bound allows, which is about 1.1 for each real one
+TAP = 0.6e-9  # for each cell of u and v that a sample touches
 RUN = 25e-9
-FFT_POINT = 3.8e-9  # of a layer along one axis, with the copies on either side
+FFT_POINT = 2.3e-9  # of a layer along one axis, with the copies on either side
 FOLD_POINT = 12e-9  # of a facet, likewise
-LAYER_CELL = 8e-9
-LAYER = 10e-6
+REACHED_CELL = 7e-9  # of a layer
+LAYER = 3e-6
 SCREEN_POINT = 20e-9
+FRESH_BYTE = 0.5e-9  # of scratch, which each gridder faults in once in a pass
 EXCHANGED_BIN = 90e-9  # two FFTs, the wire and the sum
 CONTRIBUTION = 80e-6
+
+# The cells of layers for which one sample of a track accounts, in a tower that is nearly empty.
+_CELLS_REACHED = 20
+_CELLS_TRANSFORMED = 3000
 
 
 @dataclass(frozen=True)
@@ -73,15 +79,14 @@ def tower_seconds(layout: Layout, boxes: Boxes) -> Floats:
     found = towers(layout, boxes)
     orders = found.orders + 0.5
     lengths, points = orders * layout.period, orders * layout.covered_quanta
-    layer = (
-        (found.cells[0] * lengths[1] + points[1] * lengths[0]) * FFT_POINT
-        + found.cells.prod(axis=0) * LAYER_CELL
-        + LAYER
-    )
+    cells = found.cells.prod(axis=0)
+    density = boxes.samples / (found.per_plane * found.layers * cells)
+    reached, transformed = (-np.expm1(-density * n) for n in (_CELLS_REACHED, _CELLS_TRANSFORMED))
+    fft_points = found.cells[0] * lengths[1] + points[1] * lengths[0]
+    layer = transformed * (fft_points * FFT_POINT + LAYER) + reached * cells * REACHED_CELL
     contribution = PADDED_QUANTA**2 * orders.prod(axis=0) * EXCHANGED_BIN + CONTRIBUTION
     tower = points.prod(axis=0) * SCREEN_POINT + layout.facet_count * contribution
-    filled = np.minimum(1, boxes.runs / found.count)
-    return filled * (found.per_plane * found.layers * layer + found.count * tower)
+    return found.per_plane * found.layers * layer + np.minimum(found.count, boxes.runs) * tower
 
 
 def unit_seconds(layout: Layout, units: Boxes) -> Floats:

@@ -6,10 +6,9 @@ import numpy as np
 
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
-from skyfacet.transform._native import TILE
 from skyfacet.transform.fourier import BLOCK_POINTS
-from skyfacet.transform.layout import PADDED_QUANTA, Layout, Subgrid, fast_size
-from skyfacet.transform.towers import scratch_bytes
+from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
+from skyfacet.transform.towers import largest_tower, scratch_bytes
 
 MIB = 2**20
 
@@ -42,13 +41,12 @@ def track_bytes(units: Boxes) -> Floats:
 
 def tower_bytes(layout: Layout) -> int:
     """The scratch of the largest tower, with its image and its w-screen."""
-    subgrid, *box = _largest_tower(layout)
-    return scratch_bytes(layout, subgrid, *box) + 48 * math.prod(layout.image_shape(subgrid))
+    return scratch_bytes(layout) + 48 * math.prod(layout.image_shape(largest_tower(layout)[0]))
 
 
 def credit_bytes(layout: Layout, unit_image_bytes: float) -> int:
     """Contributions in flight at a worker: room for a subgrid's, or for a unit's to one facet."""
-    of_subgrid = layout.contribution_bytes(_largest_tower(layout)[0]) * layout.facet_count
+    of_subgrid = layout.contribution_bytes(largest_tower(layout)[0]) * layout.facet_count
     of_unit = unit_image_bytes * (PADDED_QUANTA / layout.covered_quanta) ** 2
     return max(16 * MIB, of_subgrid, math.ceil(of_unit))
 
@@ -70,13 +68,3 @@ def overhead_bytes(credit: int) -> int:
 def facet_overhead_bytes(layout: Layout, credit: int, gridders: int) -> int:
     """A facet worker also talks to every gridder, and hands the store large objects in parts."""
     return overhead_bytes(credit) + gridders * _PEER + min(8 * layout.facet_size**2, 96 * MIB)
-
-
-def _largest_tower(layout: Layout) -> tuple[Subgrid, range, range, range]:
-    """Its subgrid, its tiles along u and v, and its slabs."""
-    u, v = (
-        range(min(layout.high[axis] // TILE - layout.low[axis] // TILE + 1, layout.subgrid_tiles))
-        for axis in range(2)
-    )
-    slabs = range(layout.low[2], layout.low[2] + layout.plane_slabs)
-    return layout.subgrid(0, u, v, slabs), u, v, slabs

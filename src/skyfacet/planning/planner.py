@@ -183,6 +183,8 @@ class _Search:
             seconds = costs.tower_seconds(layout, trial).mean() * len(units)
             seconds += costs.sample_seconds(layout, units).sum()
             seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
+            gridders = min(len(units), self._resources.gridders)
+            seconds += gridders * memory.tower_bytes(layout) * costs.FRESH_BYTE
             return max(1, self._tower_excess(layout), lone_chunk), seconds
 
         ranked = ((rank(layout), layout) for layout in self._layouts())

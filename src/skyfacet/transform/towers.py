@@ -35,11 +35,23 @@ class Tower:
     edges: NDArray[np.int64]  # [tile of u, slab]: where its runs start, and where the last end
 
 
-def scratch_bytes(layout: Layout, subgrid: Subgrid, u: range, v: range, slabs: range) -> int:
-    """For a tower over these tiles: one group of layers, before and after its transform along v."""
+def largest_tower(layout: Layout) -> tuple[Subgrid, range, range]:
+    """Its subgrid, and its tiles along u and v."""
+    u, v = (
+        range(min(layout.high[axis] // TILE - layout.low[axis] // TILE + 1, layout.subgrid_tiles))
+        for axis in range(2)
+    )
+    slabs = range(layout.low[2], layout.low[2] + layout.plane_slabs)
+    return layout.subgrid(0, u, v, slabs), u, v
+
+
+def scratch_bytes(layout: Layout) -> int:
+    """For one group of a tower's layers, before and after its transform along v. A small tower
+    touches only the start of it."""
+    subgrid, u, v = largest_tower(layout)
     height, width = layout.image_shape(subgrid)
     along_u, along_v = _axes(layout, subgrid, u, v)
-    return _native.scratch_bytes(along_u, along_v, width, height, len(slabs))
+    return _native.scratch_bytes(along_u, along_v, width, height, layout.plane_slabs)
 
 
 def _axes(layout: Layout, subgrid: Subgrid, u: range, v: range) -> list[tuple[int, int, int]]:
@@ -69,10 +81,7 @@ class Towers:
         self._layout, self._tracks = layout, tracks
         self._towers = list(self._sort()) if tracks.samples else []
         self.subgrids = [tower.subgrid for tower in self._towers]
-        needs = (
-            scratch_bytes(layout, t.subgrid, t.tiles_u, t.tiles_v, t.slabs) for t in self._towers
-        )
-        self._scratch = (workspace or Workspace()).scratch(max(needs, default=0))
+        self._scratch = (workspace or Workspace()).scratch(scratch_bytes(layout))
 
     def grid(self, index: int) -> Image:
         image = np.empty(self._layout.image_shape(self.subgrids[index]), np.complex128)
