@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
+from skyfacet.cluster.machine import usable_cores
 from skyfacet.cluster.messages import (
     Delivery,
     GoneError,
@@ -33,6 +34,7 @@ from skyfacet.cluster.messages import (
 )
 from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
 from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import StoredImage
 from skyfacet.storage.store import Ref
@@ -65,6 +67,10 @@ class FacetWorker(Actor[_State]):
     THREADS = 8  # loading, saving and finishing
     GROUPS = (("control", 2), ("collect", 8), ("serve", 8))
 
+    def __init__(self, store_url: str) -> None:
+        super().__init__(store_url)
+        self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
+
     def _new_state(self, job: Job) -> _State:
         return _State(job, Budget(job.credit_bytes))
 
@@ -88,7 +94,7 @@ class FacetWorker(Actor[_State]):
     ) -> NDArray[np.bool_]:
         """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
         state = self._open(job)
-        facet = ResidentFacet(self._store, job, incarnation.facet, checkpoint)
+        facet = ResidentFacet(self._store, job, incarnation.facet, checkpoint, self._spread)
         state.facets[incarnation] = facet
         return facet.ledger.units.copy()
 
@@ -139,16 +145,15 @@ class FacetWorker(Actor[_State]):
     def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
         state = self._open(job)
         pixels = read_region(self._store, model, *job.layout.facet_region(incarnation.facet))
-        facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots)
+        facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
         state.models[incarnation] = facet, threading.Lock()
         state.threads.submit(self._prepare, job, incarnation)
 
     def _prepare(self, job: Job, incarnation: Incarnation) -> None:
-        """Unfold the first w-planes while the gridders are still sorting their first units."""
-        for plane in range(min(job.slots, job.layout.plane_count)):
-            model, lock = _resident(self._state(job.id).models, incarnation)
-            with lock:
-                model.prepare(plane)
+        """Unfold the first w-plane while the gridders are still sorting their first units."""
+        model, lock = _resident(self._state(job.id).models, incarnation)
+        with lock:
+            model.prepare(0)
 
     @ray.method(concurrency_group="serve")
     def extract(

@@ -20,17 +20,20 @@ from skyfacet.storage.images import write_tile
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, read
 from skyfacet.transform import FacetAccumulator, Subgrid
+from skyfacet.transform.facets import Spread
 
 
 class ResidentFacet:
     """Whenever its lock is free, the pixels hold exactly the ledger's units, or it is poisoned."""
 
-    def __init__(self, store: Store, job: Job, facet: int, checkpoint: Ref | None) -> None:
+    def __init__(
+        self, store: Store, job: Job, facet: int, checkpoint: Ref | None, spread: Spread = map
+    ) -> None:
         self._store, self._job, self._facet = store, job, facet
         self.ledger, pixels = Ledger.empty(job.unit_count), None
         if checkpoint:
             self.ledger, pixels = read_checkpoint(store, checkpoint)
-        self._accumulator = FacetAccumulator(job.layout, facet, job.slots, pixels)
+        self._accumulator = FacetAccumulator(job.layout, facet, job.slots, pixels, spread)
         self._lock = threading.Lock()
         self._poisoned = False
 

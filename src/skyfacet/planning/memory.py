@@ -6,7 +6,7 @@ import numpy as np
 
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
-from skyfacet.transform.fourier import BLOCK_POINTS
+from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
 from skyfacet.transform.towers import largest_tower, scratch_bytes
 
@@ -17,6 +17,9 @@ PROCESS_BYTES = 220 * MIB
 
 IO_BYTES = 128 * MIB
 """What a gridder may hold in chunks that are being read or written."""
+
+FOLD_THREADS = 8
+"""Of a facet worker. They share out the blocks of every fold."""
 
 SLACK = 0.92
 """The share of a cap that a plan may use."""
@@ -56,8 +59,8 @@ def spectrum_bytes(layout: Layout) -> int:
 
 
 def pixel_bytes(layout: Layout) -> int:
-    """A facet's pixels, the copy of them that is being saved or loaded, and a fold's scratch."""
-    return 2 * 8 * layout.facet_size**2 + 64 * min(BLOCK_POINTS, layout.padded_size**2)
+    """A facet's pixels, and the copy of them that is being saved or loaded."""
+    return 2 * 8 * layout.facet_size**2
 
 
 def overhead_bytes(credit: int) -> int:
@@ -67,4 +70,6 @@ def overhead_bytes(credit: int) -> int:
 
 def facet_overhead_bytes(layout: Layout, credit: int, gridders: int) -> int:
     """A facet worker also talks to every gridder, and hands the store large objects in parts."""
-    return overhead_bytes(credit) + gridders * _PEER + min(8 * layout.facet_size**2, 96 * MIB)
+    storing = min(8 * layout.facet_size**2, 96 * MIB)
+    folding = 8 * min(BLOCK_POINTS, layout.facet_size**2) + 128 * layout.padded_size
+    return overhead_bytes(credit) + gridders * _PEER + storing + FOLD_THREADS * folding

@@ -1,5 +1,7 @@
 """The hot loops, in C++ (see native/). Every call releases the GIL."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -36,6 +38,44 @@ def scratch_bytes(
     slabs: int,
 ) -> int:
     """What `Tracks.grid` and `Tracks.degrid` need, for an image of this width and height."""
+
+class Screen:
+    """z[y, x] = scale (1 - n) - offset, where n = sqrt(1 - y_squared[y] - x_squared[x])."""
+
+    def __init__(
+        self,
+        y_squared: NDArray[np.number],
+        x_squared: NDArray[np.number],
+        scale: float,
+        offset: float,
+    ) -> None: ...
+    def evaluate(self, terms: Sequence[float]) -> NDArray[np.float64]:
+        """[y, x]: a polynomial in z, whose highest power comes first."""
+
+class PrunedTransform:
+    """One axis of an FFT of which only some inputs are set and only some outputs wanted.
+
+    Either side may be any view, such as a transposed one, and line i of both may share memory.
+    """
+
+    def __init__(self, size: int, first: int, factors: NDArray[np.complex128]) -> None: ...
+    def to_image(
+        self, grid: NDArray[np.complex128], image: NDArray[np.complex128], add: bool = False
+    ) -> None:
+        """image[line, s] = factors[s] sum_j grid[line, j] exp(2 pi i j (first + s) / size)."""
+
+    def to_grid(self, image: NDArray[np.complex128], grid: NDArray[np.complex128]) -> None:
+        """The adjoint of `to_image`."""
+
+    def fold(
+        self, grid: NDArray[np.complex128], screen: Screen, pixels: NDArray[np.float64]
+    ) -> None:
+        """pixels[x, y] += Re(exp(2 pi i z[y, x]) * (the image of grid[x, :])[y])."""
+
+    def unfold(
+        self, pixels: NDArray[np.float64], screen: Screen, grid: NDArray[np.complex128]
+    ) -> None:
+        """The adjoint of `fold`."""
 
 class Tracks:
     """Rows of samples along straight lines through the origin of (u, v, w)."""

@@ -5,11 +5,13 @@ Both are smooth, so the few bins around the subgrid hold all of it.
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import groupby
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.transform._native import PrunedTransform
 from skyfacet.transform.layout import FACET_QUANTA, Band, Lattice, Subgrid
 
 Array = NDArray[np.complex128]
@@ -19,17 +21,16 @@ def cut_contributions(
     lattice: Lattice, subgrid: Subgrid, image: Array, facets: Sequence[int]
 ) -> Array:
     """[facet, y bin, x bin]. Neighbours in the list that share a row share half the work."""
-    along_y, along_x = _window(lattice, subgrid.y), _window(lattice, subgrid.x)
+    along_y, along_x = _windowed(lattice, subgrid.y), _windowed(lattice, subgrid.x)
     out = np.empty((len(facets), subgrid.y.bins, subgrid.x.bins), np.complex128)
+    strip = np.empty((subgrid.y.bins, image.shape[1]), np.complex128)
     done = 0
     for row, in_row in groupby(facets, lambda facet: facet // lattice.facets_per_axis):
         cuts = [_under(facet % lattice.facets_per_axis, subgrid.x) for facet in in_row]
-        left, right = min(cut.start for cut in cuts), max(cut.stop for cut in cuts)
-        strip = image[_under(row, subgrid.y), left:right] * along_y[:, None]
-        np.fft.fft(strip, axis=0, out=strip)
+        columns = slice(min(cut.start for cut in cuts), max(cut.stop for cut in cuts))
+        along_y.to_grid(image[_under(row, subgrid.y), columns].T, strip[:, columns].T)
         for cut in cuts:
-            np.multiply(strip[:, cut.start - left : cut.stop - left], along_x, out=out[done])
-            np.fft.fft(out[done], axis=1, out=out[done])
+            along_x.to_grid(strip[:, cut], out[done])
             done += 1
     return out
 
@@ -38,19 +39,15 @@ def join_contributions(lattice: Lattice, subgrid: Subgrid, contributions: Sequen
     """The subgrid's image from every facet's contribution: the adjoint of `cut_contributions`."""
     if len(contributions) != lattice.facet_count:
         raise ValueError("a subgrid needs one contribution from every facet")
-    along_y, along_x = _window(lattice, subgrid.y).conj(), _window(lattice, subgrid.x).conj()
+    along_y, along_x = _windowed(lattice, subgrid.y), _windowed(lattice, subgrid.x)
     height, width = (lattice.covered_quanta * band.order for band in (subgrid.y, subgrid.x))
     image = np.zeros((height, width), np.complex128)
     for row in range(lattice.facets_per_axis):
         strip = np.zeros((subgrid.y.bins, width), np.complex128)
         for column in range(lattice.facets_per_axis):
             contribution = contributions[row * lattice.facets_per_axis + column]
-            piece = np.fft.ifft(contribution, axis=1, norm="forward")
-            piece *= along_x
-            strip[:, _under(column, subgrid.x)] += piece
-        np.fft.ifft(strip, axis=0, norm="forward", out=strip)
-        strip *= along_y[:, None]
-        image[_under(row, subgrid.y)] += strip
+            along_x.to_image(contribution, strip[:, _under(column, subgrid.x)], add=True)
+        along_y.to_image(strip.T, image[_under(row, subgrid.y)].T, add=True)
     return image
 
 
@@ -60,7 +57,9 @@ def _under(position: int, band: Band) -> slice:
     return slice(first, first + band.bins)
 
 
-def _window(lattice: Lattice, band: Band) -> Array:
-    """The window, scaled and turned so that an FFT gives the band's bins in order."""
+@lru_cache(maxsize=64)  # each facet worker asks for the same subgrids
+def _windowed(lattice: Lattice, band: Band) -> PrunedTransform:
+    """The FFT under the window, which is scaled and turned to give the band's bins in order."""
     turns = band.first_bin * np.arange(band.bins) % band.bins / band.bins
-    return lattice.window(band.bins) / band.bins * np.exp(-2j * np.pi * turns)
+    window = lattice.window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
+    return PrunedTransform(band.bins, 0, window)

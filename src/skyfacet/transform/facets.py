@@ -5,16 +5,22 @@ window and multiplied by the plane's w-screen. A facet keeps at most `slots` spe
 room by giving up the one that it used longest ago.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform.fourier import PrunedTransform, blocks
 from skyfacet.transform.layout import MARGIN_QUANTA, Band, Layout, Subgrid
 
 Array = NDArray[np.complex128]
+
+
+Spread = Callable[[Callable[[slice], None], Iterable[slice]], Iterable[None]]
+"""`map`, or that of a thread pool, which then shares out the blocks of a fold."""
+
+BLOCK_POINTS = 150_000
+"""Worked on at a time. Smaller blocks would leave threads queueing for the GIL."""
 
 
 class _Axis:
@@ -26,9 +32,9 @@ class _Axis:
         self._period = layout.padded_size
         margin = MARGIN_QUANTA * layout.quantum
         kept = slice(margin, margin + len(self.pixels))
-        self.transform = PrunedTransform(self._period, kept)
         first_bin = bins.start * np.arange(kept.start, kept.stop) % self._period / self._period
-        self.unwindow = _native.phasors(first_bin) / layout.window(self._period)[kept]
+        unwindow = _native.phasors(first_bin) / layout.window(self._period)[kept]
+        self.transform = _native.PrunedTransform(self._period, margin, unwindow)
         self.correction = layout.kernel.correction((self.pixels - layout.middle) / layout.cells)
 
     def overlaps(self, band: Band) -> Iterator[tuple[slice, slice]]:
@@ -44,9 +50,9 @@ class _Axis:
 
 
 class _Facet:
-    def __init__(self, layout: Layout, facet: int, slots: int) -> None:
+    def __init__(self, layout: Layout, facet: int, slots: int, spread: Spread) -> None:
         layout.check_edition()
-        self._layout, self._slots = layout, slots
+        self._layout, self._slots, self._spread = layout, slots, spread
         y, x = layout.facet_region(facet)
         self._y = _Axis(layout, y, layout.spectrum_bins(1))
         self._x = _Axis(layout, x, layout.spectrum_bins(0))
@@ -63,23 +69,29 @@ class _Facet:
         planes = [(subgrid.plane not in self._spectra, subgrid.plane) for subgrid in subgrids]
         return sorted(range(len(subgrids)), key=planes.__getitem__)
 
-    def _screens(self, plane: int) -> Iterator[tuple[slice, Array]]:
-        """Blocks of columns, with the [x, y] factors that turn a transformed plane into pixels."""
-        height = self._layout.plane_height(plane)
-        for block in blocks(self.shape[1], self._layout.padded_size):
-            factors = np.outer(self._x.unwindow[block], self._y.unwindow)
-            if height:
-                z = self._layout.screen(self._x.pixels[block], self._y.pixels)
-                factors *= _native.phasors(z, height)
-            yield block, factors
+    def _in_blocks(self, lines: int, step: Callable[[slice], None], coarser: int = 4) -> None:
+        """Take a step on all the lines. One that needs no scratch can take more at a time."""
+        size = max(1, coarser * BLOCK_POINTS // self._layout.facet_size // 8) * 8  # whole vectors
+        blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))
+        list(self._spread(step, blocks))
 
-    def _corrections(self) -> Iterator[tuple[slice, NDArray[np.float64]]]:
-        """Blocks of rows, with the factors that undo the gridding kernel's taper."""
-        for block in blocks(*self.shape):
-            z = self._layout.screen(self._y.pixels[block], self._x.pixels)
-            factors = self._layout.w_kernel.correction(z)
-            factors *= np.outer(self._y.correction[block], self._x.correction)
-            yield block, factors
+    def _screen(self, plane: int, columns: slice) -> _native.Screen:
+        height = self._layout.plane_height(plane)
+        return self._layout.screen(self._y.pixels, self._x.pixels[columns], height)
+
+    def _correct(
+        self, pixels: NDArray[np.floating], out: NDArray[np.floating], gain: float
+    ) -> None:
+        """Undo the gridding kernel's taper."""
+        terms = self._layout.w_kernel.correction_terms
+
+        def correct(rows: slice) -> None:
+            factors = self._layout.screen(self._y.pixels[rows], self._x.pixels).evaluate(terms)
+            factors *= gain * self._y.correction[rows, None]
+            factors *= self._x.correction
+            np.multiply(pixels[rows], factors, out=out[rows], casting="same_kind")
+
+        self._in_blocks(self.shape[0], correct, coarser=1)
 
     def _checked(self, pixels: NDArray[np.floating]) -> NDArray[np.floating]:
         if pixels.shape != self.shape:
@@ -91,9 +103,14 @@ class FacetAccumulator(_Facet):
     """One facet of an image in the making. `pixels` is the result of an earlier `fold`."""
 
     def __init__(
-        self, layout: Layout, facet: int, slots: int, pixels: NDArray[np.float64] | None = None
+        self,
+        layout: Layout,
+        facet: int,
+        slots: int,
+        pixels: NDArray[np.float64] | None = None,
+        spread: Spread = map,
     ) -> None:
-        super().__init__(layout, facet, slots)
+        super().__init__(layout, facet, slots, spread)
         self._pixels = np.zeros(self.shape)
         if pixels is not None:
             self._pixels[:] = self._checked(pixels)
@@ -112,10 +129,8 @@ class FacetAccumulator(_Facet):
 
     def finish(self, gridded_weight: float) -> NDArray[np.float32]:
         """The facet in Jy/beam."""
-        pixels = self.fold()
         out = np.empty(self.shape, np.float32)
-        for block, factors in self._corrections():
-            out[block] = pixels[block] * factors / gridded_weight
+        self._correct(self.fold(), out, 1 / gridded_weight)
         return out
 
     def _spectrum(self, plane: int) -> Array:
@@ -130,26 +145,33 @@ class FacetAccumulator(_Facet):
     def _fold_oldest(self) -> None:
         plane = next(iter(self._spectra))
         spectrum = self._spectra.pop(plane)
-        half = spectrum[:, : self.shape[1]]
-        self._x.transform.to_image(spectrum[:, : len(self._x.bins)], half)
-        for block, factors in self._screens(plane):
-            values = np.empty_like(factors)
-            self._y.transform.to_image(half[:, block].T, values)
-            values *= factors
-            self._pixels[:, block] += values.real.T
+        whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
+
+        def along_x(rows: slice) -> None:
+            self._x.transform.to_image(whole[rows], half[rows])
+
+        def along_y(columns: slice) -> None:
+            screen = self._screen(plane, columns)
+            self._y.transform.fold(half.T[columns], screen, self._pixels.T[columns])
+
+        self._in_blocks(len(spectrum), along_x)
+        self._in_blocks(self.shape[1], along_y)
 
 
 class FacetModel(_Facet):
     """One facet of a model in Jy/pixel: the adjoint of `FacetAccumulator`."""
 
     def __init__(
-        self, layout: Layout, facet: int, pixels: NDArray[np.floating], slots: int
+        self,
+        layout: Layout,
+        facet: int,
+        pixels: NDArray[np.floating],
+        slots: int,
+        spread: Spread = map,
     ) -> None:
-        super().__init__(layout, facet, slots)
-        pixels = self._checked(pixels)
+        super().__init__(layout, facet, slots, spread)
         self._pixels = np.empty(self.shape)
-        for block, factors in self._corrections():
-            self._pixels[block] = pixels[block] * factors
+        self._correct(self._checked(pixels), self._pixels, 1.0)
 
     def extract(self, subgrids: Sequence[Subgrid]) -> list[Array]:
         out = [np.zeros((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
@@ -170,8 +192,15 @@ class FacetModel(_Facet):
 
     def _unfold(self, plane: int) -> Array:
         spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
-        half = spectrum[:, : self.shape[1]]
-        for block, factors in self._screens(plane):
-            self._y.transform.to_grid(self._pixels[:, block].T * factors.conj(), half[:, block].T)
-        self._x.transform.to_grid(half, spectrum[:, : len(self._x.bins)])
+        whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
+
+        def along_y(columns: slice) -> None:
+            screen = self._screen(plane, columns)
+            self._y.transform.unfold(self._pixels.T[columns], screen, half.T[columns])
+
+        def along_x(rows: slice) -> None:
+            self._x.transform.to_grid(half[rows], whole[rows])
+
+        self._in_blocks(self.shape[1], along_y)
+        self._in_blocks(len(spectrum), along_x)
         return spectrum

@@ -31,6 +31,14 @@ class Kernel:
         return root / beta * np.exp(beta - root)
 
     @property
+    def correction_terms(self) -> list[float]:
+        """`correction` as a polynomial, highest power first. It is good to 3e-9 or better."""
+        x = chebyshev.chebpts1(48)
+        reach, powers = 0.5 / self.oversampling, np.arange(21)
+        terms = chebyshev.cheb2poly(chebyshev.chebfit(x, self.correction(reach * x), powers))
+        return (terms / reach**powers)[::-1].tolist()
+
+    @property
     def terms(self) -> NDArray[np.float64]:
         """[power, tap]: the weights as polynomials in the offset -1..1, highest power first."""
         x = chebyshev.chebpts1(48) / (2 * self.oversampling)

@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.errors import ConflictError
 from skyfacet.sky import ImageGeometry
-from skyfacet.transform._native import GROUP, TILE
+from skyfacet.transform._native import GROUP, TILE, Screen
 from skyfacet.transform.kernel import Kernel
 
 EDITION = 1
@@ -153,16 +153,13 @@ class Lattice:
         )
         return y, x
 
-    def screen(self, y: NDArray[np.number], x: NDArray[np.number]) -> NDArray[np.float64]:
-        """z[y, x]: turns of phase for each layer of w. It is 1 - n, centred and scaled."""
+    def screen(self, y: NDArray[np.number], x: NDArray[np.number], height: float = 1) -> Screen:
+        """height * z[y, x], in turns of phase. z is 1 - n, centred and scaled to a layer of w."""
         y_squared, x_squared = (
             ((along - self.image.size / 2) * self.image.pixel) ** 2 for along in (y, x)
         )
-        z = np.add.outer(y_squared, x_squared)
-        z /= 1 + np.sqrt(1 - z)
-        z *= 1 / (self.image.depth * self.w_oversampling)
-        z -= 0.5 / self.w_oversampling
-        return z
+        scale = height / self.w_oversampling
+        return Screen(y_squared, x_squared, scale / self.image.depth, scale / 2)
 
     def window(self, points: int) -> NDArray[np.float64]:
         """The Kaiser-Bessel window at evenly spaced points, from a padded facet's first pixel."""

@@ -94,7 +94,7 @@ class Towers:
 
     def _climb(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
         layout, subgrid = self._layout, tower.subgrid
-        z = layout.screen(self._points(subgrid.y), self._points(subgrid.x))
+        z = layout.screen(self._points(subgrid.y), self._points(subgrid.x)).evaluate([1, 0])
         axes = _axes(layout, subgrid, tower.tiles_u, tower.tiles_v)
         height = layout.first_layer_height(tower.slabs[0], subgrid.plane)
         step(self._runs, self._keys_per_slab, tower.edges, *axes, z, height, image, self._scratch)

@@ -73,7 +73,7 @@ struct Fft {
     int left = size;
     for (int radix : {7, 5, 3, 4, 2})
       for (; left % radix == 0; left /= radix) radices.push_back(radix);
-    if (left != 1) throw std::invalid_argument("an FFT's size has a prime factor above 7");
+    if (left != 1) radices.push_back(left);
     for (int s = 0; s < size; ++s) {
       int digits = s, span = size;
       for (int radix : radices) span /= radix, positions[s] += digits % radix * span, digits /= radix;
@@ -93,6 +93,27 @@ struct Fft {
 
 // To whole vectors, of any width.
 inline size_t padded(int points) { return (points + 7) / 8 * 8; }
+
+// An FFT of which only some inputs are set and only some points wanted, each with a factor.
+struct Pruned {
+  Fft fft;
+  int first_point;
+  std::vector<Complex> factors;
+};
+
+// A [line, point] array. Strides are in bytes.
+struct Lines {
+  char* start;
+  int count, points;
+  ptrdiff_t line_stride, point_stride;
+};
+
+// z[y][x] = scale (1 - n) - offset, where n = sqrt(1 - y_squared[y] - x_squared[x]).
+struct Screen {
+  std::vector<double> y_squared, x_squared;  // the last column repeats, to fill the lanes
+  int columns;
+  double scale, offset;
+};
 
 // One axis of a subgrid: its cells, and the points at which its image is wanted.
 struct Axis {
@@ -157,4 +178,7 @@ struct Loops {
   void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
   void (*narrow)(const double* values, int count, float* out);
   void (*phasors)(const double* turns, double scale, size_t count, double* out);
+  void (*to_image)(const Pruned&, Lines grid, Lines image, bool add, const Screen*);
+  void (*to_grid)(const Pruned&, Lines image, Lines grid, const Screen*);
+  void (*evaluate)(const Screen&, int y, const std::vector<double>& terms, double* out);
 };

@@ -186,6 +186,30 @@ void split(const Fft& fft, Part* line, int count, int span, Ahead& wanted) {
   wanted = ahead;
 }
 
+// Room for one transform.
+struct Line {
+  explicit Line(int size) : parts((Part*)operator new(size * sizeof(Part), ALIGNMENT)) {}
+  Line(const Line&) = delete;
+  ~Line() { operator delete(parts, ALIGNMENT); }
+
+  static constexpr std::align_val_t ALIGNMENT{64};
+  Part* const parts;
+};
+
+// The last stage of a size with prime factors above 7, which only a few odd facets have.
+void sum_directly(const Fft& fft, Part* line, int count, int span, Ahead&) {
+  const Line given(span);
+  for (Part* first = line; first < line + count; first += span) {
+    std::copy_n(first, span, given.parts);
+    clear(first, span);
+    for (int k = 0; k < span; ++k)
+      for (int j = 0; j < span; ++j) {
+        const Fft::Root& root = fft.roots[j * k % span * (fft.size / span)];
+        first[k] = first[k] + given.parts[j].times(root.cosine, root.sine);
+      }
+  }
+}
+
 // Once a block fits in the first-level cache, it goes through all its remaining stages.
 void stages(const Fft& fft, Part* line, int count, size_t stage, Ahead& ahead) {
   constexpr decltype(&split<2>) SPLITS[] = {0, 0, split<2>, split<3>, split<4>, split<5>, 0, split<7>};
@@ -194,7 +218,8 @@ void stages(const Fft& fft, Part* line, int count, size_t stage, Ahead& ahead) {
       for (int first = 0; first < count; first += span) stages(fft, line + first, span, stage, ahead);
       return;
     }
-    SPLITS[fft.radices[stage]](fft, line, count, span, ahead);
+    const int radix = fft.radices[stage];
+    (radix > 7 ? sum_directly : SPLITS[radix])(fft, line, count, span, ahead);
   }
 }
 

@@ -2,6 +2,7 @@
 // defines NAME, WIDTH, REGISTERS, store_past_cache and finish_streaming.
 
 #include "lanes.hpp"
+#include "lines.hpp"
 #include "spreader.hpp"
 #include "tower.hpp"
 
@@ -52,4 +53,4 @@ void narrow(const double* __restrict values, int count, float* __restrict out) {
     out[2 * c] = float(values[c]), out[2 * c + 1] = float(values[count + c]);
 }
 
-const Loops LOOPS{NAME, build<true>, build<false>, cut, widen, narrow, phasors};
+const Loops LOOPS{NAME, build<true>, build<false>, cut, widen, narrow, phasors, to_image, to_grid, evaluate};

@@ -271,6 +271,74 @@ Packed<Complex> phasors(Packed<double> turns, double scale) {
   return out;
 }
 
+Screen make_screen(Packed<double> y_squared, Packed<double> x_squared, double scale, double offset) {
+  const double *y = y_squared.data(), *x = x_squared.data();
+  const int columns = x_squared.size();
+  Screen screen{{y, y + y_squared.size()}, {x, x + columns}, columns, scale, offset};
+  screen.x_squared.resize(padded(columns), x_squared.at(columns - 1));
+  return screen;
+}
+
+Packed<double> evaluate(const Screen& screen, const std::vector<double>& terms) {
+  const int rows = screen.y_squared.size();
+  Packed<double> out({rows, screen.columns});
+  {
+    py::gil_scoped_release release;
+    for (int y = 0; y < rows; ++y) loops->evaluate(screen, y, terms, out.mutable_data(y));
+  }
+  return out;
+}
+
+class PrunedTransform {
+ public:
+  PrunedTransform(int size, int first, Packed<Complex> factors)
+      : plan{Fft(size), first, {factors.data(), factors.data() + factors.size()}} {
+    require(0 <= first && first + factors.size() <= size, "the points must lie within the period");
+  }
+
+  void to_image(Strided<Complex> grid, Strided<Complex> image, bool add) const {
+    forward(grid, image, add, nullptr);
+  }
+  void to_grid(Strided<Complex> image, Strided<Complex> grid) const { back(image, grid, nullptr); }
+  void fold(Strided<Complex> grid, const Screen& screen, Strided<double> pixels) const {
+    forward(grid, pixels, true, &screen);
+  }
+  void unfold(Strided<double> pixels, const Screen& screen, Strided<Complex> grid) const {
+    back(pixels, grid, &screen);
+  }
+
+ private:
+  void forward(const py::array& grid, const py::array& image, bool add, const Screen* screen) const {
+    check(grid, image, screen, image);
+    py::gil_scoped_release release;
+    loops->to_image(plan, lines(grid), lines(image), add, screen);
+  }
+
+  void back(const py::array& image, const py::array& grid, const Screen* screen) const {
+    check(grid, image, screen, grid);
+    py::gil_scoped_release release;
+    loops->to_grid(plan, lines(image), lines(grid), screen);
+  }
+
+  void check(const py::array& grid, const py::array& image, const Screen* screen,
+             const py::array& out) const {
+    const size_t points = plan.factors.size();
+    require(grid.ndim() == 2 && image.ndim() == 2 && grid.shape(0) == image.shape(0) &&
+                grid.shape(1) <= plan.fft.size && size_t(image.shape(1)) == points,
+            "the grid is [line, bin] and the image [line, point]");
+    require(!screen || (screen->y_squared.size() == points && screen->columns == grid.shape(0)),
+            "the screen is [point, line]");
+    require(out.writeable(), "the output is read-only");
+  }
+
+  static Lines lines(const py::array& array) {
+    return {(char*)array.data(), int(array.shape(0)), int(array.shape(1)), array.strides(0),
+            array.strides(1)};
+  }
+
+  const Pruned plan;
+};
+
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
@@ -287,6 +355,13 @@ PYBIND11_MODULE(_native, module) {
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
+  py::class_<Screen>(module, "Screen").def(py::init(&make_screen)).def("evaluate", evaluate);
+  py::class_<PrunedTransform>(module, "PrunedTransform")
+      .def(py::init<int, int, Packed<Complex>>())
+      .def("to_image", &PrunedTransform::to_image, "grid"_a, "image"_a.noconvert(), "add"_a = false)
+      .def("to_grid", &PrunedTransform::to_grid, "image"_a, "grid"_a.noconvert())
+      .def("fold", &PrunedTransform::fold, "grid"_a, "screen"_a, "pixels"_a.noconvert())
+      .def("unfold", &PrunedTransform::unfold, "pixels"_a, "screen"_a, "grid"_a.noconvert());
   py::class_<Tracks>(module, "Tracks")
       .def(py::init<Packed<double>, Packed<double>, Triple, Triple>())
       .def_readonly("low", &Tracks::low)

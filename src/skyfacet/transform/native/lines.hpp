@@ -1,0 +1,106 @@
+// Pruned FFTs along the lines of an array, for facets and contributions. Each lane takes one line.
+
+// WIDTH lines of an array. Past the array's end its last line repeats, which does no harm.
+class Sheaf {
+ public:
+  Sheaf(const Lines& lines, int first) : step(lines.point_stride) {
+    for (int lane = 0; lane < WIDTH; ++lane)
+      starts[lane] = lines.start + std::min(first + lane, lines.count - 1) * lines.line_stride;
+  }
+
+  Vector real(int point) const { return gather(point, 0, std::make_index_sequence<WIDTH>()); }
+  Vector imaginary(int point) const { return gather(point, 1, std::make_index_sequence<WIDTH>()); }
+
+  void store(int point, const Part& part) const {
+    typedef double Number __attribute__((vector_size(16), aligned(8)));
+#pragma GCC unroll 8
+    for (int lane = 0; lane < WIDTH; ++lane)
+      *(Number*)at(point, lane) = Number{part.real[lane], part.imaginary[lane]};
+  }
+
+  void store(int point, const Vector& real) const {
+#pragma GCC unroll 8
+    for (int lane = 0; lane < WIDTH; ++lane) *at(point, lane) = real[lane];
+  }
+
+  // The points of a column are too far apart for the processor to foresee.
+  void fetch_ahead(int point) const {
+    for (int lane : {0, WIDTH / 2, WIDTH - 1}) __builtin_prefetch(at(point + 12, lane), 0, 2);
+  }
+
+ private:
+  double* at(int point, int lane) const { return (double*)(starts[lane] + point * step); }
+
+  template <size_t... Lane>
+  Vector gather(int point, int part, std::index_sequence<Lane...>) const {
+    return Vector{at(point, Lane)[part]...};
+  }
+
+  char* starts[WIDTH];
+  const ptrdiff_t step;
+};
+
+// z at a few neighbouring pixels of a row.
+inline Vector screen_at(const Screen& screen, int y, int x) {
+  const Vector squares = *(const Unaligned*)&screen.x_squared[x] + screen.y_squared[y];
+  Vector n;
+#pragma omp simd
+  for (int i = 0; i < WIDTH; ++i) n[i] = std::sqrt(1 - squares[i]);
+  return squares / (1 + n) * screen.scale - screen.offset;
+}
+
+// With a screen, the image is real, its lines are the screen's columns, and `add` is implied.
+void to_image(const Pruned& plan, const Lines grid, const Lines image, bool add,
+              const Screen* screen) {
+  const Line line(plan.fft.size);
+  const int* const places = plan.fft.positions.data() + plan.first_point;
+  const Complex* const factors = plan.factors.data();
+  for (int first = 0; first < grid.count; first += WIDTH) {
+    const Sheaf from(grid, first), to(image, first);
+    for (int j = 0; j < grid.points; ++j)
+      from.fetch_ahead(j), line.parts[j] = {from.real(j), from.imaginary(j)};
+    clear(line.parts + grid.points, plan.fft.size - grid.points);
+    transform(plan.fft, line.parts, {});
+    for (int s = 0; s < image.points; ++s) {
+      to.fetch_ahead(s);
+      const Part part = line.parts[places[s]].times(factors[s].real(), factors[s].imag());
+      if (screen) to.store(s, to.real(s) + (part * phasor(screen_at(*screen, s, first))).real);
+      else to.store(s, add ? part + Part{to.real(s), to.imaginary(s)} : part);
+    }
+  }
+}
+
+// The adjoint is the same FFT between two conjugations.
+void to_grid(const Pruned& plan, const Lines image, const Lines grid, const Screen* screen) {
+  const Line line(plan.fft.size);
+  Part* const given = line.parts + plan.first_point;
+  const int* const places = plan.fft.positions.data();
+  const Complex* const factors = plan.factors.data();
+  for (int first = 0; first < image.count; first += WIDTH) {
+    const Sheaf from(image, first), to(grid, first);
+    clear(line.parts, plan.first_point);
+    for (int s = 0; s < image.points; ++s) {
+      from.fetch_ahead(s);
+      Part part{from.real(s), screen ? Vector{} : -from.imaginary(s)};
+      if (screen) part = part * phasor(screen_at(*screen, s, first));
+      given[s] = part.times(factors[s].real(), factors[s].imag());
+    }
+    clear(given + image.points, plan.fft.size - plan.first_point - image.points);
+    transform(plan.fft, line.parts, {});
+    for (int j = 0; j < grid.points; ++j) {
+      const Part& part = line.parts[places[j]];
+      to.fetch_ahead(j), to.store(j, Part{part.real, -part.imaginary});
+    }
+  }
+}
+
+// One row of a polynomial in z, whose highest power comes first.
+void evaluate(const Screen& screen, int y, const std::vector<double>& terms, double* out) {
+  for (int x = 0; x < screen.columns; x += WIDTH) {
+    const Vector z = screen_at(screen, y, x);
+    Vector sum = {};
+    for (double term : terms) sum = sum * z + term;
+    if (x + WIDTH <= screen.columns) *(Unaligned*)(out + x) = sum;
+    else std::copy_n((const double*)&sum, screen.columns - x, out + x);
+  }
+}
