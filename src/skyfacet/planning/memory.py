@@ -6,6 +6,7 @@ import numpy as np
 
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
+from skyfacet.transform._native import BLOCK_BYTES
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
 from skyfacet.transform.towers import largest_tower, scratch_bytes
@@ -24,7 +25,7 @@ FOLD_THREADS = 8
 SLACK = 0.92
 """The share of a cap that a plan may use."""
 
-_SAMPLE = 16
+_SAMPLE = 18  # with its share of the unused ends of blocks
 _ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeeping
 _RUN = 8
 _SPARE = 24 * MIB  # what the allocator keeps
@@ -39,7 +40,8 @@ def image_bytes(layout: Layout, units: Boxes) -> Floats:
 
 
 def track_bytes(units: Boxes) -> Floats:
-    return (units.samples * _SAMPLE + units.rows * _ROW + units.runs * _RUN).astype(float)
+    values = units.samples.astype(float) * _SAMPLE
+    return values + np.minimum(values, BLOCK_BYTES) + units.rows * _ROW + units.runs * _RUN
 
 
 def tower_bytes(layout: Layout) -> int:

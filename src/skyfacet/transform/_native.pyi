@@ -9,6 +9,7 @@ GROUP: int  # layers that are finished together, and the kernel's taps along w
 WIDEST: int  # the most taps along u and v
 TERMS: int
 TILE: int
+BLOCK_BYTES: int  # the most that `Tracks` sets aside at a time for values
 
 def instruction_sets() -> list[str]:
     """Those that this processor can run. The last is used unless another is chosen."""

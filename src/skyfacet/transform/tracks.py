@@ -90,16 +90,18 @@ class ChunkTracks:
                 values = tracks.add(sampling.uvw.take(rows, axis=0), signs[rows], on_grid, nodes)
                 self._bundles.append(Bundle(rows, channels, matrix, values))
 
-    def fill(self, chunk: Chunk) -> float:
-        """Load the weighted visibilities. Returns the sum of the weights on the grid."""
+    def fill(self, chunk: Chunk) -> None:
+        """Load the weighted visibilities."""
         visibilities = self._ascending(np.asarray(chunk.visibilities, np.complex64))
         weights = self._ascending(np.asarray(chunk.weights, np.float32))
         for bundle in self._bundles:
             bundle.fill(visibilities, weights)
+
+    def weight_on_grid(self, weights: NDArray[np.float32]) -> float:
         if weights.shape[1] == 1:
             return float((weights[:, 0] * self._on_grid).sum())
-        inside = np.arange(self.shape[1]) < self._on_grid[:, None] if self.off_grid else True
-        return float(weights.sum(dtype=np.float64, where=inside))
+        inside = np.arange(self.shape[1]) < self._on_grid[:, None]
+        return float(self._ascending(weights).sum(dtype=np.float64, where=inside))
 
     def spill(self) -> NDArray[np.complex64]:
         """The degridded visibilities, [row, channel]: the adjoint of `fill`."""

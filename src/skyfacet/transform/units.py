@@ -23,9 +23,10 @@ class InvertUnit:
         self.tally = Tally()
         for chunk in chunks:
             part = ChunkTracks(layout, tracks, chunk.sampling, chunk.weights.max(axis=1) > 0)
-            gridded = Fraction(part.fill(chunk))
-            count = math.prod(part.shape)
-            self.tally += Tally(1, count, Fraction(chunk.weight_sum), part.off_grid, gridded)
+            part.fill(chunk)
+            weight = Fraction(chunk.weight_sum)
+            gridded = Fraction(part.weight_on_grid(chunk.weights)) if part.off_grid else weight
+            self.tally += Tally(1, math.prod(part.shape), weight, part.off_grid, gridded)
         self._towers = Towers(layout, tracks, workspace)
         self.subgrids: list[Subgrid] = self._towers.subgrids
 

@@ -87,7 +87,7 @@ void use_instruction_set(const std::string& name) {
 using Triple = std::array<double, 3>;
 using Span = std::array<int, 3>;  // first tile, tiles, period
 
-constexpr size_t ALIGNMENT = 64;
+constexpr size_t ALIGNMENT = 64, BLOCK_BYTES = 16 << 20;
 
 size_t scratch_bytes(Span along_u, Span along_v, int points_u, int points_v, int slabs) {
   const int cells_u = along_u[1] * TILE + WIDEST - 1, cells_v = along_v[1] * TILE + WIDEST - 1;
@@ -114,7 +114,7 @@ class Tracks {
     require(std::is_sorted(nodes.data(), nodes.data() + stride), "nodes must ascend");
     require(size + rows <= UINT32_MAX, "too many rows");
     reserve(size + rows);
-    owners.push_back(nodes);
+    keep(nodes);
     Packed<double> values = allot(rows, stride);
     lay(uvw.data(), signs.data(), counts.data(), nodes.data(), values.mutable_data(), rows, stride);
     return values;
@@ -178,13 +178,15 @@ class Tracks {
   // no order: with small pages most visits would miss the page table's cache.
   Packed<double> allot(py::ssize_t rows, py::ssize_t stride) {
     const py::ssize_t count = 2 * rows * stride;
-    if (used + count > block.size()) {
-      block = Packed<double>(std::max(count, std::min(2 * samples, LARGEST_BLOCK))), used = 0;
-      owners.push_back(block);
-    }
+    const py::ssize_t fresh = std::min<py::ssize_t>(2 * samples, BLOCK_BYTES / sizeof(double));
+    const std::vector<py::ssize_t> shape{rows, 2, stride};
+    if (count > fresh / 8) return keep(Packed<double>(shape));  // so that little of a block is wasted
+    if (used + count > block.size()) block = keep(Packed<double>(fresh)), used = 0;
     used += count;
-    return Packed<double>({rows, py::ssize_t(2), stride}, block.data() + used - count, block);
+    return Packed<double>(shape, block.data() + used - count, block);
   }
+
+  Packed<double> keep(Packed<double> array) { return owners.push_back(array), array; }
 
   void lay(const double* uvw, const double* signs, const int64_t* counts, const double* nodes,
            double* values, py::ssize_t rows, py::ssize_t stride) {
@@ -212,8 +214,6 @@ class Tracks {
       low[axis] = std::min(low[axis], along[axis]), high[axis] = std::max(high[axis], along[axis]);
   }
 
-  static constexpr py::ssize_t LARGEST_BLOCK = 1 << 21;
-
   const Triple scale;
   Kernel kernel;
   Packed<uint8_t> storage;
@@ -236,6 +236,9 @@ struct Rows {
     require(0 <= row && row < count, "no such row");
     return reinterpret_cast<float*>(start + row * stride);
   }
+  void fetch(int64_t row) const {
+    for (size_t at = 0; at < channels * sizeof(T); at += 64) __builtin_prefetch((char*)(*this)[row] + at);
+  }
   char* start;
   py::ssize_t stride, count, channels;
 };
@@ -248,9 +251,11 @@ void widen(Strided<std::complex<float>> visibilities, Strided<float> weights, Pa
   require(weight.channels == 1 || weight.channels == channels, "weights do not match");
   require(out.size() == 2 * count * channels, "out is [row, 2, channel]");
   py::gil_scoped_release release;
-  for (py::ssize_t i = 0; i < count; ++i)
+  for (py::ssize_t i = 0; i < count; ++i) {
+    if (i + 1 < count) samples.fetch(rows.data()[i + 1]), weight.fetch(rows.data()[i + 1]);
     loops->widen(samples[rows.data()[i]], weight[rows.data()[i]], weight.channels == 1, channels,
                  out.mutable_data() + 2 * i * channels);
+  }
 }
 
 void narrow(Packed<double> values, Packed<int64_t> rows, Strided<std::complex<float>> out) {
@@ -347,6 +352,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("GROUP") = GROUP;
   module.attr("WIDEST") = WIDEST;
   module.attr("TERMS") = TERMS;
+  module.attr("BLOCK_BYTES") = BLOCK_BYTES;
   module.attr("TILE") = TILE;
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
