@@ -135,8 +135,8 @@ _COLUMNS = [
 
 
 def all_chunks(source):
-    """Of a `MeasurementSet`, by way of pickled slabs, as another process would have them."""
-    slabs = [slab for block in source.blocks() for slab in source.stage(block)]
-    numbered = [pair for slab in slabs for pair in pickle.loads(pickle.dumps(slab)).read()]
+    """Of a `MeasurementSet`, by way of pickled bundles, as another process would have them."""
+    bundles = [bundle for block in source.blocks() for bundle in source.stage(block)]
+    numbered = [pair for bundle in bundles for pair in pickle.loads(pickle.dumps(bundle)).read()]
     assert [index for index, _ in numbered] == list(range(source.chunk_count))
     return [chunk for _, chunk in numbered]

@@ -69,7 +69,7 @@ class Source:
     def from_ms(cls, ms: MeasurementSet) -> Source:
         def batches(spread: Spread) -> Iterator[list[Batch]]:
             for block in ms.blocks():
-                yield [Batch(slab.indices, slab.read) for slab in ms.stage(block, spread)]
+                yield [Batch(bundle.indices, bundle.read) for bundle in ms.stage(block, spread)]
 
         return cls(ms.chunk_count, range(ms.chunk_count), batches, on_disk=True)
 

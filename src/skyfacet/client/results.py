@@ -65,6 +65,8 @@ def all_predicted(api: Api, run: str) -> Iterator[Chunk]:
     if manifest.image:
         raise BadInputError(f"Run {run} made an image, not visibilities: use -o IMAGE.fits.")
 
+    api.nodes()  # so that all share the work
+
     def fetch(index: int) -> Chunk:
         chunk = api.predicted_chunk(run, index)
         if chunk is None:

@@ -1,12 +1,15 @@
 """Predicted chunks put back in row order, as the column MODEL_DATA.
 
-Chunks are first checked and spread over scratch files, one for each slab of rows. The slabs then
-fill a column of another name, which becomes MODEL_DATA only when it is whole and durable.
+Chunks are first spread over scratch files, one for each slab of rows. Each slab is then checked,
+and fills its part of a draft column, which becomes MODEL_DATA only when it is whole and durable.
 """
 
 import math
+import pickle
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from casacore.tables import makearrcoldesc, maketabdesc
@@ -27,13 +30,27 @@ from skyfacet.formats.ms.tables import (
 )
 
 SLAB_SAMPLES = 2**24
-"""What is put in row order at once, at 9 bytes each."""
+"""What is put in row order at once, at 9 bytes each; and what waits to be written, at 8."""
 
 _SLAB_ROWS = 2**20
+_ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
+
+
+class _Places(NamedTuple):
+    """What the set says of some rows."""
+
+    uvw: NDArray[np.float64]
+    fields: NDArray[np.int32]
+    descriptions: NDArray[np.int32]
+
+    @classmethod
+    def read(cls, main: Table, rows: Rows) -> "_Places":
+        view = select(main, rows)
+        return cls(*map(view.getcol, ("UVW", "FIELD_ID", "DATA_DESC_ID")))
 
 
 def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> None:
@@ -54,11 +71,13 @@ def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None
         target = _Target(main)
         slabs = _Slabs(main, scratch, target.most_channels)
         for sampling, visibilities in predicted:
-            target.check(sampling)
+            if target.field is None:
+                target.check(sampling)  # the others are checked in row order, which is far quicker
+            target.check_numbers(sampling.rows)
             slabs.add(sampling, visibilities)
         target.add_column(draft)
         for span in slabs.spans:
-            target.fill(draft, span, *slabs.take(span))
+            target.fill(draft, span, slabs.take(span))
 
 
 class _Slabs:
@@ -67,29 +86,39 @@ class _Slabs:
     def __init__(self, main: Table, folder: Path, channels: int) -> None:
         self.spans = segments(main, min(_SLAB_ROWS, max(1, SLAB_SAMPLES // channels)))
         self._starts = np.array([span.start for span in self.spans])
-        self._folder, self._channels = folder, channels
+        self._folder = folder
+        self._waiting: defaultdict[int, list[Predicted]] = defaultdict(list)  # by first row
+        self._samples = 0
 
     def add(self, sampling: Sampling, visibilities: NDArray[np.complex64]) -> None:
-        slabs = np.searchsorted(self._starts, sampling.rows, side="right") - 1
-        for slab in np.unique(slabs):
-            span, inside = self.spans[slab], slabs == slab
-            with (self._folder / str(span.start)).open("ab") as file:
-                np.save(file, np.append(sampling.rows[inside] - span.start, sampling.first_channel))
-                np.save(file, visibilities[inside])
+        starts = self._starts[np.searchsorted(self._starts, sampling.rows, side="right") - 1]
+        for start in set(starts.tolist()):
+            inside = starts == start
+            frequencies = sampling.frequencies.copy()  # a view would keep the whole chunk alive
+            part = Sampling(
+                sampling.uvw[inside], frequencies, sampling.rows[inside], sampling.first_channel
+            )
+            self._waiting[start].append((part, visibilities[inside]))
+        self._samples += visibilities.size + _ROW_SAMPLES * len(starts)
+        if self._samples > SLAB_SAMPLES:
+            self._write()
 
-    def take(self, span: range) -> tuple[NDArray[np.complex64], NDArray[np.bool_]]:
-        """The slab's values [row, channel], and which of them were given."""
-        values = np.zeros((len(span), self._channels), np.complex64)
-        given = np.zeros(values.shape, bool)
+    def take(self, span: range) -> Iterator[Predicted]:
         path = self._folder / str(span.start)
         path.touch()
         with path.open("rb") as file:
             while file.peek(1):
-                places, part = np.load(file), np.load(file)
-                where = places[:-1], slice(places[-1], places[-1] + part.shape[1])
-                values[where], given[where] = part, True
+                yield pickle.load(file)
         path.unlink()
-        return values, given
+        yield from self._waiting.pop(span.start, ())
+
+    def _write(self) -> None:
+        for start, parts in self._waiting.items():
+            with (self._folder / str(start)).open("ab") as file:
+                for part in parts:
+                    pickle.dump(part, file, pickle.HIGHEST_PROTOCOL)
+        self._waiting.clear()
+        self._samples = 0
 
 
 class _Target:
@@ -100,42 +129,49 @@ class _Target:
             raise BadInputError(
                 f"{main.name()} only refers to other Measurement Sets: write to a deep copy of it."
             )
-        self._main = main
+        self._main, self._rows = main, main.nrows()
         used = (np.unique(read_column(main, "DATA_DESC_ID", span)) for span in segments(main))
         self._windows = {key: read_window(main, key) for key in set(np.hstack([*used]).tolist())}
-        self._field: int | None = None
+        self.field: int | None = None
         self.most_channels = max(window.cell_shape[0] for window in self._windows.values())
 
     def check(self, sampling: Sampling) -> None:
-        if sampling.rows.min() < 0 or sampling.rows.max() >= self._main.nrows():
+        self.check_numbers(sampling.rows)
+        self._compare(sampling, _Places.read(self._main, sampling.rows))
+
+    def check_numbers(self, rows: Rows) -> None:
+        if rows.min() < 0 or rows.max() >= self._rows:
             raise self._mismatch("has fewer rows than")
-        view = select(self._main, sampling.rows)
-        uvw, fields = view.getcol("UVW"), view.getcol("FIELD_ID")
-        descriptions = np.unique(view.getcol("DATA_DESC_ID"))
-        if self._field is None:
-            self._field = int(fields[0])
-        if (fields != self._field).any() or not np.array_equal(uvw, sampling.uvw):
+
+    def _compare(self, sampling: Sampling, places: _Places) -> None:
+        if self.field is None:
+            self.field = int(places.fields[0])
+        if (places.fields != self.field).any() or not np.array_equal(places.uvw, sampling.uvw):
             raise self._mismatch("has other rows or uvw coordinates than")
         channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
-        for key in descriptions.tolist():
+        for key in set(places.descriptions.tolist()):
             if not np.array_equal(self._windows[key].frequencies[channels], sampling.frequencies):
                 raise self._mismatch("has other frequencies than")
 
     def add_column(self, name: str) -> None:
-        if self._field is None:
+        if self.field is None:
             raise self._mismatch("has more samples than were predicted for")
         shapes = {window.cell_shape for window in self._windows.values()}
         fixed = list(max(shapes)) if len(shapes) == 1 else []
         column = makearrcoldesc(name, 0j, ndim=2, shape=fixed, valuetype="complex")
         self._main.addcols(maketabdesc(column), tiled_manager(name, max(shapes)))
 
-    def fill(
-        self, draft: str, span: range, values: NDArray[np.complex64], given: NDArray[np.bool_]
-    ) -> None:
-        descriptions = read_column(self._main, "DATA_DESC_ID", span)
-        ours = read_column(self._main, "FIELD_ID", span) == self._field
-        located = np.isfinite(read_column(self._main, "UVW", span)).all(axis=1)
-        for window, rows in self._pieces(descriptions):
+    def fill(self, draft: str, span: range, parts: Iterable[Predicted]) -> None:
+        places = _Places.read(self._main, np.arange(span.start, span.stop))
+        values = np.zeros((len(span), self.most_channels), np.complex64)
+        given = np.zeros(values.shape, bool)
+        for sampling, visibilities in parts:
+            rows, first = sampling.rows - span.start, sampling.first_channel
+            self._compare(sampling, _Places._make(column[rows] for column in places))
+            where = rows, slice(first, first + sampling.shape[1])
+            values[where], given[where] = visibilities, True
+        ours, located = places.fields == self.field, np.isfinite(places.uvw).all(axis=1)
+        for window, rows in self._pieces(places.descriptions):
             channels = window.cell_shape[0]
             if not given[rows[(ours & located)[rows]], :channels].all():
                 raise self._mismatch("has more samples than were predicted for")

@@ -17,7 +17,7 @@ from skyfacet.chunks import channel_blocks, partition_rows, rows_per_chunk
 from skyfacet.errors import BadInputError, ConflictError, SkyfacetError
 from skyfacet.formats.ms.description import Window, read_pointing
 from skyfacet.formats.ms.selection import Selection
-from skyfacet.formats.ms.staging import HEAD, ScratchFile, Slab, Stretch, set_down
+from skyfacet.formats.ms.staging import HEAD, Bundle, ScratchFile, Stretch, set_down
 from skyfacet.formats.ms.stokes import read_stokes_i
 from skyfacet.formats.ms.tables import (
     Rows,
@@ -108,15 +108,15 @@ class MeasurementSet:
     def blocks(self) -> list[Block]:
         return list(self._blocks)
 
-    def stage(self, block: Block, spread: Spread = map) -> list[Slab]:
-        """Read the block into scratch files. Its slabs give the same chunks on every call."""
+    def stage(self, block: Block, spread: Spread = map) -> list[Bundle]:
+        """Read the block into scratch files. Its bundles give the same chunks on every call."""
         selection, heads = self._selection, self._heads(block)
         window = selection.windows[block.description]
         count = min(len(heads), math.ceil(block.visibilities / PART_SAMPLES))
         parts = [(part, ScratchFile()) for part in np.array_split(heads, count)]
         channels = slice(block.bands[0].start, block.bands[-1].stop)
         read = partial(_stage_part, self.path, self._stamps, selection.column, window, channels)
-        return _slabs(block, window, parts, list(spread(read, parts)))
+        return _bundles(block, window, parts, list(spread(read, parts)))
 
     def _heads(self, block: Block) -> NDArray[np.void]:
         if block.sorting == self._blocks[0].sorting:
@@ -208,9 +208,9 @@ def _stage_part(
     return set_down(scratch, heads, *samples)
 
 
-def _slabs(
+def _bundles(
     block: Block, window: Window, parts: list[_Part], weight_columns: list[int]
-) -> list[Slab]:
+) -> list[Bundle]:
     """Share out the block's groups in runs of about a part's size."""
     bands = len(block.bands)
     groups = len(block.indices) // bands
@@ -218,7 +218,7 @@ def _slabs(
     starts = np.cumsum(counts, axis=1)  # [part, group]: how many rows come before the group
     before = starts.sum(axis=0)
     _, firsts = np.unique(before[:-1] * len(parts) // before[-1], return_index=True)
-    slabs = []
+    bundles = []
     for first, stop in pairwise([*firsts.tolist(), groups]):
         spans = zip(parts, weight_columns, starts[:, [first, stop]].tolist(), strict=True)
         stretches = [
@@ -227,5 +227,7 @@ def _slabs(
             if end > start
         ]
         indices = block.indices[first * bands : stop * bands]
-        slabs.append(Slab(indices, range(first, stop), block.bands, window.frequencies, stretches))
-    return slabs
+        bundles.append(
+            Bundle(indices, range(first, stop), block.bands, window.frequencies, stretches)
+        )
+    return bundles

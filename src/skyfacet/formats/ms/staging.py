@@ -97,7 +97,7 @@ class Stretch(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Slab:
+class Bundle:
     """Neighbouring groups, waiting in scratch files. Any process on this machine may read them."""
 
     indices: range  # of its chunks: one for each group and band
