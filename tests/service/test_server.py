@@ -59,8 +59,9 @@ def test_each_serves_while_the_others_hang(api):
         signal_all(processes, signal.SIGCONT)
 
 
-@pytest.mark.parametrize("victim", [0, 1, 2])
-def test_all_end_if_one_does(api, victim):
+@pytest.mark.parametrize("victim", [0, 2])
+def test_all_end_if_one_does_even_those_that_hang(api, victim):
     _, processes = api
+    signal_all(processes[1:], signal.SIGSTOP)
     processes[victim].kill()
     wait_for(lambda: all(map(_ended, processes)), "the others to end", seconds=30)

@@ -1,7 +1,9 @@
 """Serving the application, as the whole work of some processes or on a thread beside other work."""
 
+import ctypes
 import multiprocessing
 import os
+import signal
 import socket
 import threading
 from collections.abc import Callable, Iterator
@@ -13,6 +15,8 @@ from fastapi import FastAPI
 
 MOST_CONNECTIONS = 2000
 """Each may buffer some hundred kilobytes before any budget has seen it."""
+
+_PR_SET_PDEATHSIG = 1
 
 
 def _make_server(app: FastAPI) -> uvicorn.Server:
@@ -42,26 +46,24 @@ def serve_in_processes(make_app: Callable[[], FastAPI], host: str, port: int, co
     They accept from one socket, so one that hangs takes no new connection. If any ends, all do,
     and whoever started them has only one process to watch.
     """
-
-    def serve(others: list[int]) -> None:
-        def end_with_any() -> None:
-            wait(others)
-            os._exit(1)
-
-        threading.Thread(target=end_with_any, daemon=True).start()
-        _make_server(make_app()).run([listener])
+    parent = os.getpid()
 
     def serve_in_fork() -> None:
-        parent = multiprocessing.parent_process()
-        assert parent is not None
-        serve([parent.sentinel])
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # works even if it is paused
+        if os.getppid() == parent:
+            _make_server(make_app()).run([listener])
+
+    def end_with_any_fork() -> None:
+        wait([fork.sentinel for fork in forks])
+        os._exit(1)
 
     context = multiprocessing.get_context("fork")
     with _listen(host, port) as listener:
         forks = [context.Process(target=serve_in_fork, daemon=True) for _ in range(count - 1)]
         for fork in forks:
             fork.start()
-        serve([fork.sentinel for fork in forks])
+        threading.Thread(target=end_with_any_fork, daemon=True).start()
+        _make_server(make_app()).run([listener])
 
 
 @contextmanager
