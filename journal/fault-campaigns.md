@@ -62,6 +62,25 @@ the harness damaged. These users send one chunk in a request; the audit's record
 several, as the client does. From campaign 9 to 24 the harness allowed a SeaweedFS repair 900 s
 instead of 300. The audit found that needless, and it is 300 again.
 
+### With the crowded workload
+
+`--crowded` adds what the audit found lacking: parcels of chunks, more w-planes than slots, and runs
+that wait for memory. These shared four cores, and had `--rest 4` unless they say otherwise. Campaign 25
+ran just before its harness was committed. LOSSES is
+`'kill-[gfn]*,pause-[gfn]*,cut-*,split*,isolate-node,damage-check*'`.
+
+| | commit | seed | cluster | options | faults | runs complete/cancelled/failed | violations |
+|---|---|---|---|---|---|---|---|
+| 25 | 6bb8ce2 | 301 | directory | `--crowded` | 23 | 8/11/1 | 0 |
+| 26 | 1267daa | 302 | directory | `--crowded --nodes 4 --only LOSSES` | 30 | 18/7/0 | **7** (D) |
+| 27 | f840fc4 | 302 | directory | the same | 30 | 18/13/0 | 0 |
+| 28 | f840fc4 | 303 | up | `--nodes 2 --users 1 --only kill-facet-worker --rest 2 --overlap 1` | 60 | 9/11/0 | 0 |
+| 29 | 19998de | 304 | directory | | 39 | 29/19/0 | 0 |
+| 30 | 19998de | 305 | up | `--crowded` | 36 | 23/24/0 | 0 |
+
+Setting it up showed that the planner refused runs which would have fitted with fewer slots, because
+it shared out the memory for slots before taking off the messages' (c28c80c).
+
 ### What they found
 
 **A. A node that restarted while the directory store was unmounted lost acknowledged data.**
@@ -83,6 +102,10 @@ libfaketime 0.9.10 makes Python 3.11's `time.sleep` fail with EINVAL, and our wr
 the monotonic clock too made timed waits hang instead. The hooks now sleep by a timed wait on such
 a node (b4f00d7); the checker is unchanged. Campaign 11 repeats 7.
 
+**D. The new workload's cap was wrong.** It was sized for runs of 4 facets. On four nodes, those of 9
+did not fit even with one slot, and were rightly refused, as they are with no fault at all. The cap
+now covers both (adc9091): 343 MiB instead of 335 on four nodes, and unchanged on three.
+
 ### What they do not show
 
 - Under libfaketime, Ray's workers abort at a timed wait as they start, probably because the kernel
@@ -90,7 +113,7 @@ a node (b4f00d7); the checker is unchanged. Campaign 11 repeats 7.
   API, head and coordinator, but not to working gridders. `jump-clock` reaches those, in Python only.
 - A kill drops no unsynced writes, and the store's disk is a tmpfs. Power cuts need real machines.
 - Faults on etcd's members never overlap each other, nor do those on the store's servers.
-- The runs are small: 512 pixels, 60 chunks, one w-plane.
+- The runs are small: 512 pixels, 60 chunks, and one w-plane unless crowded.
 
 ### Choices in the harness
 

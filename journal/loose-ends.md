@@ -69,7 +69,7 @@ damage, progress must either fall or overstate. It still overstates, and `lost_p
 ## The sampled check
 
 It divided the misses at 32 pixels by those pixels, and the median pixel of `cored` is a twentieth of
-the rms. Dividing by the whole image's rms then erred the other way, because three quarters of the
+the rms. Dividing by the whole image's rms then erred the other way, because half or more of the
 squared error lay in the brightest 64th of the image. So 16 more pixels are drawn in proportion to
 power. On `cored` with 16 channels, 8 dumps and 2,048 pixels, for two seeds:
 
