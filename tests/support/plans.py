@@ -26,7 +26,7 @@ def plan_of(recipe: Recipe = TINY, units: int | None = None, facets: int = 4) ->
     plan = make_plan(simulation.image, simulation.footprints(), resources, Options(facets=facets))
     units = units or simulation.chunk_count
     edges = np.linspace(0, simulation.chunk_count, units + 1).astype(np.int64)
-    return replace(plan, edges=edges, costs=np.ones(units))
+    return replace(plan, edges=edges, costs=np.ones(units), sizes=np.ones(units, np.int64))
 
 
 def observe(catalog: Catalog, store: Store, recipe: Recipe = TINY) -> Observation:

@@ -27,10 +27,10 @@ class Actor(ABC, Generic[State]):
     THREADS: ClassVar[int]  # for calls in no group
     GROUPS: ClassVar[tuple[tuple[str, int], ...]]
 
-    def __init__(self, store_url: str) -> None:
+    def __init__(self, store_url: str, cache_puts: bool = True) -> None:
         allocator.reuse_buffers()
         threadpool_limits(1)
-        self._store = open_store(store_url, create=False)
+        self._store = open_store(store_url, create=False, cache_puts=cache_puts)
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()

@@ -50,7 +50,7 @@ from skyfacet.transform import (
 )
 
 READ_THREADS = 8
-WRITE_THREADS = 6
+WRITE_THREADS = 12
 
 
 @dataclass(frozen=True)
@@ -94,7 +94,7 @@ class Gridder(Actor[_State]):
     GROUPS = (("control", 2), ("serve", 2))
 
     def __init__(self, store_url: str) -> None:
-        super().__init__(store_url)
+        super().__init__(store_url, cache_puts=False)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)

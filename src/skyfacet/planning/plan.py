@@ -31,6 +31,7 @@ class Plan:
     chunks: NDArray[np.uint32]  # unit after unit
     edges: NDArray[np.int64]  # unit i is chunks[edges[i] : edges[i + 1]]
     costs: NDArray[np.float64]  # estimated core-seconds of each unit
+    sizes: NDArray[np.int64]  # visibilities of each unit
 
     @property
     def unit_count(self) -> int:
@@ -63,7 +64,7 @@ class Plan:
 
     def encode(self) -> bytes:
         values = {field.name: getattr(self, field.name) for field in fields(self)}
-        arrays = {name: values.pop(name) for name in ("chunks", "edges", "costs")}
+        arrays = {name: values.pop(name) for name in ("chunks", "edges", "costs", "sizes")}
         out = io.BytesIO()
         np.savez(out, header=np.frombuffer(msgspec.json.encode(values), np.uint8), **arrays)
         return out.getvalue()
@@ -71,5 +72,6 @@ class Plan:
     @classmethod
     def decode(cls, data: bytes | memoryview) -> Self:
         arrays = dict(np.load(io.BytesIO(data), allow_pickle=False))
+        arrays.setdefault("sizes", np.diff(arrays["edges"]))  # a run outlives an upgrade
         values = msgspec.json.decode(arrays.pop("header").tobytes())
         return cls(msgspec.convert(values.pop("layout"), Layout), **values, **arrays)

@@ -151,6 +151,7 @@ class _Search:
             chunks=units.order,
             edges=units.edges,
             costs=costs.unit_seconds(layout, boxes),
+            sizes=boxes.visibilities.astype(np.int64),
         )
 
     def _layouts(self) -> Iterator[Layout]:

@@ -9,7 +9,7 @@ from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.store import Store
 
 
-def open_store(url: str | os.PathLike[str], create: bool = True) -> Store:
+def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: bool = True) -> Store:
     """A path, file:///path, or s3://bucket[/prefix][?endpoint=http://host:port[,more]].
 
     A cluster's processes leave it to `establish_store` to create a folder.
@@ -19,7 +19,7 @@ def open_store(url: str | os.PathLike[str], create: bool = True) -> Store:
     if url and (not separator or (scheme == "file" and rest.startswith("/"))):
         from skyfacet.storage.directory_store import DirectoryStore
 
-        return DirectoryStore(Path(rest or url), create)
+        return DirectoryStore(Path(rest or url), create, cache_puts)
     if scheme == "s3":
         from skyfacet.storage.s3_store import S3Store
 

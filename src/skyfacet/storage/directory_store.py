@@ -25,8 +25,13 @@ _MOST_KNOWN_FOLDERS = 4096
 class DirectoryStore:
     remote = False
 
-    def __init__(self, root: Path, create: bool = True) -> None:
-        """Without `create`, it is unavailable for as long as the folder holds no store."""
+    def __init__(self, root: Path, create: bool = True, cache_puts: bool = True) -> None:
+        """Without `create`, it is unavailable for as long as the folder holds no store.
+
+        Without `cache_puts`, what is put leaves the page cache once it is durable. The next put
+        then reuses those pages, which costs far less than fresh ones.
+        """
+        self._cache_puts = cache_puts
         self._root = root.absolute()
         self._incoming = self._root / ".incoming"  # no key starts with a dot
         self._durable_folders: set[Path] = set()
@@ -46,6 +51,8 @@ class DirectoryStore:
                     file.writelines(parts)
                     file.flush()
                     os.fsync(file.fileno())
+                    if not self._cache_puts:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 self._make_folder(path.parent)
                 temporary.replace(path)
             except BaseException:

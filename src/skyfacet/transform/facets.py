@@ -111,9 +111,8 @@ class FacetAccumulator(_Facet):
         spread: Spread = map,
     ) -> None:
         super().__init__(layout, facet, slots, spread)
-        self._pixels = np.zeros(self.shape)
-        if pixels is not None:
-            self._pixels[:] = self._checked(pixels)
+        # Not np.zeros, here or for spectra: a fresh page that is read first faults twice.
+        self._pixels = np.full(self.shape, 0.0 if pixels is None else self._checked(pixels), float)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
         for index in self._by_plane(subgrids):
@@ -138,7 +137,7 @@ class FacetAccumulator(_Facet):
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 self._fold_oldest()
-            spectrum = np.zeros(self._layout.spectrum_shape, np.complex128)
+            spectrum = np.full(self._layout.spectrum_shape, 0j)
         self._spectra[plane] = spectrum
         return spectrum
 

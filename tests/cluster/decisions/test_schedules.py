@@ -380,3 +380,15 @@ class TestSharing:
         long, small = inverting(units=20), inverting(units=1)
         assert feed(long, G1)
         assert choose(G1, [long, small], 2, 0.0) == (small, 0)
+
+
+@pytest.mark.parametrize(("slots", "wanted"), [(100, [1, 3, 2, 4, 0, 5]), (0, [0, 1, 2, 3, 4, 5])])
+def test_a_predict_mixes_dense_units_with_costly_ones_if_all_planes_are_resident(slots, wanted):
+    costs, sizes = np.array([7.0, 9, 8, 3, 2, 1]), np.array([1, 1, 1, 50, 50, 50])
+    schedule = PredictSchedule(replace(plan(6), slots=slots, costs=costs, sizes=sizes), (), 0.0)
+    schedule.facets.away.clear()
+    units = []
+    while attempt := feed(schedule, G1):
+        units.append(attempt.unit)
+        write(schedule, attempt)
+    assert units == wanted

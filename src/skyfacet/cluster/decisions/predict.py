@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.schedule import Attempt, Schedule
@@ -48,6 +49,19 @@ class PredictSchedule(Schedule):
 
     def _needs(self, unit: int) -> bool:
         return not self._written[unit]
+
+    def _best_turns(self) -> NDArray[np.float64]:
+        """Give the store its bytes at an even rate, since it may be as scarce as the cores.
+
+        Most bytes are in cheap, dense units. Those denser than the mean are merged with the rest.
+        """
+        costs, sizes = self.plan.costs, self.plan.sizes
+        order = np.argsort(super()._best_turns(), kind="stable")
+        dense = (sizes * costs.sum() > costs * sizes.sum())[order]
+        turns = np.empty(len(order))
+        for units in (order[dense], order[~dense]):
+            turns[units] = (costs[units].cumsum() - costs[units]) / costs[units].sum()
+        return turns
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)

@@ -11,6 +11,9 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from itertools import count
 
+import numpy as np
+from numpy.typing import NDArray
+
 from skyfacet.cluster.decisions.placement import Demand, Homes, place
 from skyfacet.cluster.decisions.residency import Residency
 from skyfacet.cluster.decisions.stragglers import Cuts, Pace
@@ -84,7 +87,10 @@ class Schedule(ABC):
         self.last_served = now
         self.paused_until = -math.inf
         self._ids = count()
-        self._pending: list[int] = []  # a heap, so that a replay goes first
+        # The plan numbers units plane by plane, which matters only if some are not resident.
+        any_order = plan.slots >= plan.layout.plane_count
+        self._turns = self._best_turns().tolist() if any_order else range(plan.unit_count)
+        self._pending: list[tuple[float, int]] = []  # a heap, so that a replay goes first
         self._is_pending: set[int] = set()
         self._pending_cost = 0.0
         self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
@@ -115,6 +121,10 @@ class Schedule(ABC):
 
     # Handing out units
 
+    def _best_turns(self) -> NDArray[np.float64]:
+        """For each unit; the least goes first. That is the costliest, to keep the tail short."""
+        return -self.plan.costs
+
     def attempts_on(self, gridder: Worker) -> list[Attempt]:
         return self._by_gridder.get(gridder, [])
 
@@ -129,15 +139,15 @@ class Schedule(ABC):
                 due = accused not in self._by_unit and self.suspicion.may_try(gridder.node, now)
                 return accused if due else None
             self.suspicion.acquit(accused)
-        while self._pending and not self._is_open(self._pending[0]):
-            taken = heapq.heappop(self._pending)
+        while self._pending and not self._is_open(self._pending[0][1]):
+            _, taken = heapq.heappop(self._pending)
             self._is_pending.remove(taken)
             self._pending_cost -= self.plan.costs[taken]
         if not self._pending:
             return self._straggler(now) if idle else None
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
-        unit = self._pending[0]
+        _, unit = self._pending[0]
         in_time = self._cost_until(unit, gridder) * gridders <= self._pending_cost
         return unit if idle or in_time or not gridders else None
 
@@ -208,7 +218,7 @@ class Schedule(ABC):
             if unit not in self._is_pending and self._is_open(unit):
                 self._is_pending.add(unit)
                 self._pending_cost += self.plan.costs[unit]
-                heapq.heappush(self._pending, unit)
+                heapq.heappush(self._pending, (self._turns[unit], unit))
 
     def _straggler(self, now: float) -> int | None:
         """An overdue unit that has only one attempt. Only the oldest such attempt is looked at."""
