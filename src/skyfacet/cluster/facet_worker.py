@@ -158,14 +158,14 @@ class FacetWorker(Actor[_State]):
     @ray.method(concurrency_group="serve")
     def extract(
         self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
-    ) -> dict[int, list[NDArray[np.complex128]]]:
-        """Each facet's contribution to each of the subgrids."""
-        contributions = {}
-        for incarnation in _shuffled(facets):
+    ) -> list[NDArray[np.complex128]]:
+        """For each subgrid, these facets' contributions as [facet, ky, kx]."""
+        out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+        for index, incarnation in _shuffled(list(enumerate(facets))):
             model, lock = _resident(self._state(job).models, incarnation)
             with lock:
-                contributions[incarnation.facet] = model.extract(subgrids)
-        return contributions
+                model.extract(subgrids, [each[index] for each in out])
+        return out
 
 
 def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:

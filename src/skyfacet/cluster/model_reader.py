@@ -35,7 +35,9 @@ class ModelReader:
             start = time.monotonic()
             by_facet: dict[int, Contributions] = {}
             for call in self._calls:
-                by_facet |= call.result()
+                stacks = call.result()
+                for index, incarnation in enumerate(self._hosts[call.peer]):
+                    by_facet[incarnation.facet] = [stack[index] for stack in stacks]
                 seconds, size = self.pulls[call.peer]
                 self.pulls[call.peer] = seconds + call.seconds, size + call.size
             self.waited += time.monotonic() - start
@@ -56,7 +58,8 @@ class ModelReader:
 
     def _cut_batches(self, subgrids: list[Subgrid]) -> Iterator[list[Subgrid]]:
         layout = self._job.layout
-        total = min(self._job.credit_bytes // (1 + COPIES), MESSAGE_BYTES * len(self._hosts))
+        room = COPIES * self._job.credit_bytes  # for one batch in use and one arriving
+        total = min(room // (1 + COPIES), MESSAGE_BYTES * len(self._hosts))
         batch: list[Subgrid] = []
         size = 0
         for subgrid in subgrids:

@@ -75,6 +75,12 @@ class _Facet:
         blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))
         list(self._spread(step, blocks))
 
+    def _zeros(self, shape: tuple[int, int], dtype: type) -> np.ndarray:
+        """Written now, row by row. Threads that go down columns would all fault on each page."""
+        array: np.ndarray = np.empty(shape, dtype)
+        self._in_blocks(len(array), lambda rows: array[rows].fill(0))
+        return array
+
     def _screen(self, plane: int, columns: slice) -> _native.Screen:
         height = self._layout.plane_height(plane)
         return self._layout.screen(self._y.pixels, self._x.pixels[columns], height)
@@ -111,8 +117,9 @@ class FacetAccumulator(_Facet):
         spread: Spread = map,
     ) -> None:
         super().__init__(layout, facet, slots, spread)
-        # Not np.zeros, here or for spectra: a fresh page that is read first faults twice.
-        self._pixels = np.full(self.shape, 0.0 if pixels is None else self._checked(pixels), float)
+        self._pixels = self._zeros(self.shape, np.float64)
+        if pixels is not None:
+            self._pixels[:] = self._checked(pixels)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
         for index in self._by_plane(subgrids):
@@ -137,7 +144,7 @@ class FacetAccumulator(_Facet):
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 self._fold_oldest()
-            spectrum = np.full(self._layout.spectrum_shape, 0j)
+            spectrum = self._zeros(self._layout.spectrum_shape, np.complex128)
         self._spectra[plane] = spectrum
         return spectrum
 
@@ -172,13 +179,23 @@ class FacetModel(_Facet):
         self._pixels = np.empty(self.shape)
         self._correct(self._checked(pixels), self._pixels, 1.0)
 
-    def extract(self, subgrids: Sequence[Subgrid]) -> list[Array]:
-        out = [np.zeros((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+    def extract(
+        self, subgrids: Sequence[Subgrid], out: Sequence[Array] | None = None
+    ) -> Sequence[Array]:
+        """Each subgrid's contribution, in `out` if that is given."""
+        out = out or [np.empty((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
         for index in self._by_plane(subgrids):
             self.prepare(subgrids[index].plane)
-            for target, source in self._overlaps(subgrids[index]):
-                out[index][target] = self._spectra[subgrids[index].plane][source]
+            self._copy(subgrids[index], out[index])
         return out
+
+    def _copy(self, subgrid: Subgrid, out: Array) -> None:
+        spectrum = self._spectra[subgrid.plane]
+        pieces = [(target, spectrum[source]) for target, source in self._overlaps(subgrid)]
+        if sum(piece.size for _, piece in pieces) < out.size:
+            out.fill(0)
+        for target, piece in pieces:
+            out[target] = piece
 
     def prepare(self, plane: int) -> None:
         """Have the plane's spectrum ready, so that `extract` need not wait for it."""
@@ -190,7 +207,7 @@ class FacetModel(_Facet):
         self._spectra[plane] = spectrum
 
     def _unfold(self, plane: int) -> Array:
-        spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
+        spectrum = self._zeros(self._layout.spectrum_shape, np.complex128)
         whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
 
         def along_y(columns: slice) -> None:
