@@ -14,7 +14,7 @@ struct Strip {
 template <bool Grid, int Support>
 class Spreader {
   static constexpr int MOST_WAITING = 1024, FEWEST_TO_SORT = 32, BATCH = 32;
-  static constexpr int CROWD = 256 / WIDTH;  // runs in one tile and slab that are worth a crowd's sheets
+  static constexpr int CROWD = 32;  // runs in one tile and slab that are worth a crowd's sheets
   static constexpr int APART = 2;  // the most cells between two samples that are gridded together
 
  public:
