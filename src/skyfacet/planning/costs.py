@@ -22,7 +22,7 @@ FOLD_POINT = 12e-9  # of a facet, likewise
 REACHED_CELL = 7e-9  # of a layer
 LAYER = 3e-6
 SCREEN_POINT = 20e-9
-FRESH_BYTE = 0.5e-9  # of scratch, which each gridder faults in once in a pass
+FRESH_BYTE = 1e-9  # of scratch, which each gridder faults in once in a pass
 EXCHANGED_BIN = 90e-9  # two FFTs, the wire and the sum
 CONTRIBUTION = 80e-6
 
