@@ -246,10 +246,14 @@ def test_samples_that_are_all_off_the_grid():
 
 
 @pytest.mark.parametrize("name", _native.instruction_sets())
-@pytest.mark.parametrize(("reach", "channels"), [(1.0, 3), (0.2, 61)], ids=["sparse", "dense"])
+@pytest.mark.parametrize(
+    ("reach", "rows", "channels"),
+    [(1.0, 1000, 3), (0.2, 1000, 61), (0.2, 12_000, 2)],
+    ids=["sparse", "condensed", "crowded in every slab"],
+)
 @pytest.mark.usefixtures("support")
-def test_instruction_sets(name, reach, channels):
-    samples = Samples.scattered(geometry(70, 20), 1000, band(channels), reach, w_depth=8)
+def test_instruction_sets(name, reach, rows, channels):
+    samples = Samples.scattered(geometry(70, 20), rows, band(channels), reach, w_depth=8)
     _native.use_instruction_set(name)
     try:
         assert_within(samples.errors())
