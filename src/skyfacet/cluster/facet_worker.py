@@ -120,7 +120,7 @@ class FacetWorker(Actor[_State]):
     def _take(self, state: _State, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
         delivery = Delivery(offer)
-        at_once = max(1, state.job.credit_bytes // 3 // max(1, offer.contribution_bytes))
+        at_once = max(1, state.job.credit_bytes // PULLS // max(1, offer.contribution_bytes))
         for start in range(0, len(offer.facets), at_once):
             group = [each for each in offer.facets[start : start + at_once] if each in state.facets]
             size = offer.contribution_bytes * len(group)
