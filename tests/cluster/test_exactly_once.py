@@ -159,7 +159,7 @@ class Epoch:
     def start(self) -> Activity:
         yield from self.commit(self.fenced.start)
         run = self.fenced.run
-        self.job = Job("job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0)
+        self.job = Job("job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0, 0)
         self.schedule = InvertSchedule(PLAN, run.checkpoints, 1.5, self.now)
 
     def grid(self, attempt: Attempt) -> Activity:

@@ -23,7 +23,7 @@ def store(tmp_path: Path):
 def facet(tmp_path: Path, store) -> ResidentFacet:
     observation = observe(open_catalog(f"sqlite:///{tmp_path}/catalog"), store)
     plan = plan_of()
-    return ResidentFacet(store, Job("job", "run", observation, plan.layout, 1, 8, 0), 0, None)
+    return ResidentFacet(store, Job("job", "run", observation, plan.layout, 1, 8, 0, 0), 0, None)
 
 
 def unit() -> tuple[Tally, list, list]:

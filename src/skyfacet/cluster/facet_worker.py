@@ -72,7 +72,7 @@ class FacetWorker(Actor[_State]):
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
 
     def _new_state(self, job: Job) -> _State:
-        return _State(job, Budget(job.credit_bytes))
+        return _State(job, Budget(job.facet_credit_bytes))
 
     @ray.method(concurrency_group="control")
     def drop(self, job: str, incarnation: Incarnation) -> None:
@@ -120,7 +120,7 @@ class FacetWorker(Actor[_State]):
     def _take(self, state: _State, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
         delivery = Delivery(offer)
-        at_once = max(1, state.job.credit_bytes // PULLS // max(1, offer.contribution_bytes))
+        at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
         for start in range(0, len(offer.facets), at_once):
             group = [each for each in offer.facets[start : start + at_once] if each in state.facets]
             size = offer.contribution_bytes * len(group)

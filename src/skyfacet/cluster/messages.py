@@ -43,6 +43,7 @@ class Job:
     slots: int
     unit_count: int
     credit_bytes: int
+    facet_credit_bytes: int
 
 
 @dataclass

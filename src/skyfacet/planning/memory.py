@@ -56,6 +56,11 @@ def credit_bytes(layout: Layout, unit_image_bytes: float) -> int:
     return max(16 * MIB, of_subgrid, math.ceil(of_unit))
 
 
+def facet_credit_bytes(credit: int, cap: int) -> int:
+    """More, where memory is plentiful: a pull mostly waits, so it takes several to fill a node."""
+    return max(credit, min(cap // 64, 64 * MIB))
+
+
 def spectrum_bytes(layout: Layout) -> int:
     return 16 * math.prod(layout.spectrum_shape)
 

@@ -22,7 +22,8 @@ class Plan:
     # Bounds on memory, in bytes.
     unit_image_bytes: int  # the subgrid images of any one unit
     outbox_bytes: int  # the subgrid images that one gridder holds
-    credit_bytes: int  # contributions in flight at one worker
+    credit_bytes: int  # contributions in flight at a gridder
+    facet_credit_bytes: int  # and at a facet worker
     facet_bytes: int  # one resident facet
     overhead_bytes: int  # a facet worker's messages and scratch
     gridder_bytes: int  # whole processes, on the resources that the plan was made for
@@ -72,6 +73,8 @@ class Plan:
     @classmethod
     def decode(cls, data: bytes | memoryview) -> Self:
         arrays = dict(np.load(io.BytesIO(data), allow_pickle=False))
-        arrays.setdefault("sizes", np.diff(arrays["edges"]))  # a run outlives an upgrade
         values = msgspec.json.decode(arrays.pop("header").tobytes())
+        # A run outlives an upgrade, and earlier plans lack these.
+        arrays.setdefault("sizes", np.diff(arrays["edges"]))
+        values.setdefault("facet_credit_bytes", values["credit_bytes"])
         return cls(msgspec.convert(values.pop("layout"), Layout), **values, **arrays)

@@ -129,7 +129,8 @@ class _Search:
         boxes = units.boxes(self._chunks)
         images = math.ceil(memory.image_bytes(layout, boxes).max())
         credit = memory.credit_bytes(layout, images)
-        overhead = memory.facet_overhead_bytes(layout, credit, self._resources.gridders)
+        facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
+        overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
         working += int(memory.track_bytes(boxes).max())
@@ -144,6 +145,7 @@ class _Search:
             unit_image_bytes=images,
             outbox_bytes=outbox,
             credit_bytes=credit,
+            facet_credit_bytes=facet_credit,
             facet_bytes=facet,
             overhead_bytes=overhead,
             gridder_bytes=int(memory.PROCESS_BYTES + memory.IO_BYTES + working + outbox),

@@ -84,6 +84,7 @@ class Pass(ABC, Generic[S]):
             plan.slots,
             plan.unit_count,
             plan.credit_bytes,
+            plan.facet_credit_bytes,
         )
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
