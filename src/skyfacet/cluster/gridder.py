@@ -34,6 +34,7 @@ from skyfacet.cluster.messages import (
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.peers import MESSAGE_BYTES
 from skyfacet.cluster.read_ahead import ReadAhead
+from skyfacet.cluster.reserve import Reserve
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.storage.observations import ChunkSource
 from skyfacet.storage.records import Receipt
@@ -44,7 +45,6 @@ from skyfacet.transform import (
     Layout,
     PredictUnit,
     Subgrid,
-    Workspace,
     cut_contributions,
     join_contributions,
 )
@@ -67,7 +67,6 @@ class _State:
     outbox: dict[int, _Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     running: set[int] = field(default_factory=set)
-    workspace: Workspace = field(default_factory=Workspace)
 
 
 class _Turn:
@@ -93,15 +92,21 @@ class Gridder(Actor[_State]):
     THREADS = 4  # two units, and two that were called off and are giving up
     GROUPS = (("control", 2), ("serve", 2))
 
-    def __init__(self, store_url: str) -> None:
+    def __init__(self, store_url: str, cap: int) -> None:
         super().__init__(store_url, cache_puts=False)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)
         self._writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._unwritten = Budget(IO_BYTES)
+        self._reserve = Reserve(cap)
+        self._tidy_soon()
 
     def _new_state(self, job: Job) -> _State:
+        # So that the job's peak is its own. An abandoned attempt may hold the core for long.
+        if not self._jobs and self._core.acquire(timeout=0.1):
+            self._reserve.workspace(job.layout)
+            self._core.release()
         return _State(job.layout, ChunkSource(self._store, job.observation))
 
     def grid(self, job: Job, attempt: int, released: Released, chunks: list[int]) -> Gridded:
@@ -111,7 +116,7 @@ class Gridder(Actor[_State]):
             with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
                 turn = _Turn()
                 stream = _arrivals(reads, turn, check)
-                unit = InvertUnit(job.layout, stream, self._sole_workspace(state))
+                unit = InvertUnit(job.layout, stream, self._reserve.workspace(job.layout))
                 images = []
                 for index in range(len(unit.subgrids)):
                     check()
@@ -165,7 +170,7 @@ class Gridder(Actor[_State]):
                 turn = _Turn()
                 check()
                 stream = (samplings.popleft() for _ in chunks)
-                unit = PredictUnit(job.layout, stream, self._sole_workspace(state))
+                unit = PredictUnit(job.layout, stream, self._reserve.workspace(job.layout))
                 model = ModelReader(job, hosts, unit.subgrids)
                 for index, subgrid in enumerate(unit.subgrids):
                     check()
@@ -202,12 +207,11 @@ class Gridder(Actor[_State]):
         finally:
             state.running.discard(attempt)
 
-    def _sole_workspace(self, state: _State) -> Workspace:
-        """The coordinator leaves room for one job's workspace at a time."""
-        for other in list(self._jobs.values()):
-            if other is not state:
-                other.workspace.release()
-        return state.workspace
+    def _return_memory(self) -> None:
+        if self._jobs:
+            return super()._return_memory()
+        with self._core:
+            return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
 
     def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
         data = np.ascontiguousarray(values, "<c8").data.cast("B")
