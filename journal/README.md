@@ -10,6 +10,6 @@ and what we guessed wrong.
 | **A pass** | [pull against push](pull-against-push.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md) |
 | **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md) |
 | **Storage** | [catalogs](catalog-backends.md), [chunks](chunk-storage.md), [SeaweedFS](seaweedfs.md) |
-| **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [ingest requests](ingest-requests.md), [writing MODEL_DATA](model-column-swap.md), [the simulator](simulator-speed.md), [`karoo`'s chunks](karoo-chunks.md) |
+| **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [writing MODEL_DATA](model-column-swap.md), [the simulator](simulator-speed.md), [`karoo`'s chunks](karoo-chunks.md) |
 | **At scale** | [65,536 pixels, 64 nodes and 500](scaling.md) |
 | **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md), [loose ends](loose-ends.md) |

@@ -31,6 +31,7 @@ So one API process takes these chunks at about 135 MB/s, against 290 MB/s for ch
 processes on the same cores take them more than twice as fast as one. Two designs would lift the
 limit, and neither was built: several API processes on a node, which needs shared budgets; or one
 object for all of a request's chunks, which needs ranged reads in every store and a new table.
+The first [was built later](ingest-on-many-cores.md).
 
 ## Start-up
 

@@ -66,6 +66,8 @@ Not built: casacore's memory-mapped tiles, which can be chosen only for a whole 
 truncated file into SIGBUS, and do nothing for an untiled set; and shared memory, which cannot
 overflow to a disk. The scratch files have no names, so a killed ingest leaves nothing.
 
+[Later](ingest-on-many-cores.md) the sort moved ahead of the reading, which lifted the limit of 2^25.
+
 ## A fingerprint cannot guard a resume
 
 The fingerprint sampled a large set, so an edit between two tries could have mixed old and new data.

@@ -29,3 +29,10 @@ rather than waited for.
 
 **Mixed shapes** cost casacore time for every `putcol`. For a million alternating rows, writing
 took 13 s in pieces of 4,096 rows. I guessed that smaller pieces would help; 1,024 took 25 s.
+
+**Small chunks** made an export slow: `cored` with 3 dumps, 4.8e7 visibilities in 1,300 chunks, took
+14.0 and 13.9 s on a busy machine, and 17.3 s once its chunks were cut anew. A quarter went on reading each
+chunk's scattered rows to check them, and a third on opening and appending to a scratch file for each
+chunk and slab. Rows are now checked a slab at a time, and parts wait in memory until there is a
+slab's worth: 8.1 and 7.7 s. The download alone takes 4.4 s of that, in one Python process. Eight
+downloads at once instead of four were slower (11.9 and 10.7 s). Several processes were not tried.
