@@ -75,12 +75,6 @@ class _Facet:
         blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))
         list(self._spread(step, blocks))
 
-    def _zeros(self, shape: tuple[int, int], dtype: type) -> np.ndarray:
-        """Written now, row by row. Threads that go down columns would all fault on each page."""
-        array: np.ndarray = np.empty(shape, dtype)
-        self._in_blocks(len(array), lambda rows: array[rows].fill(0))
-        return array
-
     def _screen(self, plane: int, columns: slice) -> _native.Screen:
         height = self._layout.plane_height(plane)
         return self._layout.screen(self._y.pixels, self._x.pixels[columns], height)
@@ -117,7 +111,7 @@ class FacetAccumulator(_Facet):
         spread: Spread = map,
     ) -> None:
         super().__init__(layout, facet, slots, spread)
-        self._pixels = self._zeros(self.shape, np.float64)
+        self._pixels = np.zeros(self.shape)
         if pixels is not None:
             self._pixels[:] = self._checked(pixels)
 
@@ -144,7 +138,7 @@ class FacetAccumulator(_Facet):
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 self._fold_oldest()
-            spectrum = self._zeros(self._layout.spectrum_shape, np.complex128)
+            spectrum = np.zeros(self._layout.spectrum_shape, np.complex128)
         self._spectra[plane] = spectrum
         return spectrum
 
@@ -207,7 +201,7 @@ class FacetModel(_Facet):
         self._spectra[plane] = spectrum
 
     def _unfold(self, plane: int) -> Array:
-        spectrum = self._zeros(self._layout.spectrum_shape, np.complex128)
+        spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
         whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
 
         def along_y(columns: slice) -> None:
