@@ -140,6 +140,10 @@ def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None
     run = service.checked(long)
     assert max(small_ends) < run.finished
     plan = service.runs.plan(run)
+    doing = "busy", "awaiting_store", "awaiting_facets", "between_units"
+    shares = {each: run.statistics[f"gridder_{each}_fraction"] for each in doing}
+    assert sum(shares.values()) == pytest.approx(1)
+    assert (shares["awaiting_facets"] > 0) == (run.kind == "predict")
     assert 0 < run.statistics["gridder_peak_bytes"] <= plan.gridder_bytes
     assert 0 < run.statistics["facet_worker_peak_bytes"] <= plan.facet_worker_bytes
     assert service.runs.live(long) is None

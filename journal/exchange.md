@@ -1,0 +1,59 @@
+# The exchange alone
+
+## The problem
+
+64 facets x 1,024 subgrids on 16 cores passed 8,400 contributions/s in an invert and 3,700 in a predict,
+against an aim of 10,000. A profile on 8 cores had no hot spot: a quarter was the kernel, and NumPy,
+libc and Python had about 14% each. But a timeline showed that a third of each pass was not exchange at all.
+Predict spent 5 of its 14 s loading and unfolding, and invert 4 draining and folding.
+
+## Folds, cuts and joins
+
+All four are pruned FFTs along the lines of an array, with a window. One native class now does them with
+the towers' FFT, a line in each lane, and applies the window and the w-screen on the way in or out. On one
+core of a busy Xeon, in ms, the least of several:
+
+| | NumPy | native FFT, NumPy screens | all native |
+|---|---|---|---|
+| fold a plane of a 2,048-pixel facet | 200 | 108 | 57 |
+| unfold it | 194 | 107 | 68 |
+| divide out the tapers | 76 | 51 | 20 |
+| cut 16 contributions of 144 squared | 4.2 | 1.7 | 2.1 |
+| join them | 6.5 | 1.8 | 2.0 |
+
+The machine's load moved these by up to a factor of two. As important is that a block is now one call
+without the GIL, so that 8 threads can share a fold: 112 ms became 23 to 29, in fresh memory.
+
+The first native version moved one number at a time through the lanes, and was only 1.4 times as fast as
+NumPy. Sizes with a prime factor above 7, which a few odd facets have, end in a direct sum.
+
+## Predict's messages
+
+A batch was a quarter of the credit, though the plan allows three times the credit for its copies. That was
+one subgrid, so each call fetched 1.3 MB as 16 separately zeroed and pickled arrays. A batch is now three
+times as large, and a reply holds one array for each subgrid. With one facet worker for 8 gridders, which
+shows its GIL best, the pass went from 19.5 s to 11.9 (one run each).
+
+## Invert's pulls
+
+A pull mostly waits: for the cut, then for the wire. With 16 MiB of credit a facet worker had three under
+way, so four workers kept at most 12 of 16 cores busy. On 2 nodes of 4 cores:
+
+| credit | pulls | seconds |
+|---|---|---|
+| 16 MiB | 3 | 11.4, 10.8 |
+| 16 MiB | 6 | 11.5, 10.8 |
+| 64 MiB | 6 | 10.0, 8.8 |
+
+A facet worker now gets a 64th of its cap, up to 64 MiB. The plan counts it, as up to 144 MiB more.
+
+## What failed
+
+- **Ray's object store** for replies above 200 KB, against inline replies: invert 10.2 s against 9.2, predict
+  10.6 against 8.8 (8 cores, one run each). The workers saved 8 to 10 CPU-seconds, but the other processes,
+  the raylets among them, spent 17 to 21 more, and each worker's peak grew by about 300 MiB.
+- **Touching a spectrum's pages row by row first.** We thought that threads which go down columns would
+  fault on the same huge pages. An unfold took 28 to 40 ms with it, and 23 to 27 without.
+
+## Where it stands
+
