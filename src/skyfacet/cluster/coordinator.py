@@ -124,7 +124,7 @@ class Coordinator:
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
-            await asyncio.sleep(max(QUEUE_SECONDS, len(self._fleet.gridders) / 2000))
+            await asyncio.sleep(max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000))
 
     async def _tick(self) -> None:
         while True:

@@ -8,7 +8,7 @@ import logging
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
@@ -99,11 +99,13 @@ class FacetWorker(Actor[_State]):
         return facet.ledger.units.copy()
 
     @ray.method(concurrency_group="collect")
-    def collect(self, job: str, offers: list[Offer]) -> list[Delivery]:
-        """Start on these offers, and report on all, new or earlier, that have been dealt with."""
+    def collect(self, job: str, offers: list[Offer], linger: float) -> list[Delivery]:
+        """Start on these offers, and report on all, new or earlier, that have been dealt with.
+
+        Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
+        """
         state = self._state(job)
-        for offer in offers:
-            state.threads.submit(self._take, state, offer)
+        wait([state.threads.submit(self._take, state, offer) for offer in offers], linger)
         deliveries = []
         with suppress(Empty):
             deliveries.append(state.deliveries.get(timeout=POLL_SECONDS))

@@ -15,9 +15,9 @@ from skyfacet.storage.records import Manifest, StoredImage
 from skyfacet.storage.store import Ref
 
 UNPACED_HOSTS = 16
-PAUSE_PER_HOST = 0.02
+PERIOD_PER_HOST = 0.04
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
-There is no pause once the last unit has been gridded."""
+Nothing is held back while no unit is being gridded, as at the end of a pass."""
 
 
 class InvertPass(Pass[InvertSchedule]):
@@ -27,6 +27,7 @@ class InvertPass(Pass[InvertSchedule]):
         schedule = InvertSchedule(plan, run.checkpoints, run.checkpoint_seconds, now)
         super().__init__(context, fenced, schedule)
         self._collecting: set[Worker] = set()
+        self._gridders_idle = asyncio.Event()
 
     def tick(self) -> None:
         self.schedule.tick(self._now())
@@ -45,8 +46,11 @@ class InvertPass(Pass[InvertSchedule]):
                 await super()._perform(action)
 
     async def _compute(self, attempt: Attempt) -> None:
+        self._gridders_idle.clear()
         result = await self._call_gridder(attempt, "grid")
         self.schedule.gridded(attempt, result, self._now())
+        if not self.schedule.running:
+            self._gridders_idle.set()
 
     async def _collect(self, host: Worker) -> None:
         """One call at a time, with all the offers so far: the busier we are, the fewer calls."""
@@ -55,13 +59,17 @@ class InvertPass(Pass[InvertSchedule]):
         self._collecting.add(host)
         with suppress(WorkerLostError):
             while self.schedule.backlog[host]:
-                arguments = self.job.id, self.schedule.take_offers(host)
+                period = max(0, len(self._collecting) - UNPACED_HOSTS) * PERIOD_PER_HOST
+                due = asyncio.get_running_loop().time() + period
+                arguments = self.job.id, self.schedule.take_offers(host), period / 2
                 call = self._fleet.call(host, "collect", *arguments, seconds=CONTROL_SECONDS)
                 for delivery in await call:
                     self.schedule.delivered(host, delivery, self._now())
                 self.act()
-                if (many := len(self._collecting) - UNPACED_HOSTS) > 0 and self.schedule.running:
-                    await asyncio.sleep(many * PAUSE_PER_HOST)
+                with suppress(TimeoutError):
+                    if period:
+                        async with asyncio.timeout_at(due):
+                            await self._gridders_idle.wait()
         self._collecting.remove(host)
 
     async def _load(self, incarnation: Incarnation) -> None:
