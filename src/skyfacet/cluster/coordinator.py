@@ -6,6 +6,7 @@ What it decides is in `decisions`, and what it commits is in `skyfacet.storage.c
 
 import argparse
 import asyncio
+import gc
 import logging
 import math
 import os
@@ -53,6 +54,8 @@ IDLE_UPLOAD_SECONDS = 3600.0
 
 OVERDUE_SECONDS = 30.0
 IO_THREADS = 64
+OBJECTS_BETWEEN_COLLECTIONS = 100_000
+"""Offers live for a second or two. By default, the collector would walk them all several times."""
 
 
 @dataclass
@@ -363,6 +366,7 @@ def main() -> None:
     parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
     flags = parser.parse_args()
     log_to_stderr("INFO")
+    gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
     try:
         runs = Runs(open_catalog(flags.catalog), open_store(flags.store, create=False))
         ray.init(address=flags.engine, _node_ip_address=flags.host, log_to_driver=False)

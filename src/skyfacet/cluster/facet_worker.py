@@ -5,6 +5,7 @@ In a predict the gridders pull contributions from it.
 """
 
 import logging
+import pickle
 import random
 import threading
 import time
@@ -43,7 +44,7 @@ from skyfacet.transform import FacetModel, Subgrid
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-PULLS = 6
+PULLS = 16
 """Offers that one job works on at once, so that a silent gridder does not hold up the others."""
 
 POLL_SECONDS = 0.1
@@ -60,7 +61,7 @@ class _State:
     facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
-    deliveries: SimpleQueue[Delivery] = field(default_factory=SimpleQueue)
+    deliveries: SimpleQueue[tuple[int, Delivery]] = field(default_factory=SimpleQueue)
 
 
 class FacetWorker(Actor[_State]):
@@ -99,19 +100,22 @@ class FacetWorker(Actor[_State]):
         return facet.ledger.units.copy()
 
     @ray.method(concurrency_group="collect")
-    def collect(self, job: str, offers: list[Offer], linger: float) -> list[Delivery]:
+    def collect(self, job: str, offers: bytes, linger: float) -> dict[int, Delivery | None]:
         """Start on these offers, and report on all, new or earlier, that have been dealt with.
 
         Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
+        The coordinator handles thousands a second, so it pickles them itself, by ticket, which is
+        quicker than Ray's way, and a flawless delivery is reported as None.
         """
         state = self._state(job)
-        wait([state.threads.submit(self._take, state, offer) for offer in offers], linger)
+        tickets = pickle.loads(offers).items()
+        wait([state.threads.submit(self._take, state, *each) for each in tickets], linger)
         deliveries = []
         with suppress(Empty):
             deliveries.append(state.deliveries.get(timeout=POLL_SECONDS))
             while True:
                 deliveries.append(state.deliveries.get_nowait())
-        return deliveries
+        return {ticket: None if each.flawless else each for ticket, each in deliveries}
 
     def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         return _resident(self._state(job).facets, incarnation).save()
@@ -119,7 +123,7 @@ class FacetWorker(Actor[_State]):
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Ref, Tally]:
         return _resident(self._state(job).facets, incarnation).finish()
 
-    def _take(self, state: _State, offer: Offer) -> None:
+    def _take(self, state: _State, ticket: int, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
         delivery = Delivery(offer)
         at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
@@ -140,7 +144,7 @@ class FacetWorker(Actor[_State]):
                 delivery.broken |= dict.fromkeys(group, explain(error))
             finally:
                 state.credit.give(size)
-        state.deliveries.put(delivery)
+        state.deliveries.put((ticket, delivery))
 
     # Predict
 

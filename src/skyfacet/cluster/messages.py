@@ -96,6 +96,10 @@ class Delivery:
     broken: dict[Incarnation, str] = field(default_factory=dict)  # with the reason
     unreachable: bool = False
 
+    @property
+    def flawless(self) -> bool:
+        return len(self.applied) == len(self.offer.facets)
+
 
 @dataclass(frozen=True)
 class Predicted:

@@ -19,6 +19,8 @@ from skyfacet.transform.layout import Layout
 from skyfacet.transform.towers import MOST_TO_SORT
 
 SHORTEST_UNIT = 0.1  # seconds
+MOST_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
+UNHURRIED_GRIDDERS = 200  # so few stay below that rate in any pass that lasts
 UNITS_PER_GRIDDER = 0.8  # at any price
 
 # A unit is halved if it takes longer than this share of one gridder's work, or than these seconds,
@@ -132,7 +134,9 @@ class Cutter:
         sweeps = 2 if self.layout.plane_count > 2 else 1
         for part, longest, price in _WORTH_HALVING:
             worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
-        return worth & (seconds > 2 * SHORTEST_UNIT)
+        crowd = self.gridders - UNHURRIED_GRIDDERS
+        shortest = max(SHORTEST_UNIT, min(crowd / MOST_UNITS_PER_SECOND, share / 8))
+        return worth & (seconds > 2 * shortest)
 
     def _best_halves(self, units: Partition) -> Partition:
         count = len(units.sizes)

@@ -1,12 +1,14 @@
 """Carrying out an invert pass."""
 
 import asyncio
+import pickle
 from contextlib import suppress
+from itertools import count
 
 from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.schedule import Attempt, Drop
 from skyfacet.cluster.fleet import WorkerLostError
-from skyfacet.cluster.messages import Incarnation, Worker
+from skyfacet.cluster.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.cluster.passes.base import CONTROL_SECONDS, Context, FacetError, Pass, persist
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.planning import Plan
@@ -57,14 +59,19 @@ class InvertPass(Pass[InvertSchedule]):
         if host in self._collecting:
             return
         self._collecting.add(host)
+        tickets, unanswered = count(), dict[int, Offer]()
         with suppress(WorkerLostError):
             while self.schedule.backlog[host]:
                 period = max(0, len(self._collecting) - UNPACED_HOSTS) * PERIOD_PER_HOST
                 due = asyncio.get_running_loop().time() + period
-                arguments = self.job.id, self.schedule.take_offers(host), period / 2
+                offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
+                unanswered |= offers
+                arguments = self.job.id, pickle.dumps(offers), period / 2
                 call = self._fleet.call(host, "collect", *arguments, seconds=CONTROL_SECONDS)
-                for delivery in await call:
-                    self.schedule.delivered(host, delivery, self._now())
+                answers, now = await call, self._now()
+                for ticket, flawed in answers.items():
+                    offer = unanswered.pop(ticket)
+                    self.schedule.delivered(host, flawed or Delivery(offer, [*offer.facets]), now)
                 self.act()
                 with suppress(TimeoutError):
                     if period:
@@ -77,7 +84,7 @@ class InvertPass(Pass[InvertSchedule]):
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
-        count = self.job.layout.facet_count
+        facets = self.job.layout.facet_count
         for copy in checkpoint.copies if checkpoint else ():
             try:
                 return await self._restore(incarnation, copy)
@@ -85,7 +92,7 @@ class InvertPass(Pass[InvertSchedule]):
                 if not isinstance(error.__cause__, DamagedError):
                     raise
             async with self._committing:
-                await persist(self._fenced.discard_copy, incarnation.facet, copy, count)
+                await persist(self._fenced.discard_copy, incarnation.facet, copy, facets)
         return await self._restore(incarnation, None)
 
     async def _restore(self, incarnation: Incarnation, checkpoint: Ref | None) -> None:
@@ -98,8 +105,8 @@ class InvertPass(Pass[InvertSchedule]):
         garbage = copies
         async with self._committing:
             if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
-                facet, count = incarnation.facet, self.job.layout.facet_count
-                garbage = await persist(self._fenced.name_checkpoint, facet, checkpoint, count)
+                facet, facets = incarnation.facet, self.job.layout.facet_count
+                garbage = await persist(self._fenced.name_checkpoint, facet, checkpoint, facets)
                 self.schedule.counts["checkpoints"] += 1
         with suppress(UnavailableError):  # the sweep will find them
             await asyncio.to_thread(self._fenced.delete, garbage)
