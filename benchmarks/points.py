@@ -1,7 +1,7 @@
 """Checks by point sources, whose cost does not grow with the image or the number of channels."""
 
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from itertools import product
 
 import numpy as np
@@ -62,9 +62,8 @@ def sample_facets(client: Client, run: str, share: tuple[int, int]) -> list[Face
         return []
     rng = np.random.default_rng([recipe.seed, *share])
     pixels = [landmarks(simulation, tile, facet, rng) for facet in facets]
-    starts = range(0, simulation.tracks.rows, _ROWS_AT_ONCE)
-    sums = sum(in_processes(partial(_row_sums, recipe, np.hstack(pixels)), starts, usable_cores()))
-    truths = np.split(sums / simulation.tracks.rows, np.cumsum([len(y) for y, _ in pixels])[:-1])
+    means = _means(recipe.model_dump_json(), *map(tuple, np.hstack(pixels).tolist()))
+    truths = np.split(means, np.cumsum([len(y) for y, _ in pixels])[:-1])
     samples = []
     for facet, (y, x), truth in zip(facets, pixels, truths, strict=True):
         found = image.tile(*divmod(facet, image.tiles_per_side))[y % tile, x % tile]
@@ -82,6 +81,15 @@ def image_errors(samples: list[FacetSample]) -> tuple[float, float]:
         return reference.error(found, np.concatenate([each.truth[part] for each in samples]))
 
     return error(slice(None)), error(slice(-_INSIDE, None))
+
+
+@cache
+def _means(recipe_json: str, y: tuple[int, ...], x: tuple[int, ...]) -> np.ndarray:
+    """Kept, because repeats of a run are checked at the same pixels."""
+    recipe = SimulationRecipe.model_validate_json(recipe_json)
+    rows = simulation_of(recipe).tracks.rows
+    work = partial(_row_sums, recipe, np.array([y, x]))
+    return sum(in_processes(work, range(0, rows, _ROWS_AT_ONCE), usable_cores())) / rows
 
 
 def _row_sums(recipe: SimulationRecipe, pixels: np.ndarray, start: int) -> np.ndarray:
