@@ -57,3 +57,18 @@ A facet worker now gets a 64th of its cap, up to 64 MiB. The plan counts it, as 
 
 ## Where it stands
 
+    python -m benchmarks.exchange --nodes 4 --cores-per-node 2
+
+Contributions/s on 8 cores of the busy Xeon, the two commits in turn. Errors were below 1e-7. Some of the
+gain is that of faster towers, which came in between.
+
+| | invert | predict |
+|---|---|---|
+| `78f3b10` | 4,069, 5,853, 4,730 | 4,860, 5,107, 4,232 |
+| `8704d69` | 8,240, 7,453, 6,411 | 8,473, 7,635, 7,345 |
+
+On 16 cores of a VM whose host was short of CPU, `1f21e3d`, which lacks the larger credit, gave 8,534, 7,690
+and 9,073 for invert, and 9,708 and 11,332 for predict. On another, `3d3732a` had given 9,220 and 5,981.
+
+What is left is spread thin: Ray's copies are a tenth of the CPU, Python a seventh, and clearing 3 GB of
+fresh pages for the facets a fifteenth.
