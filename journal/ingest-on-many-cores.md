@@ -85,3 +85,20 @@ is scratch files and sending. A native Stokes I might save a twentieth of it, an
 
 One node of 8 cores on the busy machine, alternately: 14.3, 14.1 and 15.6 s at `78f3b10`, and 6.3, 7.3
 and 6.9 s at `c456722`. All processes together used 52 to 57 CPU-seconds, and now use 34 to 40.
+
+## Still unexplained
+
+Sharing commits did not make the quiet machine's 32 cores faster than its 16. At `682d234`, with four
+nodes, in this order, each cluster taking the set twice:
+
+| cores | seconds | CPU-seconds | of them the kernel's | the disk was busy, s | then `dd` synced 2.3 GB in, s |
+|---|---|---|---|---|---|
+| 16 | 8.7, 6.3 | 92, 38 | 73, 20 | 1.5, 2.7 | 5.0 |
+| 32 | 6.7, 5.8 | 61, 39 | 40, 19 | 1.5, 1.5 | 1.3 |
+| 16 | 5.1, 4.8 | 34, 32 | 15, 14 | 1.3, 1.4 | 0.6 |
+
+A new VM's first ingest is slow on any number of cores, in the kernel; I take that for the first touch
+of memory, and the worst run beside WSClean was such a one. But later runs keep only seven cores busy
+on average, and the disk for a quarter of the time, so something is still serial. My guess is the one
+process that serves SQLite, with a thread for each of several calls a request; on the busy machine the
+API's threads still spent a quarter of their time waiting for it. The same ingest with etcd would tell.
