@@ -30,7 +30,7 @@ lint: build-tools .venv/dev.stamp
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: test-tools lint
+test: test-tools lint .venv/xradio/stamp
 	$(COMPILE)
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10
 
@@ -50,6 +50,12 @@ build-tools test-tools:
 
 $(BIN)/pip:
 	@python=$$(scripts/find-python.sh) && echo "Making .venv with $$python" && "$$python" -m venv .venv
+
+.venv/xradio/stamp: tests/support/xradio-requirements.txt constraints.txt | $(BIN)/pip
+	$(BIN)/python -m venv --without-pip $(@D)
+	$(BIN)/python -m pip --python $(@D) install --disable-pip-version-check --quiet \
+		--constraint constraints.txt --requirement $<
+	@touch $@
 
 # A stamp records that the package is installed with an extra, and its native module built.
 .venv/dev.stamp: EXTRA := [dev]

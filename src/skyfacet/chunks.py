@@ -5,11 +5,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from fractions import Fraction
 from itertools import pairwise
+from operator import mul
 from typing import Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from skyfacet.contents import MOST_ANTENNAS, Contents
 from skyfacet.errors import BadInputError
 from skyfacet.sky import SPEED_OF_LIGHT
 
@@ -31,6 +33,9 @@ class Sampling:
     frequencies: NDArray[np.float64]  # [channel], Hz, in any order
     rows: NDArray[np.int64]  # [row], row numbers in the source
     first_channel: int = 0  # within the rows' spectral window
+    window: int = 0  # its number
+    times: NDArray[np.float64] | None = None  # [row], seconds since MJD 0
+    antennas: NDArray[np.integer] | None = None  # [row, 2]; given if and only if times are
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -46,14 +51,46 @@ class Sampling:
         if not (np.isfinite(self.frequencies).all() and self.frequencies.min() > 0):
             raise BadInputError("Every frequency must be a finite, positive number of hertz.")
 
+    def check_labels(self) -> None:
+        """That the times and antennas, if there are any, can be stored."""
+        if self.times is None and self.antennas is None:
+            return
+        rows, times, antennas = len(self.uvw), np.asarray(self.times), np.asarray(self.antennas)
+        if times.shape != (rows,) or antennas.shape != (rows, 2):
+            raise BadInputError("Give times as [row] and antennas as [row, 2], or give neither.")
+        if not np.isfinite(times).all():
+            raise BadInputError("Some times are not finite: repair or remove those rows.")
+        if not 0 <= antennas.min(initial=0) <= antennas.max(initial=0) < MOST_ANTENNAS:
+            raise BadInputError(f"Number the antennas from 0 to at most {MOST_ANTENNAS - 1}.")
+
+    def check_within(self, contents: Contents) -> None:
+        """Chunks are chosen by what their observation is said to hold, so that must be true."""
+        window = contents.window(self.window)
+        channels = slice(self.first_channel, self.first_channel + len(self.frequencies))
+        if window is None or not np.array_equal(window.frequencies[channels], self.frequencies):
+            raise BadInputError("Give each chunk a run of channels of a window that was declared.")
+        if self.times is None or self.antennas is None:
+            raise BadInputError("Give each row its time and antennas, or declare no contents.")
+        first, last = contents.times
+        if not first <= self.times.min() <= self.times.max() <= last:
+            raise BadInputError("Some rows' times are outside the range that was declared.")
+        if self.antennas.max() >= len(contents.antennas):
+            raise BadInputError("Some rows have antennas that are not named: name them all.")
+
 
 @dataclass(frozen=True)
 class Chunk:
-    """Stokes I samples of some rows and channels. Flagged samples have weight 0."""
+    """One Stokes parameter in some rows and channels. Flagged samples have weight 0."""
 
     sampling: Sampling
     visibilities: NDArray[np.complex64]  # [row, channel], Jy
     weights: NDArray[np.float32]  # [row, channel], or [row, 1] where a row has one weight
+    whole: "Tally | None" = None  # the `tally` of the chunk that it was cut from, if it was
+
+    @property
+    def tally(self) -> "Tally":
+        """What ingest accepted of it, and so what it counts as in the proof of exactly-once."""
+        return self.whole or Tally(1, self.visibilities.size, Fraction(self.weight_sum))
 
     @property
     def weight_sum(self) -> float:
@@ -62,6 +99,7 @@ class Chunk:
 
     def check(self) -> None:
         self.sampling.check()
+        self.sampling.check_labels()
         shape = self.sampling.shape
         if self.visibilities.shape != shape or self.weights.shape not in (shape, (shape[0], 1)):
             raise BadInputError(
@@ -105,6 +143,23 @@ FOOTPRINT = np.dtype(
     ]
 )
 """All that the planner knows of a chunk."""
+
+PLACE = np.dtype([("window", "<u4"), ("first_channel", "<u4"), ("times", "<f8", 2)])
+"""Where a chunk lies in its observation. Its times are the earliest and the latest."""
+
+SUMMARY = np.dtype([("footprint", FOOTPRINT), ("weight_sum", "<f8"), *PLACE.descr])
+"""Enough to choose a chunk and to count it, without reading it."""
+
+
+def tally_of(summaries: NDArray[np.void]) -> Tally:
+    shapes = summaries["footprint"]
+    weights, counts = np.unique(summaries["weight_sum"], return_counts=True)
+    products = map(mul, map(Fraction, weights.tolist()), counts.tolist())
+    return Tally(
+        chunks=len(summaries),
+        visibilities=int(shapes["rows"].astype(np.int64) @ shapes["channels"]),
+        weight_sum=sum(products, Fraction(0)),
+    )
 
 
 def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:

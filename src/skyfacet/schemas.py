@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 from pydantic import BaseModel, ConfigDict, Field
 
 from skyfacet import errors
+from skyfacet.contents import Contents
 from skyfacet.sky import ImageGeometry, Pointing
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
@@ -104,6 +105,9 @@ class NewObservation(Question):
         description="Names the source. An ingest can be resumed only with the same fingerprint.",
     )
     recipe: SimulationRecipe | None = None
+    contents: Contents | None = Field(
+        default=None, description="Needed for selecting. Every chunk must agree with it."
+    )
 
 
 class NewStreamedObservation(Question):

@@ -3,12 +3,17 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Literal
 
 from skyfacet.errors import BadInputError
 
 SPEED_OF_LIGHT = 299_792_458.0
 SMALLEST_IMAGE = 32
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
+
+Stokes = Literal["I", "Q", "U", "V"]
+STOKES: tuple[Stokes, ...] = ("I", "Q", "U", "V")
+"""In the order of their codes in FITS and in casacore, which count from 1."""
 
 
 @dataclass(frozen=True)
@@ -55,10 +60,25 @@ class Pointing:
     bandwidth: float
     start: float = 0.0  # seconds since MJD 0, as in a Measurement Set
     telescope: str = ""
+    stokes: Stokes = "I"
 
     @property
     def direction(self) -> tuple[float, float]:
         return self.right_ascension, self.declination
+
+
+def stokes_in(text: str) -> tuple[Stokes, ...]:
+    """The parameters that are named by text such as I, QU or iquv, in their usual order."""
+    letters = text.upper().replace(",", "")
+    found = tuple(each for each in STOKES if each in letters)
+    if not found or len(found) != len(letters):
+        raise BadInputError(f"{text[:20]!r} is not a set of Stokes parameters: write I, Q or IQUV.")
+    return found
+
+
+def stokes_name(name: str, stokes: Stokes) -> str:
+    """What the observation is called that holds this parameter of the data ingested as `name`."""
+    return name if stokes == "I" else f"{name}.{stokes}"
 
 
 def separation(one: Sequence[float], other: Sequence[float]) -> float:

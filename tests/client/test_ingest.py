@@ -1,4 +1,4 @@
-from dataclasses import replace
+from dataclasses import asdict, replace
 from functools import partial
 
 import numpy as np
@@ -6,7 +6,8 @@ import pytest
 
 from skyfacet.client.ingest import Batch, Source, ingest
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats.ms import MeasurementSet, reading, selection
+from skyfacet.formats import sorting, survey
+from skyfacet.formats.ms import MeasurementSet
 from tests.support.measurement_sets import all_chunks, build, edit
 from tests.support.service import NEW, SIMULATION, SMALL
 
@@ -19,7 +20,7 @@ def send(service, make_chunk):
 
     batches = [Batch(range(index, index + 1), partial(read, index)) for index in range(COUNT)]
     source = Source(COUNT, range(COUNT), lambda _: [batches])
-    return ingest(service.client, "obs", NEW, source, 1, None)
+    return ingest(service.client, {"obs": NEW}, source, 1, None)[0]
 
 
 def test_an_interrupted_ingest_is_kept_and_resumed(service):
@@ -48,9 +49,9 @@ def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
         with edit(path) as main:
             main.putcell("DATA", 20, -main.getcell("DATA", 20))
 
-    monkeypatch.setattr(selection, "PROBE_SAMPLES", 1)
-    monkeypatch.setattr(reading, "BLOCK_SAMPLES", 240)
-    monkeypatch.setattr(reading, "_FEWEST_ROWS", 1)
+    monkeypatch.setattr(survey, "PROBE_SAMPLES", 1)
+    monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 240)
+    monkeypatch.setattr(sorting, "_FEWEST_ROWS", 1)
     path = build(tmp_path / "a.ms", blemished=False)
     with pytest.raises(KeyboardInterrupt):
         service.client.ingest(path, "obs", progress=interrupt)
@@ -62,6 +63,32 @@ def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
     assert service.client.ingest(path, "obs", processes=processes).state == "sealed"
     for index, chunk in enumerate(all_chunks(MeasurementSet(path))):
         assert np.array_equal(service.client.chunk("obs", index).visibilities, chunk.visibilities)
+
+
+@pytest.mark.parametrize("processes", [1, 2])
+def test_each_stokes_parameter_becomes_an_observation(service, tmp_path, processes):
+    def interrupt(done, total):
+        if done > total // 2:
+            raise KeyboardInterrupt
+
+    client, source = service.client, MeasurementSet(build(tmp_path / "a.ms"), stokes="IQV")
+    with pytest.raises(KeyboardInterrupt):
+        client.ingest(source, "obs", progress=interrupt)
+    client.seal(client.observation("obs"), source.chunk_count)
+    client.ingest(source, "obs", processes=processes)
+    for name, stokes in {"obs": "I", "obs.Q": "Q", "obs.V": "V"}.items():
+        assert client.observation(name).pointing.stokes == stokes
+        assert client.contents(name) == source.contents
+        for index, chunk in enumerate(all_chunks(source, stokes)):
+            np.testing.assert_equal(asdict(client.chunk(name, index)), asdict(chunk))
+    with pytest.raises(BadInputError, match="only Stokes I"):
+        client.require_stokes_i("obs.Q")
+
+    service.simulate("other.V")
+    before = service.contents()
+    with pytest.raises(ConflictError, match=r"other\.V"):
+        client.ingest(source, "other")
+    assert service.contents() == before
 
 
 @pytest.mark.parametrize("flaw", ["a bad chunk", "everything flagged"])

@@ -3,14 +3,24 @@ import pickle
 import shutil
 import subprocess
 import sys
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from casacore.tables import default_ms, table
 
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats.ms import MeasurementSet, reading, selection, stokes, write_model_column
-from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit, plain_stokes_i
+from skyfacet.formats import sorting, survey
+from skyfacet.formats.ms import MeasurementSet, stokes, write_model_column
+from tests.support.measurement_sets import (
+    PLAIN,
+    Setup,
+    all_chunks,
+    build,
+    edit,
+    labels_by_row,
+    plain_stokes,
+)
 
 WIDE = np.geomspace(1.7e9, 0.9e9, 130)
 MIXED = [
@@ -21,10 +31,11 @@ MIXED = [
 MANAGERS = ["StandardStMan", "TiledShapeStMan", "TiledColumnStMan"]
 
 
-def samples_of(source):
+def samples_of(source, stokes="I"):
     samples = {}
-    for chunk in all_chunks(source):
+    for chunk in all_chunks(source, stokes):
         chunk.check()
+        chunk.sampling.check_within(source.contents)
         sampling = chunk.sampling
         weights = np.broadcast_to(chunk.weights, sampling.shape)
         for i, j in np.ndindex(sampling.shape):
@@ -49,18 +60,53 @@ def samples_of(source):
 )
 def test_chunks_hold_each_sample_once(tmp_path, monkeypatch, setups, manager, small_blocks):
     if small_blocks:
-        monkeypatch.setattr(reading, "BLOCK_SAMPLES", 2000)
-        monkeypatch.setattr(reading, "PART_SAMPLES", 100)
-        monkeypatch.setattr(reading, "_FEWEST_ROWS", 20)
+        monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 2000)
+        monkeypatch.setattr(sorting, "PART_SAMPLES", 100)
+        monkeypatch.setattr(sorting, "_FEWEST_ROWS", 20)
         monkeypatch.setattr(stokes, "_PIECE_SAMPLES", 100)
     path = build(tmp_path / "a.ms", setups, rows=300, fields=2, manager=manager)
     source = pickle.loads(pickle.dumps(MeasurementSet(path, field=1)))
-    assert samples_of(source) == plain_stokes_i(path, setups, field=1)
+    assert samples_of(source) == plain_stokes(path, setups, field=1)
+
+
+def test_rows_carry_their_window_time_and_antennas(tmp_path, monkeypatch):
+    monkeypatch.setattr(sorting, "PART_SAMPLES", 500)
+    path = build(tmp_path / "a.ms", MIXED, fields=2)
+    with edit(path) as main:
+        names = "FIELD_ID", "DATA_DESC_ID", "TIME", "ANTENNA1", "ANTENNA2"
+        cells = enumerate(zip(*map(main.getcol, names), strict=True))
+    rows = {row: (2 - setup, *rest) for row, (field, setup, *rest) in cells if field == 1}
+    source = MeasurementSet(path, field=1)
+    assert labels_by_row(all_chunks(source)) == rows
+    contents = source.contents
+    assert [len(window.frequencies) for window in contents.windows] == [1, 3, 130]
+    assert contents.dumps == tuple(time for _, time, *_ in rows.values())
+    assert (len(contents.antennas), contents.field) == (9, "patch1")
+
+    monkeypatch.setattr(survey, "MOST_DUMPS", 30)
+    assert MeasurementSet(path, field=1).contents == replace(contents, dumps=())
+
+
+def test_each_stokes_parameter_has_its_own_hands_flags_and_weights(tmp_path, monkeypatch):
+    monkeypatch.setattr(sorting, "PART_SAMPLES", 500)
+    setups = [Setup(WIDE[:40], "YX YY XY XX", spectrum=0.5), Setup(WIDE[40:43], "LR RR LL RL")]
+    path = build(tmp_path / "a.ms", setups)
+    source = MeasurementSet(path, stokes="iquv")
+    for each in "IQUV":
+        assert samples_of(source, each) == plain_stokes(path, setups, stokes=each)
+
+
+def test_parameters_that_the_correlations_cannot_give(tmp_path):
+    path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, "RR LL")])
+    assert MeasurementSet(path, stokes="VI").stokes == ("I", "V")
+    for wanted, message in [("IQ", "hands of Stokes Q"), ("XX", "not a set"), ("", "not a set")]:
+        with pytest.raises(BadInputError, match=message):
+            MeasurementSet(path, stokes=wanted)
 
 
 def test_a_single_row(tmp_path):
     path = build(tmp_path / "a.ms", rows=1, blemished=False)
-    assert samples_of(MeasurementSet(path)) == plain_stokes_i(path, [PLAIN])
+    assert samples_of(MeasurementSet(path)) == plain_stokes(path, [PLAIN])
 
 
 def test_rows_with_one_weight_store_one(tmp_path):
@@ -70,7 +116,7 @@ def test_rows_with_one_weight_store_one(tmp_path):
 
 def test_double_precision_column(tmp_path):
     path = build(tmp_path / "a.ms")
-    expected = plain_stokes_i(path, [PLAIN])
+    expected = plain_stokes(path, [PLAIN])
     with edit(path) as main:
         main.addcols({"OTHER": main.getcoldesc("DATA") | {"valueType": "dcomplex"}})
         main.putcol("OTHER", main.getcol("DATA"))
@@ -150,7 +196,7 @@ def test_things_that_cannot_be_read(tmp_path):
         (good / "FIELD", "DATA", "not a Measurement Set"),
         (tmp_path / "empty.ms", "DATA", "no rows"),
         (good, "CORRECTED_DATA", "no data column CORRECTED_DATA: choose one of DATA "),
-        (crossed, "DATA", "parallel hands"),
+        (crossed, "DATA", "hands of Stokes I"),
         (misdescribed, "DATA", "4 channels"),
     ]:
         with pytest.raises(BadInputError, match=message):
@@ -160,10 +206,10 @@ def test_things_that_cannot_be_read(tmp_path):
 @pytest.mark.parametrize("manager", MANAGERS)
 @pytest.mark.parametrize("kept", [0, 0.5, 0.9])
 def test_any_truncated_file_is_refused_or_harmless(tmp_path, monkeypatch, manager, kept):
-    monkeypatch.setattr(selection, "PROBE_SAMPLES", 100)
+    monkeypatch.setattr(survey, "PROBE_SAMPLES", 100)
     setups = [Setup(WIDE[:32], spectrum=1)]
     whole = build(tmp_path / "a.ms", setups, manager=manager)
-    expected, refused = plain_stokes_i(whole, setups), 0
+    expected, refused = plain_stokes(whole, setups), 0
     for file in sorted([whole / "table.dat", *whole.glob("table.f*"), whole / "FIELD/table.f0"]):
         copy = shutil.copytree(whole, tmp_path / f"{file.parent.name}-{file.name}.ms")
         os.truncate(copy / file.relative_to(whole), int(file.stat().st_size * kept))

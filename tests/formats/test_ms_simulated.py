@@ -1,4 +1,4 @@
-import dataclasses
+from dataclasses import astuple
 
 import numpy as np
 import pytest
@@ -7,7 +7,7 @@ from casacore.tables import table
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_model_target, write_simulation
 from skyfacet.simulate import Simulation
-from tests.support.measurement_sets import all_chunks
+from tests.support.measurement_sets import all_chunks, labels_by_row
 
 
 def in_row_order(chunks, shape):
@@ -27,9 +27,10 @@ def test_a_simulation_reads_back_as_itself(tmp_path, flagged):
     read = all_chunks(source)
     made = [simulation.chunk(index) for index in range(simulation.chunk_count)]
     np.testing.assert_array_equal(in_row_order(read, (198, 70)), in_row_order(made, (198, 70)))
-    *numbers, telescope = dataclasses.astuple(source.pointing)
-    assert numbers == pytest.approx(dataclasses.astuple(simulation.pointing)[:-1], rel=1e-12)
-    assert telescope == simulation.pointing.telescope
+    ours, theirs = astuple(source.pointing), astuple(simulation.pointing)
+    assert ours[:-2] == pytest.approx(theirs[:-2], rel=1e-12) and ours[-2:] == theirs[-2:]
+    assert source.contents == simulation.contents
+    assert labels_by_row(read) == labels_by_row(made)
     check_model_target(tmp_path / "a.ms", [chunk.sampling for chunk in made])
     with table(str(tmp_path / "a.ms"), ack=False) as main:
         assert main.info()["type"] == "Measurement Set"

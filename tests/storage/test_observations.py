@@ -20,8 +20,9 @@ from skyfacet.simulate import Simulation
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.observations import ChunkSource, Observations
+from skyfacet.storage.observations import Observations
 from skyfacet.storage.records import Observation, Recipe
+from skyfacet.storage.views import open_source
 from tests.support.encoded_chunks import encoded, noise_chunk
 
 POINTING = Pointing(0.1, -0.5, 1e9, 1e8)
@@ -86,7 +87,7 @@ def test_chunks_sent_twice_and_in_parallel_are_counted_once(catalog_url, store, 
     assert sealed.accepted == sum(tallies, Tally())
     assert observations.all() == [sealed]
     assert list(catalog.scan("")) == ["observations/obs"]
-    source = ChunkSource(store, sealed)
+    source = open_source(store, sealed)
     for index, (chunk, footprint) in enumerate(zip(chunks, source.footprints(), strict=True)):
         np.testing.assert_equal(asdict(source.chunk(index)), asdict(chunk))
         np.testing.assert_equal(asdict(source.sampling(index)), asdict(chunk.sampling))
@@ -138,7 +139,7 @@ def test_an_accepted_chunk_cannot_be_changed(observations, store):
             observations.accept("obs", index, encoded(noise_chunk(9)))
     with pytest.raises(ConflictError):
         observations.abandon("obs")
-    assert ChunkSource(store, sealed).sampling(0).first_channel == 0
+    assert open_source(store, sealed).sampling(0).first_channel == 0
 
 
 def test_sealing_needs_exactly_the_chunks_that_were_accepted(observations, store):
@@ -147,7 +148,7 @@ def test_sealing_needs_exactly_the_chunks_that_were_accepted(observations, store
         with pytest.raises(ConflictError):
             observations.seal("obs", wrong)
     with pytest.raises(ConflictError):
-        ChunkSource(store, unsealed)
+        open_source(store, unsealed)
     begin(observations, 1)
     assert observations.seal("obs", 3) == observations.seal("obs", 3)
     with pytest.raises(ConflictError):
@@ -173,7 +174,7 @@ def test_a_sealer_overtaken_between_pages_agrees(observations, catalog, store, m
     begin(observations, 0, 1, 2)
     rival = at_step(step, lambda: observations.seal("obs", 3))
     sealed = Observations(Watched(catalog, "scan", rival), store).seal("obs", 3)
-    assert len(ChunkSource(store, sealed).footprints()) == sealed.accepted.chunks == 3
+    assert len(open_source(store, sealed).footprints()) == sealed.accepted.chunks == 3
 
 
 def test_an_observation_with_no_weight_leaves_nothing(observations, catalog, store):
@@ -242,7 +243,7 @@ def test_an_ingest_resumes_after_a_failure_on_either_side_of_any_write(
         failing.seal("obs", 2)
     begin(observations)
     begin(observations, *{0, 1} - set(observations.received("obs")))
-    source = ChunkSource(store, observations.seal("obs", 2))
+    source = open_source(store, observations.seal("obs", 2))
     assert [source.chunk(index).sampling.first_channel for index in (0, 1)] == [0, 1]
     assert list(catalog.scan("")) == ["observations/obs"]
 
@@ -250,7 +251,7 @@ def test_an_ingest_resumes_after_a_failure_on_either_side_of_any_write(
 def test_damage_is_named_and_sending_again_mends_it(observations, store):
     begin(observations, 0)
     [key] = store.keys("")
-    source = ChunkSource(store, observations.seal("obs", 1))
+    source = open_source(store, observations.seal("obs", 1))
     store.put(key, encoded(noise_chunk(9)))
     for read in (source.chunk, source.sampling):
         with pytest.raises(DamagedError, match=key):
@@ -264,7 +265,7 @@ def test_a_streamed_observation_stores_nothing(observations, store):
     assert observations.add_streamed("obs", "ann", Recipe("demo", 1, {"dumps": 2.0})) == observation
     with pytest.raises(ConflictError):
         observations.add_streamed("obs", "ann", Recipe("demo", 2))
-    simulation, source = Simulation("demo", 1, dumps=2), ChunkSource(store, observations.get("obs"))
+    simulation, source = Simulation("demo", 1, dumps=2), open_source(store, observations.get("obs"))
     np.testing.assert_equal(asdict(source.chunk(0)), asdict(simulation.chunk(0)))
     assert observation.accepted == simulation.tally()
     assert len(source.footprints()) == simulation.chunk_count

@@ -1,4 +1,4 @@
-"""Measurement Sets built by hand, and their Stokes I worked out one sample at a time."""
+"""Measurement Sets built by hand, and their Stokes parameters worked out one sample at a time."""
 
 import math
 import pickle
@@ -9,6 +9,13 @@ import numpy as np
 from casacore.tables import default_ms, makearrcoldesc, maketabdesc, table
 
 CODES = {"I": 1, "RR": 5, "RL": 6, "LR": 7, "LL": 8, "XX": 9, "XY": 10, "YX": 11, "YY": 12}
+# From XX, YY = I +- Q and XY, YX = U +- iV; or RR, LL = I +- V and RL, LR = Q +- iU.
+TERMS = {
+    "I": {"XX": 0.5, "YY": 0.5, "RR": 0.5, "LL": 0.5, "I": 1},
+    "Q": {"XX": 0.5, "YY": -0.5, "RL": 0.5, "LR": 0.5},
+    "U": {"XY": 0.5, "YX": 0.5, "RL": -0.5j, "LR": 0.5j},
+    "V": {"XY": -0.5j, "YX": 0.5j, "RR": 0.5, "LL": -0.5},
+}
 
 
 @dataclass(frozen=True)
@@ -19,8 +26,12 @@ class Setup:
 
     @property
     def hands(self):
+        return list(self.terms("I"))
+
+    def terms(self, stokes):
+        """The factor of each correlation in a Stokes parameter, by its place."""
         names = self.correlations.split()
-        return [i for i, name in enumerate(names) if name in ("XX", "YY", "RR", "LL", "I")]
+        return {i: TERMS[stokes][name] for i, name in enumerate(names) if name in TERMS[stokes]}
 
 
 PLAIN = Setup(np.linspace(1e9, 1.1e9, 6))
@@ -101,7 +112,7 @@ def _describe(path, setups, fields):
     )
 
 
-def plain_stokes_i(path, setups, field=0):
+def plain_stokes(path, setups, field=0, stokes="I"):
     """{(row, channel): (uvw, frequency, visibility, weight)}"""
     samples = {}
     with table(str(path), ack=False) as main:
@@ -110,20 +121,21 @@ def plain_stokes_i(path, setups, field=0):
             if cells["FIELD_ID"] != field:
                 continue
             setup = setups[cells["DATA_DESC_ID"]]
+            hands, factors = zip(*setup.terms(stokes).items(), strict=True)
             dead = cells["FLAG_ROW"] or cells["ANTENNA1"] == cells["ANTENNA2"]
             spectrum = [cells["WEIGHT"]] * len(setup.frequencies)
             if main.iscelldefined("WEIGHT_SPECTRUM", row):
                 spectrum = main.getcell("WEIGHT_SPECTRUM", row)
             for channel, frequency in enumerate(setup.frequencies):
-                data = [complex(cells["DATA"][channel, hand]) for hand in setup.hands]
-                weights = [float(spectrum[channel][hand]) for hand in setup.hands]
+                data = [complex(cells["DATA"][channel, hand]) for hand in hands]
+                weights = [float(spectrum[channel][hand]) for hand in hands]
                 usable = (
                     not dead
-                    and not any(cells["FLAG"][channel, hand] for hand in setup.hands)
+                    and not any(cells["FLAG"][channel, hand] for hand in hands)
                     and all(math.isfinite(abs(value)) for value in data + weights)
                     and min(weights) > 0
                 )
-                value, weight = (sum(data) / len(data), min(weights)) if usable else (0, 0)
+                value, weight = (np.dot(data, factors), min(weights)) if usable else (0, 0)
                 samples[row, channel] = tuple(cells["UVW"]), frequency, np.complex64(value), weight
     return samples
 
@@ -134,9 +146,18 @@ _COLUMNS = [
 ]
 
 
-def all_chunks(source):
-    """Of a `MeasurementSet`, by way of pickled bundles, as another process would have them."""
-    bundles = [bundle for block in source.blocks() for bundle in source.stage(block)]
+def all_chunks(source, stokes="I"):
+    """Of a `Recording`, by way of pickled bundles, as another process would have them."""
+    bundles = [bundle for block in source.stage() for bundle in block[stokes]]
     numbered = [pair for bundle in bundles for pair in pickle.loads(pickle.dumps(bundle)).read()]
     assert [index for index, _ in numbered] == list(range(source.chunk_count))
     return [chunk for _, chunk in numbered]
+
+
+def labels_by_row(chunks):
+    """{row: (window, time, antenna1, antenna2)}"""
+    return {
+        int(row): (each.window, float(time), *antennas.tolist())
+        for each in (chunk.sampling for chunk in chunks)
+        for row, time, antennas in zip(each.rows, each.times, each.antennas, strict=True)
+    }

@@ -12,6 +12,7 @@ from skyfacet.cli import display, parsing
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
 from skyfacet.errors import BadInputError
+from skyfacet.sky import stokes_name
 
 if TYPE_CHECKING:
     from skyfacet.schemas import ObservationInfo
@@ -26,22 +27,27 @@ _MODEL_TILE = 2048
 
 
 def ingest(
-    path: Annotated[Path, typer.Argument(metavar="OBS.ms")],
+    path: Annotated[Path, typer.Argument(metavar="OBS.ms", help="Or an MSv4 in Zarr.")],
     name: NewName,
     column: Annotated[str, typer.Option(help="That holds the visibilities.")] = "DATA",
     field: Annotated[str | None, typer.Option(help="Its number or name, if several.")] = None,
+    stokes: Annotated[
+        str, typer.Option(help="Such as IQUV. Q, U and V are stored as NAME.Q, NAME.U and NAME.V.")
+    ] = "I",
     processes: Processes = None,
 ) -> None:
     """Send a Measurement Set to the service. If this is interrupted, run it again to resume."""
     from skyfacet.client.parallel import allow_forking
-    from skyfacet.formats.ms import MeasurementSet
+    from skyfacet.formats.recordings import open_recording
 
     allow_forking()
     began = time.monotonic()
-    source = MeasurementSet(path, column, int(field) if field and field.isdecimal() else field)
+    source = open_recording(path, column, field, stokes)
     with connect() as client, display.progress_bar("Ingesting") as update:
-        observation = client.ingest(source, name, processes=processes, progress=update)
-    _report(observation, time.monotonic() - began)
+        first = client.ingest(source, name, processes=processes, progress=update)
+        others = [client.observation(stokes_name(name, each)) for each in source.stokes[1:]]
+    for observation in (first, *others):
+        _report(observation, time.monotonic() - began)
 
 
 def simulate(

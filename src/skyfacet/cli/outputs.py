@@ -25,6 +25,7 @@ def check_image_output(path: Path) -> None:
 def check_ms_output(client: Client, observation: str, path: Path) -> None:
     from skyfacet.formats.ms import check_model_target
 
+    client.require_stokes_i(observation)
     check_model_target(path, [client.chunk(observation, 0).sampling])
 
 

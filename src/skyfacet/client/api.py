@@ -7,7 +7,10 @@ from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
+from pydantic import TypeAdapter
+
 from skyfacet.client.connection import BULK, LABORIOUS, Connection, Manner
+from skyfacet.contents import Contents
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import (
     AbsentError,
@@ -58,6 +61,11 @@ class Api:
 
     def observation(self, name: str) -> ObservationInfo:
         return ObservationInfo(**self._get(_observation(name)))
+
+    def contents(self, name: str) -> Contents:
+        """The spectral windows, times and antennas of a sealed observation."""
+        answer = self._request("GET", f"{_observation(name)}/contents", LABORIOUS)
+        return TypeAdapter(Contents).validate_json(answer.content)
 
     def open(self, name: str, new: NewObservation) -> ObservationInfo:
         """Begin or resume an ingest. If it has already ended, the answer says "sealed"."""

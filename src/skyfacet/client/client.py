@@ -38,7 +38,7 @@ if TYPE_CHECKING:
     from skyfacet.chunks import Chunk
     from skyfacet.client.models import Model
     from skyfacet.client.parallel import Progress
-    from skyfacet.formats.ms import MeasurementSet
+    from skyfacet.formats.sorting import Recording
 
 
 class RunEndedError(SkyfacetError):
@@ -86,20 +86,24 @@ class Client(Api):
 
     def ingest(
         self,
-        source: str | Path | MeasurementSet,
+        source: str | Path | Recording,
         name: str,
         *,
         processes: int | None = None,
         progress: Progress | None = None,
     ) -> ObservationInfo:
-        """Send a Measurement Set, or what is left of it after an interruption."""
-        from skyfacet.client.ingest import Source, ingest, suitable_processes
-        from skyfacet.formats.ms import MeasurementSet
+        """Send a Measurement Set or an MSv4, or what is left of it after an interruption.
 
-        ms = source if isinstance(source, MeasurementSet) else MeasurementSet(source)
-        new = NewObservation(owner=self.owner, pointing=ms.pointing, fingerprint=ms.fingerprint)
-        processes = processes or suitable_processes(ms.visibilities)
-        return ingest(self, name, new, Source.from_ms(ms), processes, progress)
+        `skyfacet.formats.recordings.open_recording` chooses a column, a field and Stokes
+        parameters. Those other than I become NAME.Q, NAME.U and NAME.V; the first is returned.
+        """
+        from skyfacet.client.ingest import Source, ingest, observations_of, suitable_processes
+        from skyfacet.formats.recordings import open_recording
+
+        recording = open_recording(source) if isinstance(source, str | Path) else source
+        wanted = observations_of(recording, name, self.owner)
+        processes = processes or suitable_processes(recording.visibilities * len(wanted))
+        return ingest(self, wanted, Source.from_recording(recording), processes, progress)[0]
 
     def simulate(
         self,
@@ -134,10 +138,11 @@ class Client(Api):
             pointing=simulation.pointing,
             fingerprint=f"simulated-{checksum(recipe.model_dump_json().encode())}",
             recipe=recipe,
+            contents=simulation.contents,
         )
         source = ingest.Source.from_recipe(recipe, index, shards)
         processes = processes or ingest.suitable_processes(simulation.visibilities // shards)
-        return ingest.ingest(self, name, new, source, processes, progress)
+        return ingest.ingest(self, {name: new}, source, processes, progress)[0]
 
     def plan(
         self, name: str, image: ImageGeometry, options: RunOptions | None = None
@@ -247,8 +252,19 @@ class Client(Api):
         from skyfacet.client.parallel import reporting
         from skyfacet.formats.ms import write_model_column
 
-        chunks = reporting(self.visibilities(run), self.status(run).chunks, progress)
+        status = self.status(run)
+        if status.kind == "predict":
+            self.require_stokes_i(status.observation)
+        chunks = reporting(self.visibilities(run), status.chunks, progress)
         write_model_column(path, ((chunk.sampling, chunk.visibilities) for chunk in chunks))
+
+    def require_stokes_i(self, name: str) -> None:
+        """Refuse an observation whose prediction cannot be written to a Measurement Set."""
+        if (stokes := self.observation(name).pointing.stokes) != "I":
+            raise BadInputError(
+                f"{name} holds Stokes {stokes}, and only Stokes I can be written to MODEL_DATA: "
+                "predict without --to-ms, and read the visibilities with the Python client."
+            )
 
     def _queue(self, new: NewInvert | NewPredict) -> RunStatus:
         id, chunks = new_id(), self.observation(new.observation).accepted.chunks

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from itertools import chain
 from typing import TYPE_CHECKING, Any
@@ -26,12 +26,12 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.schemas import MOST_CHUNKS_AT_ONCE, NewObservation, ObservationInfo, SimulationRecipe
+from skyfacet.sky import Stokes, stokes_name
 from skyfacet.storage.chunk_format import encode_chunk
 from skyfacet.storage.store import checksum
 
 if TYPE_CHECKING:  # each sending process would pay for importing both
-    from skyfacet.formats.ms import MeasurementSet
-    from skyfacet.formats.ms.reading import Spread
+    from skyfacet.formats.sorting import Recording, Spread
     from skyfacet.simulate import Simulation
 
 UPLOADS_PER_PROCESS = 4
@@ -50,28 +50,29 @@ class Batch:
 
     indices: range
     read: Callable[[], Iterable[tuple[int, Chunk]]]
+    stokes: Stokes = "I"
 
 
-Job = tuple[Batch, set[int]]
-"""A batch, and which of its chunks the service has already."""
+Job = tuple[ObservationInfo, Batch, set[int]]
+"""Where a batch goes, and which of its chunks are there already."""
 
 
 @dataclass(frozen=True)
 class Source:
     """Where chunks come from. `batches` prepares them in groups, using the `map` it is given."""
 
-    chunk_count: int  # in the whole observation
+    chunk_count: int  # in the whole observation, or in each if there is one for each parameter
     indices: range  # those that are ours to send
     batches: Callable[[Spread], Iterable[list[Batch]]]
     on_disk: bool = False  # so it takes work to prepare, and may have been edited since a first try
 
     @classmethod
-    def from_ms(cls, ms: MeasurementSet) -> Source:
+    def from_recording(cls, recording: Recording) -> Source:
         def batches(spread: Spread) -> Iterator[list[Batch]]:
-            for block in ms.blocks():
-                yield [Batch(bundle.indices, bundle.read) for bundle in ms.stage(block, spread)]
+            for block in recording.stage(spread):
+                yield [Batch(b.indices, b.read, stokes) for stokes in block for b in block[stokes]]
 
-        return cls(ms.chunk_count, range(ms.chunk_count), batches, on_disk=True)
+        return cls(recording.chunk_count, range(recording.chunk_count), batches, on_disk=True)
 
     @classmethod
     def from_recipe(cls, recipe: SimulationRecipe, shard: int, shards: int) -> Source:
@@ -112,55 +113,90 @@ def require_unused(api: Api, name: str) -> None:
         raise _reused(api.observation(name))
 
 
+def observations_of(recording: Recording, name: str, owner: str) -> dict[str, NewObservation]:
+    """One for each Stokes parameter, by name."""
+    return {
+        stokes_name(name, stokes): NewObservation(
+            owner=owner,
+            pointing=replace(recording.pointing, stokes=stokes),
+            fingerprint=recording.fingerprint,
+            contents=recording.contents,
+        )
+        for stokes in recording.stokes
+    }
+
+
 def ingest(
     api: Api,
-    name: str,
-    new: NewObservation,
+    wanted: Mapping[str, NewObservation],
     source: Source,
     processes: int,
     progress: Progress | None,
-) -> ObservationInfo:
-    """Send the source's chunks, and seal the observation if it then has all.
+) -> list[ObservationInfo]:
+    """Send the source's chunks, and seal the observations if they then have all.
 
     An interrupted ingest is left to be resumed. One whose input proves bad is abandoned.
     """
-    observation = api.open(name, new)
-    if observation.state == "sealed":
-        raise _reused(observation)
+    observations = _open_all(api, wanted)
     api.nodes()
-    received = set(api.received(name))
-    done = 0 if source.on_disk else sum(index in source.indices for index in received)
+    received = {each.name: set(api.received(each.name)) for each in observations}
+    there = chain.from_iterable(received.values())
+    done = 0 if source.on_disk else sum(index in source.indices for index in there)
     try:
-        with closing(_send_all(api, observation, source, received, processes)) as counts:
+        with closing(_send_all(api, observations, source, received, processes)) as counts:
             for count in counts:
                 done += count
                 if progress:
-                    progress(done, len(source.indices))
+                    progress(done, len(source.indices) * len(wanted))
     except BadInputError:
-        with suppress(SkyfacetError):
-            api.abandon(name)
+        for name in wanted:
+            with suppress(SkyfacetError):
+                api.abandon(name)
         raise
-    if len(source.indices) < source.chunk_count and len(api.received(name)) < source.chunk_count:
-        return observation  # another shard will be the last
-    return api.seal(observation, source.chunk_count)
+
+    def seal(observation: ObservationInfo) -> ObservationInfo:
+        count = source.chunk_count
+        if len(source.indices) < count and len(api.received(observation.name)) < count:
+            return observation  # another shard will be the last
+        return api.seal(observation, count)
+
+    return list(map(seal, observations))
+
+
+def _open_all(api: Api, wanted: Mapping[str, NewObservation]) -> list[ObservationInfo]:
+    """None is opened if the name of any is taken. An earlier try may have sealed some."""
+    for name, new in list(wanted.items())[1:]:
+        with suppress(NotFoundError):
+            if (found := api.observation(name)).fingerprint != new.fingerprint:
+                raise _reused(found)
+    observations = [api.open(name, new) for name, new in wanted.items()]
+    if all(each.state == "sealed" for each in observations):
+        raise _reused(observations[0])
+    return observations
 
 
 def _send_all(
-    api: Api, observation: ObservationInfo, source: Source, received: set[int], processes: int
+    api: Api,
+    observations: list[ObservationInfo],
+    source: Source,
+    received: dict[str, set[int]],
+    processes: int,
 ) -> Generator[int, None, None]:
     """Yields how many more chunks have been dealt with."""
+    by_stokes = {each.pointing.stokes: each for each in observations}
 
     def jobs(groups: Iterable[list[Batch]]) -> Iterator[Job]:
         for batch in chain.from_iterable(groups):
-            there = received.intersection(batch.indices)
+            observation = by_stokes[batch.stokes]
+            there = received[observation.name].intersection(batch.indices)
             if source.on_disk or len(there) < len(batch.indices):
-                yield batch, there
+                yield observation, batch, there
 
     if processes == 1:
-        yield from map(partial(_send, api, observation, source.on_disk), jobs(source.batches(map)))
+        yield from map(partial(_send, api, source.on_disk), jobs(source.batches(map)))
         return
     connection = api.connection
-    send = partial(_send_apart, connection.locate, connection.patience, observation, source.on_disk)
+    send = partial(_send_apart, connection.locate, connection.patience, source.on_disk)
     with process_pool(processes) as pool:
 
         def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
@@ -171,8 +207,8 @@ def _send_all(
         yield from in_pool(pool, send, jobs(one_ahead(source.batches(spread))), senders)
 
 
-def _send(api: Api, observation: ObservationInfo, compare: bool, job: Job) -> int:
-    batch, there = job
+def _send(api: Api, compare: bool, job: Job) -> int:
+    observation, batch, there = job
 
     def deliver(parcel: dict[int, Chunk]) -> int:
         for index in there.intersection(parcel):
@@ -203,11 +239,9 @@ def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
         yield parcel
 
 
-def _send_apart(
-    locate: Locator, patience: float, observation: ObservationInfo, compare: bool, job: Job
-) -> int:
+def _send_apart(locate: Locator, patience: float, compare: bool, job: Job) -> int:
     with threadpool_limits(1):
-        return _send(_api_of_this_process(locate, patience), observation, compare, job)
+        return _send(_api_of_this_process(locate, patience), compare, job)
 
 
 @lru_cache(maxsize=1)

@@ -36,10 +36,11 @@ from skyfacet.cluster.peers import MESSAGE_BYTES
 from skyfacet.cluster.read_ahead import ReadAhead
 from skyfacet.cluster.reserve import Reserve
 from skyfacet.planning.memory import IO_BYTES
-from skyfacet.storage.observations import ChunkSource
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.runs import folder
+from skyfacet.storage.sources import ChunkSource
 from skyfacet.storage.store import Ref, write
+from skyfacet.storage.views import open_source
 from skyfacet.transform import (
     InvertUnit,
     Layout,
@@ -107,7 +108,7 @@ class Gridder(Actor[_State]):
         if not self._jobs and self._core.acquire(timeout=0.1):
             self._reserve.workspace(job.layout)
             self._core.release()
-        return _State(job.layout, ChunkSource(self._store, job.observation))
+        return _State(job.layout, open_source(self._store, job.observation))
 
     def grid(self, job: Job, attempt: int, released: Released, chunks: list[int]) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released."""

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import Piece, atomic_output, covering
-from skyfacet.sky import ImageGeometry, Pointing, separation
+from skyfacet.sky import STOKES, ImageGeometry, Pointing, separation
 
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
@@ -33,7 +33,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         ("RA---SIN", centre, math.degrees(pointing.right_ascension), -scale, "deg"),
         ("DEC--SIN", centre, math.degrees(pointing.declination), scale, "deg"),
         ("FREQ", 1.0, pointing.frequency, pointing.bandwidth or 1.0, "Hz"),  # WCS forbids 0
-        ("STOKES", 1.0, 1.0, 1.0, ""),
+        ("STOKES", 1.0, _code(pointing), 1.0, ""),
     ]
     start = _MJD_ZERO + timedelta(seconds=pointing.start)
     keywords: dict[str, str | float] = {
@@ -88,10 +88,14 @@ class FitsModel:
                 "float32" if hdu.header["BITPIX"] == -32 else "float64"
             )
             self._centre = np.radians(axes.values[:2]).tolist()
-            self._check_stokes(axes)
+            self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
             self._check_pixels()
 
     def check_pointing(self, pointing: Pointing) -> None:
+        if self._stokes not in (None, _code(pointing)):
+            raise self._refusal(
+                f"is not Stokes {pointing.stokes}", f"give a Stokes {pointing.stokes} image"
+            )
         wanted = pointing.direction
         if separation(self._centre, wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
             raise self._refusal(
@@ -125,7 +129,7 @@ class FitsModel:
         *planes, height, width = shape
         if math.prod(planes) != 1:
             raise self._refusal(
-                f"has {math.prod(planes)} planes", "give one plane of Stokes I at one frequency"
+                f"has {math.prod(planes)} planes", "give one Stokes parameter at one frequency"
             )
         if height != width:
             raise self._refusal(f"is {width} by {height} pixels", "pad it to a square")
@@ -152,11 +156,6 @@ class FitsModel:
             )
         return math.radians(north)
 
-    def _check_stokes(self, axes: Axes) -> None:
-        for name, value in zip(axes.types, axes.first_pixel, strict=True):
-            if name == "STOKES" and value != 1:
-                raise self._refusal("is not Stokes I", "give a Stokes I image")
-
     def _check_pixels(self) -> None:
         size = self.geometry.size
         step = max(1, _PIXELS_PER_READ // size)
@@ -171,6 +170,11 @@ class FitsModel:
 
     def _refusal(self, problem: str, remedy: str) -> BadInputError:
         return BadInputError(f"The model {self.path} {problem}: {remedy}.")
+
+
+def _code(pointing: Pointing) -> float:
+    """On the STOKES axis."""
+    return STOKES.index(pointing.stokes) + 1.0
 
 
 def _degrees(direction: Iterable[float]) -> str:

@@ -7,9 +7,10 @@ from fastapi import Depends, Request
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.models import Models
-from skyfacet.storage.observations import ChunkSource, Observations
+from skyfacet.storage.observations import Observations
 from skyfacet.storage.records import Observation
 from skyfacet.storage.runs import Runs
+from skyfacet.storage.sources import WholeSource, whole_source
 from skyfacet.storage.store import Store
 
 KEPT_SOURCES = 4
@@ -27,13 +28,13 @@ class Context:
         self.downloads = Budget("downloads", limits.download_bytes, limits.wait_seconds)
         self.planning = Budget("planning", limits.plans, limits.wait_seconds)
         self.verifying = Budget("verifying", limits.verifications, limits.wait_seconds)
-        self._sources: dict[str, ChunkSource] = {}
+        self._sources: dict[str, WholeSource] = {}
 
-    def source(self, observation: Observation) -> ChunkSource:
+    def source(self, observation: Observation) -> WholeSource:
         """The last few are kept: a sealed observation never changes, and its table is large."""
         source = self._sources.get(observation.id)
         if source is None:
-            source = ChunkSource(self.store, observation)
+            source = whole_source(self.store, observation)
             self._sources = dict([*self._sources.items(), (observation.id, source)][-KEPT_SOURCES:])
         return source
 

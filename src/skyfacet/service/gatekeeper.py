@@ -15,8 +15,10 @@ from skyfacet.service.problems import problem
 from skyfacet.storage.chunk_format import LARGEST_ENCODED
 
 LARGEST_JSON = MIB // 4
+LARGEST_OPENING = 8 * MIB  # it lists an observation's channels and times
 
 _UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
+_OPENING_PATH = re.compile(r"/observations/[^/]+")
 
 
 class Gatekeeper:
@@ -41,7 +43,7 @@ class Gatekeeper:
             return problem(UnauthorisedError(sentence))
         if "transfer-encoding" in headers:
             return problem(BadInputError("Give the body's size in Content-Length."), 411)
-        most = LARGEST_ENCODED if _UPLOAD_PATH.fullmatch(scope["path"]) else LARGEST_JSON
+        most = _largest_body(scope["path"])
         if int(headers.get("content-length", 0)) > most:
             return problem(BadInputError(f"The body is too large: send at most {most} bytes."), 413)
         return None
@@ -66,3 +68,9 @@ class Gatekeeper:
             return message
 
         return paced
+
+
+def _largest_body(path: str) -> int:
+    if _UPLOAD_PATH.fullmatch(path):
+        return LARGEST_ENCODED
+    return LARGEST_OPENING if _OPENING_PATH.fullmatch(path) else LARGEST_JSON

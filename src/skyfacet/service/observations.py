@@ -5,6 +5,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
 
+from skyfacet.contents import Contents
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.schemas import (
     MOST_CHUNKS_AT_ONCE,
@@ -51,8 +52,18 @@ def get_observation(context: Shared, name: str) -> ObservationInfo:
 def open_observation(context: Shared, name: str, new: NewObservation) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
     recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
-    opened = context.observations.open(name, new.owner, new.pointing, new.fingerprint, recipe)
+    opened = context.observations.open(
+        name, new.owner, new.pointing, new.fingerprint, recipe, new.contents
+    )
     return observation_info(opened)
+
+
+@router.get("/{name}/contents")
+async def get_contents(context: Shared, name: str) -> Contents:
+    """The spectral windows, times and antennas of a sealed observation."""
+    return await context.planning.run(
+        lambda: context.source(context.observations.get(name)).contents
+    )
 
 
 @router.put("/{name}/streamed")

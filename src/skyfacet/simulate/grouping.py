@@ -21,6 +21,9 @@ _CORNERS = 0.5 + (0.5 + 4 * _STEP) * np.array([[-1, -1], [-1, 1], [1, -1], [1, 1
 
 _INNER_ROWS = 64  # in an outline, so that its mean baseline is near the group's
 
+Outline = tuple[NDArray[np.float64], int, tuple[int, int]]
+"""Some uvw that fold into a box around a group's rows, their count, and the first and last dump."""
+
 
 class Groups(Protocol):
     def __len__(self) -> int: ...
@@ -28,8 +31,8 @@ class Groups(Protocol):
     def rows(self, group: int) -> NDArray[np.int64]:
         """Row numbers, ascending."""
 
-    def outlines(self) -> Iterator[tuple[NDArray[np.float64], int]]:
-        """For each group, some uvw that fold into a box around its rows, and its row count."""
+    def outlines(self) -> Iterator[Outline]:
+        """One for each group."""
 
 
 class RowGroups:
@@ -45,8 +48,10 @@ class RowGroups:
     def rows(self, group: int) -> NDArray[np.int64]:
         return self._groups[group].copy()
 
-    def outlines(self) -> Iterator[tuple[NDArray[np.float64], int]]:
-        return ((self._tracks.uvw(rows), len(rows)) for rows in self._groups)
+    def outlines(self) -> Iterator[Outline]:
+        for rows in self._groups:
+            first, last = rows[[0, -1]] // self._tracks.baselines
+            yield self._tracks.uvw(rows), len(rows), (first, last)
 
 
 class SquareGroups:
@@ -80,7 +85,7 @@ class SquareGroups:
         square, dumps, share = self._locate(group)
         return self._rows_in(square, dumps)[share]
 
-    def outlines(self) -> Iterator[tuple[NDArray[np.float64], int]]:
+    def outlines(self) -> Iterator[Outline]:
         for group in range(len(self)):
             square, dumps, share = self._locate(group)
             corners = self._corners(square)
@@ -90,7 +95,7 @@ class SquareGroups:
                 uvw = (
                     self._side * corners @ self._to_ground[dumps] @ self._tracks.projections[dumps]
                 )
-            yield uvw.reshape(-1, 3), share.stop - share.start
+            yield uvw.reshape(-1, 3), share.stop - share.start, (dumps[0], dumps[-1])
 
     def _locate(self, group: int) -> tuple[int, NDArray[np.int64], slice]:
         """Its square, its dumps, and its share of their rows: a crowded square has many groups."""
@@ -152,7 +157,7 @@ class BaselineGroups:
         dumps = np.arange(first, min(first + length, self._tracks.dumps))
         return (dumps[:, None] * self._tracks.baselines + self._bundles[bundle]).ravel()
 
-    def outlines(self) -> Iterator[tuple[NDArray[np.float64], int]]:
+    def outlines(self) -> Iterator[Outline]:
         for bundle, length in zip(self._bundles, self._run_lengths, strict=True):
             ground = _northward(self._tracks.ground(bundle))
             outline = np.concatenate(
@@ -165,7 +170,7 @@ class BaselineGroups:
                 # more rows could only enlarge the box of the fold that tears it.
                 if np.ptp(fold_signs(uvw)):
                     uvw = (ground @ projections).reshape(-1, 3)
-                yield uvw, len(bundle) * len(projections)
+                yield uvw, len(bundle) * len(projections), (first, first + len(projections) - 1)
 
 
 def _patches(tracks: Tracks, side: float) -> list[NDArray[np.int32]]:

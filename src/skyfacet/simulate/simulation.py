@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import (
+    SUMMARY,
     Chunk,
     Sampling,
     Tally,
@@ -19,6 +20,7 @@ from skyfacet.chunks import (
     rows_per_chunk,
     spread_over_bands,
 )
+from skyfacet.contents import Contents, Window
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
 from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups, SquareGroups
@@ -36,6 +38,8 @@ _MOST_ROWS_TO_SORT = 2**22
 _MOST_ROWS_TO_COUNT = 2 * 10**8
 _MOST_PIXEL_DUMPS = 100 * 65536**2
 _DUMP_VISIBILITIES = 2**22
+_SUMMARIES_AT_ONCE = 2**18
+_OUTLINE = np.dtype([("box", float, (2, 3)), ("length", float), ("rows", int), ("dumps", int, 2)])
 
 
 @dataclass(frozen=True)
@@ -60,7 +64,8 @@ class Simulation:
         array_rng, sky_rng, receiver_rng = np.random.default_rng(seed).spawn(3)
 
         duration, bandwidth = figures.hours * 3600, figures.bandwidth * figures.frequency
-        self._seconds = duration * _centres(figures.dumps)
+        seconds = duration * _centres(figures.dumps)
+        self._times = _TRANSIT + seconds
         self.interval = duration / figures.dumps
         self.frequencies = figures.frequency + bandwidth * _centres(figures.channels)
         self.pointing = Pointing(
@@ -68,10 +73,10 @@ class Simulation:
             declination=math.radians(figures.declination),
             frequency=figures.frequency,
             bandwidth=bandwidth,
-            start=_TRANSIT + float(self._seconds[0]),
+            start=float(self._times[0]),
             telescope="Karoo Ridge",
         )
-        self.tracks, self.image = arrays.design(figures, self.frequencies, self._seconds, array_rng)
+        self.tracks, self.image = arrays.design(figures, self.frequencies, seconds, array_rng)
         self.antenna_positions = self.tracks.itrf()
         self.sky = Sky(self.image, scenes.populate(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
@@ -80,15 +85,27 @@ class Simulation:
         self._most_channels = max(band.stop - band.start for band in self._bands)
         self._most_rows = rows_per_chunk(self._most_channels, self.visibilities)
 
+    @cached_property
+    def contents(self) -> Contents:
+        channels, dumps = len(self.frequencies), tuple(self._times.tolist())
+        widths = (self.pointing.bandwidth / channels,) * channels
+        return Contents(
+            windows=(Window(0, tuple(self.frequencies.tolist()), widths),),
+            times=(dumps[0], dumps[-1]),
+            dumps=dumps,
+            antennas=tuple(f"A{number:04}" for number in range(self.preset.antennas)),
+            field="simulated",
+        )
+
     @property
     def chunk_count(self) -> int:
         return len(self._groups) * len(self._bands)
 
     @property
     def largest_chunk_bytes(self) -> int:
-        """A bound: uvw, a row number, visibilities and weights for each row."""
+        """A bound: uvw, number, time, antennas, visibilities and weights for each row."""
         each = 8 if self._receivers.unit_weights else 12
-        return self._most_rows * (36 + each * self._most_channels)
+        return self._most_rows * (48 + each * self._most_channels)
 
     def sampling(self, index: int) -> Sampling:
         if not 0 <= index < self.chunk_count:
@@ -101,22 +118,26 @@ class Simulation:
 
     def footprints(self) -> NDArray[np.void]:
         """Every chunk's FOOTPRINT, without generating any."""
-        count = len(self._groups)
-        boxes, lengths, rows = np.empty((count, 2, 3)), np.empty(count), np.empty(count, np.int64)
-        for group, (uvw, rows[group]) in enumerate(self._groups.outlines()):
-            boxes[group], lengths[group] = folded_extent(uvw)
-        bands = [self.frequencies[band] for band in self._bands]
-        return spread_over_bands(boxes, lengths, rows, bands).ravel()
+        return self._footprints(slice(None)).ravel()
+
+    def summaries(self) -> Iterator[NDArray[np.void]]:
+        """Every chunk's SUMMARY, likewise, and some at a time."""
+        step = max(1, _SUMMARIES_AT_ONCE // len(self._bands))
+        for groups in (slice(first, first + step) for first in range(0, len(self._groups), step)):
+            footprints = self._footprints(groups)
+            out = np.zeros(footprints.shape, SUMMARY)
+            out["footprint"] = footprints
+            out["first_channel"] = [band.start for band in self._bands]
+            out["times"] = self._times[self._outlines["dumps"][groups, None]]
+            unit = self._receivers.unit_weights
+            samples = footprints["rows"] * footprints["channels"]
+            out["weight_sum"] = samples if unit else self._weight_sums[groups]
+            yield out.ravel()
 
     def tally(self) -> Tally:
         """What ingest would accept."""
-        weight_sum = Fraction(self.visibilities)
-        if not self._receivers.unit_weights:
-            weight_sum = Fraction(0)
-            for group, band in product(range(len(self._groups)), self._bands):
-                weights = self._receivers.weights(self._groups.rows(group), band)
-                weight_sum += Fraction(float(weights.sum(dtype=np.float64)))
-        return Tally(self.chunk_count, self.visibilities, weight_sum)
+        sums = [self.visibilities] if self._receivers.unit_weights else self._weight_sums.flat
+        return Tally(self.chunk_count, self.visibilities, sum(map(Fraction, sums), Fraction(0)))
 
     def describe(self) -> dict[str, float]:
         """The figures that make an observation hard, measured from its tracks."""
@@ -146,7 +167,7 @@ class Simulation:
             weights = [part.weights for part in parts]
             antenna1, antenna2 = self.tracks.pairs[:, baselines].astype(np.int32)
             yield Dump(
-                time=np.full(len(rows), _TRANSIT + self._seconds[dump]),
+                time=np.full(len(rows), self._times[dump]),
                 antenna1=antenna1,
                 antenna2=antenna2,
                 uvw=parts[0].sampling.uvw,
@@ -164,8 +185,37 @@ class Simulation:
         cell = SPEED_OF_LIGHT / self.frequencies[-1] / (size * self.image.pixel)
         return (SquareGroups if by_squares else BaselineGroups)(tracks, self._most_rows, cell)
 
+    @cached_property
+    def _outlines(self) -> NDArray[np.void]:
+        out = np.empty(len(self._groups), _OUTLINE)
+        for group, (uvw, rows, dumps) in enumerate(self._groups.outlines()):
+            out[group] = *folded_extent(uvw), rows, dumps
+        return out
+
+    @cached_property
+    def _weight_sums(self) -> NDArray[np.float64]:
+        """[group, band]"""
+        out = np.empty((len(self._groups), len(self._bands)))
+        for group, sums in enumerate(out):
+            rows, weights = self._groups.rows(group), self._receivers.weights
+            sums[:] = [weights(rows, band).sum(dtype=np.float64) for band in self._bands]
+        return out
+
+    def _footprints(self, groups: slice) -> NDArray[np.void]:
+        """[group, band]"""
+        own, bands = self._outlines[groups], [self.frequencies[band] for band in self._bands]
+        return spread_over_bands(own["box"], own["length"], own["rows"], bands)
+
     def _sample(self, rows: NDArray[np.int64], band: slice) -> Sampling:
-        return Sampling(self.tracks.uvw(rows), self.frequencies[band].copy(), rows, band.start)
+        dumps, baselines = np.divmod(rows, self.tracks.baselines)
+        return Sampling(
+            self.tracks.uvw(rows),
+            self.frequencies[band].copy(),
+            rows,
+            band.start,
+            times=self._times[dumps],
+            antennas=self.tracks.pairs.take(baselines, axis=1).T,
+        )
 
     def _observe(self, sampling: Sampling) -> Chunk:
         band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])

@@ -12,14 +12,13 @@ import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from fractions import Fraction
-from functools import cached_property
-from typing import TYPE_CHECKING
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling, Tally
+from skyfacet.chunks import Tally, tally_of
+from skyfacet.contents import Contents
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -30,13 +29,10 @@ from skyfacet.errors import (
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog, Entry
-from skyfacet.storage.chunk_format import decode_chunk, decode_sampling
-from skyfacet.storage.chunk_table import ROW, ChunkTable, chunk_ref, head_ref
+from skyfacet.storage.chunk_table import ChunkTable, chunk_ref, rows_of
 from skyfacet.storage.records import Observation, Recipe, decode, encode
-from skyfacet.storage.store import Bytes, Ref, Store, checksum, read
-
-if TYPE_CHECKING:
-    from skyfacet.simulate import Simulation
+from skyfacet.storage.sources import simulation_of
+from skyfacet.storage.store import Bytes, Ref, Store, checksum, read, write
 
 MOST_CHUNKS = 10**9
 
@@ -63,6 +59,7 @@ class Observations:
         self._store = store
         # Dozens of short NumPy calls, each of which gives up the GIL, are quicker in turns.
         self._describing = threading.Lock()
+        self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
 
     def get(self, name: str) -> Observation:
         return self._load(name)[0]
@@ -78,20 +75,22 @@ class Observations:
         pointing: Pointing,
         fingerprint: str,
         recipe: Recipe | None = None,
+        contents: Contents | None = None,
     ) -> Observation:
         """Begin an ingest, or find one of the same source, which may already be sealed."""
         angles = pointing.right_ascension, pointing.declination
         if not np.isfinite([*angles, pointing.frequency, pointing.bandwidth, pointing.start]).all():
             raise BadInputError("Give a finite phase centre, frequency, bandwidth and start time.")
-        identity = uuid.uuid4().hex
-        return self._create(
-            Observation(name, identity, owner, pointing, fingerprint, recipe=recipe)
-        )
+        wanted = Observation(name, uuid.uuid4().hex, owner, pointing, fingerprint, recipe=recipe)
+        if contents and self._catalog.get(_key(name)) is None:
+            key = f"{chunk_table.folder(wanted.id)}contents"
+            wanted = replace(wanted, contents=write(self._store, key, encode(contents)))
+        return self._create(wanted)
 
     def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
         """A sealed observation whose chunks are generated whenever they are wanted."""
         recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
-        simulation = _simulation(recipe)
+        simulation = simulation_of(recipe)
         return self._create(
             Observation(
                 name,
@@ -119,8 +118,9 @@ class Observations:
         if not all(0 <= index < MOST_CHUNKS for index in chunks):
             raise BadInputError(f"Number the chunks from 0 to at most {MOST_CHUNKS - 1}.")
         observation, version = self._load(name, observation_id)
+        contents = self._contents(observation.contents) if observation.contents else None
         with self._describing:
-            rows = {index: chunk_table.describe(data) for index, data in chunks.items()}
+            rows = {index: chunk_table.describe(data, contents) for index, data in chunks.items()}
         refs = {index: chunk_ref(observation.id, index, row) for index, row in rows.items()}
         keys = {index: _row_key(observation.id, index) for index in chunks}
 
@@ -218,7 +218,7 @@ class Observations:
 
         for mark in scan(_marks_prefix(observation.id)):
             entries = scan(_page_prefix(observation.id, _last_number(mark)))
-            rows = np.frombuffer(b"".join(entry.value for entry in entries.values()), ROW)
+            rows = rows_of(entry.value for entry in entries.values())
             yield list(map(_last_number, entries)), rows
 
     def _unnamed(self, keys: dict[int, str]) -> list[int]:
@@ -229,7 +229,7 @@ class Observations:
 
     def _accepted(self, observation: Observation, index: int) -> Ref | None:
         if entry := self._catalog.get(_row_key(observation.id, index)):
-            return chunk_ref(observation.id, index, np.frombuffer(entry.value, ROW)[0])
+            return chunk_ref(observation.id, index, rows_of([entry.value])[0])
         observation, _ = self._load(observation.name, observation.id)  # it may have been sealed
         if observation.table is None or index >= observation.accepted.chunks:
             return None
@@ -284,44 +284,6 @@ class Observations:
                     self._catalog.commit({}, {}, keys[start : start + MOST_KEYS])
 
 
-class ChunkSource:
-    """A sealed observation's chunks, checksummed or generated. Safe to share between threads."""
-
-    def __init__(self, store: Store, observation: Observation) -> None:
-        if observation.state != "sealed":
-            raise ConflictError(f"{observation.name} is not all here yet: finish its ingest first.")
-        self._store = store
-        self._observation = observation
-        recipe = observation.recipe
-        self._generator = _simulation(recipe) if recipe and observation.streamed else None
-
-    def footprints(self) -> NDArray[np.void]:
-        return (self._generator or self._table).footprints()
-
-    def chunk(self, index: int) -> Chunk:
-        if self._generator:
-            return self._generator.chunk(index)
-        ref = chunk_ref(self._observation.id, index, self._table[index])
-        return decode_chunk(read(self._store, ref))
-
-    def most_bytes(self, index: int) -> int:
-        """A bound on the chunk's memory, which is known without reading it."""
-        if self._generator:
-            return self._generator.largest_chunk_bytes
-        return int(self._table[index]["size"])
-
-    def sampling(self, index: int) -> Sampling:
-        if self._generator:
-            return self._generator.sampling(index)
-        ref = head_ref(self._observation.id, index, self._table[index])
-        return decode_sampling(read(self._store, ref))
-
-    @cached_property
-    def _table(self) -> ChunkTable:
-        assert self._observation.table is not None
-        return ChunkTable(self._store, self._observation.table)
-
-
 def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]:
     """What accepting a chunk puts in the catalog."""
     return {
@@ -340,7 +302,7 @@ def _tally_exactly(
     tally, unbroken, last = Tally(), 0, -1
     for indices, rows in pages:
         unbroken += sum(index == place for place, index in enumerate(indices, tally.chunks))
-        tally, last = tally + _tally(rows), indices[-1]
+        tally, last = tally + tally_of(rows), indices[-1]
     if last >= chunk_count:
         raise ConflictError(
             f"{name} has accepted chunk {last}: seal it with more than {chunk_count} chunks."
@@ -351,21 +313,6 @@ def _tally_exactly(
             f"starting with chunk {unbroken}: send them first."
         )
     return tally
-
-
-def _tally(rows: NDArray[np.void]) -> Tally:
-    shapes = rows["footprint"]
-    return Tally(
-        chunks=len(rows),
-        visibilities=int(shapes["rows"].astype(np.int64) @ shapes["channels"]),
-        weight_sum=sum(map(Fraction, rows["weight_sum"].tolist()), Fraction(0)),
-    )
-
-
-def _simulation(recipe: Recipe) -> "Simulation":
-    from skyfacet.simulate import Simulation  # slow to import, and only streaming needs it
-
-    return Simulation(recipe.preset, recipe.seed, **recipe.options)
 
 
 def _key(name: str) -> str:

@@ -23,6 +23,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from skyfacet.chunks import Tally
+from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import ImageGeometry, Pointing
 from skyfacet.storage.store import Bytes, Ref
 
@@ -83,6 +84,9 @@ class Observation:
     accepted: Tally = field(default_factory=Tally)  # set by sealing
     recipe: Recipe | None = None
     streamed: bool = False  # chunks are generated from the recipe when wanted, and not stored
+    contents: Ref | None = None  # the encoded Contents, which may be too large for the catalog
+    members: tuple["Observation", ...] = ()  # if it is a run's view of these: see `views`
+    selection: Selection = EVERYTHING  # of a view, whose `table` says which chunks it touches
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from fractions import Fraction
 
 import numpy as np
@@ -24,9 +25,11 @@ class InvertUnit:
         for chunk in chunks:
             part = ChunkTracks(layout, tracks, chunk.sampling, chunk.weights.max(axis=1) > 0)
             part.fill(chunk)
-            weight = Fraction(chunk.weight_sum)
-            gridded = Fraction(part.weight_on_grid(chunk.weights)) if part.off_grid else weight
-            self.tally += Tally(1, math.prod(part.shape), weight, part.off_grid, gridded)
+            tally = chunk.tally
+            gridded = tally.weight_sum
+            if part.off_grid or chunk.whole:
+                gridded = Fraction(part.weight_on_grid(chunk.weights))
+            self.tally += replace(tally, off_grid=part.off_grid, gridded_weight=gridded)
         self._towers = Towers(layout, tracks, workspace)
         self.subgrids: list[Subgrid] = self._towers.subgrids
 

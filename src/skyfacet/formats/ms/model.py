@@ -17,10 +17,11 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import Sampling
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms.description import Window, read_window
+from skyfacet.formats.archive import Rows
+from skyfacet.formats.correlations import Setup
+from skyfacet.formats.ms.description import read_setup
 from skyfacet.formats.ms.swap import open_for_swap, swapping
 from skyfacet.formats.ms.tables import (
-    Rows,
     Table,
     filled,
     read_column,
@@ -131,9 +132,10 @@ class _Target:
             )
         self._main, self._rows = main, main.nrows()
         used = (np.unique(read_column(main, "DATA_DESC_ID", span)) for span in segments(main))
-        self._windows = {key: read_window(main, key) for key in set(np.hstack([*used]).tolist())}
+        self._setups = {key: read_setup(main, key) for key in set(np.hstack([*used]).tolist())}
+        self._frequencies = {key: np.array(s.window.frequencies) for key, s in self._setups.items()}
         self.field: int | None = None
-        self.most_channels = max(window.cell_shape[0] for window in self._windows.values())
+        self.most_channels = max(setup.cell_shape[0] for setup in self._setups.values())
 
     def check(self, sampling: Sampling) -> None:
         self.check_numbers(sampling.rows)
@@ -150,13 +152,13 @@ class _Target:
             raise self._mismatch("has other rows or uvw coordinates than")
         channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
         for key in set(places.descriptions.tolist()):
-            if not np.array_equal(self._windows[key].frequencies[channels], sampling.frequencies):
+            if not np.array_equal(self._frequencies[key][channels], sampling.frequencies):
                 raise self._mismatch("has other frequencies than")
 
     def add_column(self, name: str) -> None:
         if self.field is None:
             raise self._mismatch("has more samples than were predicted for")
-        shapes = {window.cell_shape for window in self._windows.values()}
+        shapes = {setup.cell_shape for setup in self._setups.values()}
         fixed = list(max(shapes)) if len(shapes) == 1 else []
         column = makearrcoldesc(name, 0j, ndim=2, shape=fixed, valuetype="complex")
         self._main.addcols(maketabdesc(column), tiled_manager(name, max(shapes)))
@@ -171,13 +173,13 @@ class _Target:
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
         ours, located = places.fields == self.field, np.isfinite(places.uvw).all(axis=1)
-        for window, rows in self._pieces(places.descriptions):
-            channels = window.cell_shape[0]
+        for setup, rows in self._pieces(places.descriptions):
+            channels = setup.cell_shape[0]
             if not given[rows[(ours & located)[rows]], :channels].all():
                 raise self._mismatch("has more samples than were predicted for")
-            cells = np.zeros((len(rows), *window.cell_shape), np.complex64)
+            cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
             if ours[rows].any():
-                first, second = window.hands
+                first, second, *_ = setup.hands("I")
                 cells[..., first] = cells[..., second] = values[rows, :channels]
             view = select(self._main, rows + span.start)
             kept = np.flatnonzero(~ours[rows])
@@ -185,13 +187,13 @@ class _Target:
                 cells[kept] = select(view, kept).getcol(_COLUMN)
             view.putcol(draft, cells)
 
-    def _pieces(self, descriptions: NDArray[np.int32]) -> Iterator[tuple[Window, Rows]]:
+    def _pieces(self, descriptions: NDArray[np.int32]) -> Iterator[tuple[Setup, Rows]]:
         """Rows of one shape, nearly in order: casacore is slow to shape cells out of order."""
         step = min(4096, math.ceil(_PIECE_SAMPLES / self.most_channels))
         for start in range(0, len(descriptions), step):
             near = descriptions[start : start + step]
             for key in np.unique(near).tolist():
-                yield self._windows[key], np.flatnonzero(near == key) + start
+                yield self._setups[key], np.flatnonzero(near == key) + start
 
     def _mismatch(self, difference: str) -> BadInputError:
         return BadInputError(

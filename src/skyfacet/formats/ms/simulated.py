@@ -11,14 +11,13 @@ import numpy as np
 from casacore.tables import default_ms, makearrcoldesc, maketabdesc
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms.description import XX, XY, YX, YY
 from skyfacet.formats.ms.tables import Table, open_subtable, tiled_manager
 from skyfacet.formats.output import atomic_output
 
 if TYPE_CHECKING:  # slow to import, and every process that reads a set imports this module
     from skyfacet.simulate import Simulation
 
-_CORRELATIONS = {XX: (0, 0), XY: (0, 1), YX: (1, 0), YY: (1, 1)}
+_CORRELATIONS = {9: (0, 0), 10: (0, 1), 11: (1, 0), 12: (1, 1)}  # XX, XY, YX, YY
 _CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
 _BYTES_PER_SAMPLE = 49  # four correlations of data, weight and flag
 _PIECE_SAMPLES = 2**17
@@ -106,7 +105,7 @@ def _describe(main: Table, simulation: Simulation) -> None:
     widths = np.full((1, len(frequencies)), pointing.bandwidth / len(frequencies))
     subtables: dict[str, dict[str, object]] = {
         "ANTENNA": {
-            "NAME": [f"A{antenna:04}" for antenna in range(antennas)],
+            "NAME": simulation.contents.antennas,
             "STATION": [f"P{antenna:04}" for antenna in range(antennas)],
             "TYPE": ["GROUND-BASED"] * antennas,
             "MOUNT": ["ALT-AZ"] * antennas,
@@ -140,7 +139,7 @@ def _describe(main: Table, simulation: Simulation) -> None:
             "MEAS_FREQ_REF": [_TOPOCENTRIC],
         },
         "FIELD": {
-            "NAME": ["simulated"],
+            "NAME": [simulation.contents.field],
             "TIME": times[:1],
             "PHASE_DIR": direction,
             "DELAY_DIR": direction,

@@ -1,57 +1,53 @@
-"""Correlations, flags and weights reduced to Stokes I, a cache-sized piece at a time."""
+"""A Measurement Set's cells reduced to Stokes parameters, a cache-sized piece at a time."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from skyfacet.formats.ms.description import Window
-from skyfacet.formats.ms.tables import Rows, Table, filled, read_rows, select
+from skyfacet.formats.archive import LABEL, Rows
+from skyfacet.formats.correlations import Samples, Setup, empty_samples
+from skyfacet.formats.ms.tables import Table, filled, read_rows
+from skyfacet.sky import Stokes
 
 _PIECE_SAMPLES = 2**16
-_ALL = slice(None)
 
 
-def read_stokes_i(
-    main: Table, column: str, window: Window, rows: Rows, channels: slice = _ALL
-) -> tuple[NDArray[np.complex64], NDArray[np.float32]]:
-    """Visibilities and weights [row, channel]. Both are 0 wherever a sample is unusable."""
-    shape = len(rows), len(window.frequencies[channels])
-    visibilities, weights = np.empty(shape, np.complex64), np.empty(shape, np.float32)
-    view = select(main, rows)
-    excluded = excluded_rows(main, rows)
+def read_stokes(
+    view: Table,
+    column: str,
+    setup: Setup,
+    stokes: Sequence[Stokes],
+    excluded: NDArray[np.bool_],
+    channels: slice,
+) -> list[Samples]:
+    """Of each parameter, in all the rows of a view."""
+    cells, all_hands = _Cells(view, setup, channels), [setup.hands(each) for each in stokes]
+    out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
     has_spectrum = filled(view, "WEIGHT_SPECTRUM")
-    cells = _Cells(view, window, channels)
-    first, second = window.hands
-    for piece in _pieces(has_spectrum, max(1, _PIECE_SAMPLES // shape[1])):
-        stokes, weight = visibilities[piece], weights[piece]
-        parts = stokes.view(np.float32)
+    for piece in _pieces(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
         data = cells.read(column, piece, np.complex64)
-        with np.errstate(invalid="ignore", over="ignore"):
-            np.add(data[..., first], data[..., second], out=stokes)
-            parts *= 0.5
         if has_spectrum[piece.start]:
             given = cells.read("WEIGHT_SPECTRUM", piece, np.float32)
         else:
-            given = view.getcol("WEIGHT", piece.start, len(weight))[:, None]
-        if not given.max() < np.inf:
-            given[~np.isfinite(given)] = 0
-        weight[:] = np.minimum(given[..., first], given[..., second])
+            given = view.getcol("WEIGHT", piece.start, len(data))[:, None]
         flags = cells.read("FLAG", piece, np.bool_)
-        unusable = weight <= 0
-        unusable[excluded[piece]] = True
-        if flags.any():
-            unusable |= flags[..., first] | flags[..., second]
-        if not np.isfinite(parts).all():
-            unusable |= ~np.isfinite(stokes)
-        stokes[unusable] = weight[unusable] = 0
-    return visibilities, weights
+        for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
+            hands.reduce(data, given, flags, excluded[piece], (visibilities[piece], weights[piece]))
+    return out
 
 
-def excluded_rows(main: Table, rows: Rows) -> NDArray[np.bool_]:
+def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
+    labels = np.empty(len(rows), LABEL)
+    labels["time"] = read_rows(main, "TIME", rows)
+    for end, name in enumerate(("ANTENNA1", "ANTENNA2")):
+        labels["antennas"][:, end] = read_rows(main, name, rows)
+    return labels
+
+
+def excluded_rows(main: Table, rows: Rows, labels: NDArray[np.void]) -> NDArray[np.bool_]:
     """Flagged rows and autocorrelations."""
-    first, second = read_rows(main, "ANTENNA1", rows), read_rows(main, "ANTENNA2", rows)
-    return read_rows(main, "FLAG_ROW", rows) | (first == second)
+    return read_rows(main, "FLAG_ROW", rows) | np.equal(*labels["antennas"].T)
 
 
 def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
@@ -66,13 +62,13 @@ def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
 class _Cells:
     """Reads some channels of a view's array columns."""
 
-    def __init__(self, view: Table, window: Window, channels: slice) -> None:
-        self._view, self._window = view, window
-        self._channels = range(len(window.frequencies))[channels]
+    def __init__(self, view: Table, setup: Setup, channels: slice) -> None:
+        self._view, self._shape = view, setup.cell_shape
+        self.channels = range(self._shape[0])[channels]
 
     def read(self, column: str, rows: slice, dtype: DTypeLike) -> NDArray:
-        channels, count = self._channels, rows.stop - rows.start
-        all_channels, correlations = self._window.cell_shape
+        channels, count = self.channels, rows.stop - rows.start
+        all_channels, correlations = self._shape
         cells = np.empty((count, len(channels), correlations), dtype)
         if len(channels) == all_channels:
             self._view.getcolnp(column, cells, rows.start, count)

@@ -11,8 +11,7 @@ from casacore.tables import table as Table
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
-
-Rows = NDArray[np.int64]
+from skyfacet.formats.archive import Rows, split
 
 _SEGMENT_ROWS = 2**22
 _TILE_SAMPLES = 2**15
@@ -73,12 +72,6 @@ def select(table: Table, rows: Rows) -> Table:
 def segments(table: Table, most_rows: int = _SEGMENT_ROWS) -> list[range]:
     """Near-equal runs of rows, by default so few that their scalar columns fit in memory."""
     return split(range(table.nrows()), math.ceil(table.nrows() / most_rows))
-
-
-def split(whole: range, count: int) -> list[range]:
-    """Near-equal runs, at most `count` of them, and none empty."""
-    total, count = len(whole), min(count, len(whole))
-    return [whole[total * i // count : total * (i + 1) // count] for i in range(count)]
 
 
 def file_stamps(table: Table) -> list[tuple[int, int]]:

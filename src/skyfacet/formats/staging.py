@@ -1,6 +1,6 @@
 """Scratch files between the processes that read rows and those that send chunks.
 
-A Measurement Set is quick to read only in order, and chunks are compact only if very many rows are
+An archive is quick to read only in order, and chunks are compact only if very many rows are
 sorted at once. So rows are first put in groups by their uvw. Each run of rows is then read once,
 reduced, and set down group by group, so that neighbouring groups are one stretch of each file.
 """
@@ -20,6 +20,8 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling
 from skyfacet.errors import SkyfacetError
+from skyfacet.formats.archive import LABEL
+from skyfacet.formats.correlations import Samples
 
 HEAD = np.dtype([("row", np.int64), ("uvw", np.float64, 3), ("group", np.int64)])
 """What is known of a row before its samples are read."""
@@ -49,7 +51,8 @@ class ScratchFile:
         except OSError as error:
             raise SkyfacetError(
                 f"Scratch space in {tempfile.gettempdir()} failed ({error.strerror or error}): "
-                "set TMPDIR to a folder with 10 GB free, and run the command again to resume."
+                "set TMPDIR to a folder with 10 GB free for each Stokes parameter, "
+                "and run the command again to resume."
             ) from error
 
 
@@ -58,42 +61,46 @@ def _identity(file: BinaryIO) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
 
+class Section(NamedTuple):
+    """One Stokes parameter in a file: heads, labels, visibilities and weights, in turn."""
+
+    offset: int
+    rows: int
+    weight_columns: int
+
+
 def set_down(
-    scratch: ScratchFile,
-    heads: NDArray[np.void],
-    visibilities: NDArray[np.complex64],
-    weights: NDArray[np.float32],
-) -> int:
-    """Write these rows in the order of their groups. Returns how many weights a row has."""
-    weights = _narrow(weights)
-    order = np.argsort(heads["group"], kind="stable")
-    step = max(1, _PIECE_SAMPLES // visibilities.shape[1])
+    scratch: ScratchFile, heads: NDArray[np.void], labels: NDArray[np.void], samples: list[Samples]
+) -> list[Section]:
+    """Write these rows in the order of their groups."""
+    order, sections = np.argsort(heads["group"], kind="stable"), []
     with scratch.open() as file:
-        for column in (heads, visibilities, weights):
-            for start in range(0, len(order), step):
-                file.write(column.take(order[start : start + step], axis=0).data)
-    return weights.shape[1]
+        for visibilities, weights in samples:
+            narrow, step = _narrow(weights), max(1, _PIECE_SAMPLES // visibilities.shape[1])
+            sections.append(Section(file.tell(), len(heads), narrow.shape[1]))
+            for column in (heads, labels, visibilities, narrow):
+                for start in range(0, len(order), step):
+                    file.write(column.take(order[start : start + step], axis=0).data)
+    return sections
 
 
 class Stretch(NamedTuple):
-    """Some of the rows that were set down in one file."""
+    """Some of the rows that were set down in one section."""
 
     scratch: ScratchFile
-    file_rows: int
-    weight_columns: int
+    section: Section
     start: int
     rows: int
 
     def read_into(self, *columns: NDArray) -> None:
-        """Heads, visibilities and weights."""
-        offset = 0
+        offset = self.section.offset
         with self.scratch.open() as file:
             for column in columns:
                 row_bytes = column.nbytes // self.rows
                 file.seek(offset + self.start * row_bytes)
                 if file.readinto(column.data) != column.nbytes:  # type: ignore[attr-defined]
                     raise OSError("a file is cut short")
-                offset += self.file_rows * row_bytes
+                offset += self.section.rows * row_bytes
 
 
 @dataclass(frozen=True)
@@ -103,36 +110,38 @@ class Bundle:
     indices: range  # of its chunks: one for each group and band
     groups: range
     bands: Sequence[slice]  # adjacent, within the spectral window
+    window: int
     frequencies: NDArray[np.float64]  # of the whole window
     stretches: Sequence[Stretch]  # in row order, and none empty
 
     def read(self) -> Iterator[tuple[int, Chunk]]:
-        heads, visibilities, weights = self._load()
+        heads, labels, visibilities, weights = self._load()
         first = self.bands[0].start
         members = [np.flatnonzero(heads["group"] == group) for group in self.groups]
         for index, (rows, band) in zip(self.indices, product(members, self.bands), strict=True):
-            uvw, numbers = heads["uvw"][rows], heads["row"][rows]
-            sampling = Sampling(uvw, self.frequencies[band], numbers, band.start)
+            head, label = heads.take(rows), labels.take(rows)
+            place = self.frequencies[band], head["row"], band.start, self.window
+            sampling = Sampling(head["uvw"], *place, label["time"], label["antennas"])
             channels = slice(band.start - first, band.stop - first)
             own = weights[rows, channels] if weights.shape[1] > 1 else weights[rows]
             yield index, Chunk(sampling, visibilities[rows, channels], _narrow(own))
 
-    def _load(self) -> tuple[NDArray[np.void], NDArray[np.complex64], NDArray[np.float32]]:
+    def _load(self) -> tuple[NDArray, ...]:
         rows = sum(stretch.rows for stretch in self.stretches)
-        columns = max(stretch.weight_columns for stretch in self.stretches)
-        heads = np.empty(rows, HEAD)
+        columns = max(stretch.section.weight_columns for stretch in self.stretches)
+        heads, labels = np.empty(rows, HEAD), np.empty(rows, LABEL)
         visibilities = np.empty((rows, self.bands[-1].stop - self.bands[0].start), np.complex64)
         weights = np.empty((rows, columns), np.float32)
         start = 0
         for stretch in self.stretches:
             here = slice(start, start := start + stretch.rows)
-            if stretch.weight_columns == columns:
-                stretch.read_into(heads[here], visibilities[here], weights[here])
+            if stretch.section.weight_columns == columns:
+                stretch.read_into(heads[here], labels[here], visibilities[here], weights[here])
             else:
                 narrow = np.empty((stretch.rows, 1), np.float32)
-                stretch.read_into(heads[here], visibilities[here], narrow)
+                stretch.read_into(heads[here], labels[here], visibilities[here], narrow)
                 weights[here] = narrow
-        return heads, visibilities, weights
+        return heads, labels, visibilities, weights
 
 
 def _narrow(weights: NDArray[np.float32]) -> NDArray[np.float32]:

@@ -1,0 +1,112 @@
+"""A selection applied to one observation's chunks, and to what is known of them unread."""
+
+from dataclasses import replace
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Chunk, Sampling
+from skyfacet.contents import Contents
+from skyfacet.selection import Selection
+
+
+class _Share(NamedTuple):
+    """What is left of a chunk's band. Ratios are of the new figure to the old."""
+
+    channels: int = 0
+    lowest: float = 1.0  # ratio of frequencies
+    highest: float = 1.0
+    breadth: float = 1.0  # ratio of highest - lowest
+    span: float = 0.0
+
+
+class Cut:
+    """Channels are cut from a chunk's ends. Other samples that are not wanted get weight 0.
+
+    Rows are never removed, because a chunk's footprint holds only for the fold of all its rows.
+    """
+
+    def __init__(self, selection: Selection, contents: Contents) -> None:
+        self._selection, self._contents = selection, contents
+        self._first, self._last = selection.times_of(contents)
+        self._share = cache(self._find_share)
+
+    def touches(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
+        """Which of these chunks have to be read."""
+        earliest, latest = summaries["times"].T
+        in_time = np.maximum(earliest, self._first) <= np.minimum(latest, self._last)
+        return in_time & (self._shares(summaries)[0] > 0)
+
+    def footprints(self, summaries: NDArray[np.void]) -> NDArray[np.void]:
+        """Of what `chunk` leaves of each."""
+        out = summaries["footprint"].copy()
+        shares = self._shares(summaries)
+        narrower = shares[0] < out["channels"]
+        own = out[narrower]
+        own["channels"], lowest, highest, breadth, own["span"] = shares[:, narrower]
+        own["track"] *= breadth
+        for side, outwards in (("low", -np.inf), ("high", np.inf)):
+            far = np.signbit(own[side]) == np.signbit(outwards)  # set by the highest frequency
+            scaled = own[side] * np.where(far, highest[:, None], lowest[:, None])
+            own[side] = np.nextafter(scaled.astype(np.float32), outwards)
+        out[narrower] = own
+        return out
+
+    def sampling(self, sampling: Sampling) -> Sampling:
+        return _narrowed(sampling, _ends(self._wanted(sampling)))
+
+    def chunk(self, chunk: Chunk) -> Chunk:
+        """It still counts as the whole chunk, since that is what ingest accepted."""
+        sampling, weights = chunk.sampling, chunk.weights
+        assert sampling.times is not None, "ingest checks every chunk against the contents"
+        wanted = self._wanted(sampling)
+        in_time = (self._first <= sampling.times) & (sampling.times <= self._last)
+        if wanted.all() and in_time.all():
+            return chunk
+        kept = _ends(wanted)
+        weights = weights[:, kept] if weights.shape[1] > 1 else weights
+        if not wanted[kept].all():
+            weights = weights * wanted[kept]
+        if not in_time.all():
+            weights = weights * in_time[:, None]
+        return Chunk(_narrowed(sampling, kept), chunk.visibilities[:, kept], weights, chunk.tally)
+
+    def _wanted(self, sampling: Sampling) -> NDArray[np.bool_]:
+        frequencies = sampling.frequencies.tolist()
+        return np.array(
+            self._selection.wanted(sampling.window, sampling.first_channel, frequencies)
+        )
+
+    def _shares(self, summaries: NDArray[np.void]) -> NDArray[np.float64]:
+        """[field of `_Share`, chunk]. Many chunks have few bands between them."""
+        bands = summaries["window"], summaries["first_channel"], summaries["footprint"]["channels"]
+        places = [np.unique(each, return_inverse=True)[1] for each in bands]
+        keys = np.ravel_multi_index(places, [len(summaries) + 1] * len(bands))
+        _, firsts, inverse = np.unique(keys, return_index=True, return_inverse=True)
+        shares = list(map(self._share, *(each[firsts].tolist() for each in bands)))
+        return np.array(shares, float).reshape(-1, len(_Share._fields))[inverse].T
+
+    def _find_share(self, number: int, first: int, count: int) -> _Share:
+        window = self._contents.window(number)
+        assert window is not None, "ingest checks every chunk against the contents"
+        whole = window.frequencies[first : first + count]
+        wanted = np.array(self._selection.wanted(number, first, whole))
+        if not wanted.any():
+            return _Share()
+        kept = whole[_ends(wanted)]
+        low, high = min(kept), max(kept)
+        breadth = (high - low) / (max(whole) - min(whole) or 1)
+        return _Share(len(kept), low / min(whole), high / max(whole), breadth, 1 - low / high)
+
+
+def _ends(wanted: NDArray[np.bool_]) -> slice:
+    """From the first that is wanted to the last."""
+    places = np.flatnonzero(wanted)
+    return slice(int(places[0]), int(places[-1]) + 1)
+
+
+def _narrowed(sampling: Sampling, kept: slice) -> Sampling:
+    first = sampling.first_channel + kept.start
+    return replace(sampling, frequencies=sampling.frequencies[kept], first_channel=first)

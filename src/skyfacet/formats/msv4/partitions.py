@@ -1,0 +1,141 @@
+"""What the small arrays and the attributes of an MSv4 say. Nothing here reads a visibility."""
+
+import math
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+import zarr
+from numpy.typing import NDArray
+
+from skyfacet.contents import Window
+from skyfacet.errors import BadInputError, SkyfacetError
+
+LARGEST_ZARR_CHUNK = 2**31
+"""Bytes. A Zarr chunk is decompressed whole, so this bounds the memory of a reader."""
+
+_GROUPS = {"DATA": "base", "CORRECTED_DATA": "corrected", "MODEL_DATA": "model"}
+_EPOCHS = {"unix": 40587 * 86400.0, "mjd": 0.0}  # seconds since MJD 0
+_NUMBERED = re.compile(r"(.*)_(\d{1,9})")
+
+
+@contextmanager
+def plain_errors(path: Path) -> Iterator[None]:
+    """Zarr and its codecs raise all sorts of errors for a file that is not as it should be."""
+    try:
+        yield
+    except SkyfacetError:
+        raise
+    except (KeyError, IndexError, OSError, RuntimeError, TypeError, ValueError) as error:
+        detail = " ".join(f"{type(error).__name__}: {error}".split()).rstrip(".")[:200]
+        raise BadInputError(
+            f"{path} is not a whole MSv4, or is damaged ({detail}): "
+            "check it with xradio, or copy it again from its source."
+        ) from error
+
+
+@dataclass(frozen=True)
+class Partition:
+    """One spectral window's visibilities, as [time, baseline, frequency, polarization]."""
+
+    path: Path
+    variables: dict[str, str]  # its data group: the name of the array or group in each role
+
+    @classmethod
+    def find_all(cls, path: Path, column: str) -> list[Self]:
+        root = _open(path)
+        groups = [(path, root), *((path / name, group) for name, group in sorted(root.groups()))]
+        found = [
+            cls(place, _data_group(place, group.attrs["data_groups"], column))
+            for place, group in groups
+            if group.attrs.get("type") == "visibility"
+        ]
+        if not found:
+            raise BadInputError(
+                f"{path} holds no MSv4 visibilities: give a processing set or a partition."
+            )
+        return found
+
+    def array(self, name: str) -> zarr.Array:
+        """By its role in the data group, or else by its path."""
+        return zarr.open_array(self.path / self.variables.get(name, name), mode="r")
+
+    def values(self, name: str) -> NDArray[Any]:
+        return np.asarray(self.array(name)[...])
+
+    def attributes(self, name: str) -> dict[str, Any]:
+        return dict(zarr.open(self.path / name, mode="r").attrs)
+
+    def times(self) -> NDArray[np.float64]:
+        attributes = self.attributes("time")
+        if attributes["format"] not in _EPOCHS or attributes["units"] not in ("s", ["s"]):
+            raise BadInputError(f"{self.path} does not count time in seconds from 1970 or MJD 0.")
+        return self.values("time") + _EPOCHS[attributes["format"]]
+
+    def window_name(self) -> str:
+        return self.attributes("frequency")["spectral_window_name"]
+
+    def window(self, number: int) -> Window:
+        frequencies = self.values("frequency").astype(float).tolist()
+        width = abs(float(self.attributes("frequency")["channel_width"]["data"]))
+        return Window(number, tuple(frequencies), (width,) * len(frequencies))
+
+    def phase_centre(self, field: str) -> tuple[tuple[float, float], str]:
+        """And its frame."""
+        group = self.variables["field_and_source"]
+        directions = f"{group}/FIELD_PHASE_CENTER_DIRECTION"
+        if self.attributes(group)["type"] != "field_and_source":
+            raise BadInputError(f"The phase centre of {self.path} moves: give one that is fixed.")
+        index = self.values(f"{group}/field_name").tolist().index(field)
+        right_ascension, declination = self.values(directions)[index].tolist()
+        return (right_ascension, declination), self.attributes(directions)["frame"]
+
+    def check_shapes(self) -> None:
+        axes = "time", "baseline_id", "frequency", "polarization"
+        shape = tuple(self.array(axis).shape[0] for axis in axes)
+        for role in ("correlated_data", "weight", "flag", "uvw"):
+            array, wanted = self.array(role), (*shape[:2], 3) if role == "uvw" else shape
+            if array.shape != wanted:
+                raise BadInputError(
+                    f"{self.variables[role]} in {self.path} has the shape {array.shape} "
+                    f"instead of {wanted}: repair it."
+                )
+            if chunk_bytes(array) > LARGEST_ZARR_CHUNK:
+                raise BadInputError(
+                    f"{self.variables[role]} in {self.path} has chunks too large to read: "
+                    "write it again in chunks of about 128 MB, cut along time."
+                )
+
+
+def chunk_bytes(array: zarr.Array) -> int:
+    return math.prod(array.chunks) * array.dtype.itemsize
+
+
+def numbered(names: Iterable[str]) -> dict[str, tuple[int, str]]:
+    """A number and a plain name for each distinct name.
+
+    Converting an MSv2 appends the ids of fields and windows to their names, and users go on
+    using those. Other names are numbered in the order that they come.
+    """
+    matches = {name: _NUMBERED.fullmatch(name) for name in names}
+    found = {name: (int(match[2]), match[1]) for name, match in matches.items() if match}
+    if len({number for number, _ in found.values()}) == len(matches):
+        return found
+    return {name: (number, name) for number, name in enumerate(matches)}
+
+
+def _open(path: Path) -> zarr.Group:
+    """Not by its consolidated metadata, which goes stale when partitions are added or removed."""
+    return zarr.open_group(path, mode="r", use_consolidated=False)
+
+
+def _data_group(path: Path, groups: Any, column: str) -> dict[str, str]:
+    if (name := _GROUPS.get(column, column)) not in groups:
+        raise BadInputError(
+            f"{path} has no data group {name}: choose one of {', '.join(groups)} with --column."
+        )
+    return dict(groups[name])

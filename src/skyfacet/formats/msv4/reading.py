@@ -1,0 +1,188 @@
+"""The rows of one field in one data group. A row is a baseline at a time, in a partition."""
+
+import math
+from collections.abc import Sequence
+from itertools import accumulate
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import xxhash
+import zarr
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.archive import ALL_CHANNELS, LABEL, Archive, Field, Rows, choose_field, split
+from skyfacet.formats.correlations import Samples, Setup, empty_samples
+from skyfacet.formats.msv4.partitions import Partition, chunk_bytes, numbered, plain_errors
+from skyfacet.sky import Stokes
+
+_SEGMENT_ROWS = 2**21
+_MOST_SAMPLES = 2**22  # read at once, even if a Zarr chunk must then be decompressed many times
+_DECODING_BYTES = 2**27  # of Zarr chunks that are decompressed at once, if they are smaller
+_PIECE_SAMPLES = 2**16
+
+
+class _Grid(NamedTuple):
+    """Where a partition's rows are among the whole set's."""
+
+    first_row: int
+    dumps: int
+    baselines: int
+
+
+class ProcessingSet(Archive):
+    """Setups are keyed by the partition's place in the order of their names."""
+
+    probe_runs = 2
+
+    def __init__(self, path: Path, column: str, wanted_field: int | str | None) -> None:
+        self.path, self.column = path, column
+        with plain_errors(path):
+            self._partitions = partitions = Partition.find_all(path, column)
+            self._stamp = self._file_stamp()
+            names = [each.values("field_name").tolist() for each in partitions]
+            fields = numbered(name for own in names for name in own)
+            number = fields.get(str(wanted_field), [wanted_field])[0]
+            number = choose_field(path, dict(fields.values()), number)
+            [self._field] = [name for name in fields if fields[name][0] == number]
+            self._field_name = fields[self._field][1]
+
+            shapes = [each.array("correlated_data").shape[:2] for each in partitions]
+            firsts = accumulate(map(math.prod, shapes), initial=0)
+            self._grids = [
+                _Grid(first, *shape) for shape, first in zip(shapes, firsts, strict=False)
+            ]
+            self.row_counts = {
+                key: own.count(self._field) * self._grids[key].baselines
+                for key, own in enumerate(names)
+                if self._field in own
+            }
+            self.setups = self._read_setups()
+            antennas = (each.values("antenna_xds/antenna_name").tolist() for each in partitions)
+            self._antennas = tuple(dict.fromkeys(name for own in antennas for name in own))
+
+    def field(self) -> Field:
+        with plain_errors(self.path):
+            partitions = [self._partitions[key] for key in self.setups]
+            centres = {each.phase_centre(self._field) for each in partitions}
+            telescope = partitions[0].attributes("antenna_xds").get("overall_telescope_name", "")
+        if len(centres) > 1:
+            raise BadInputError(
+                f"Field {self._field} has several phase centres in {self.path}: "
+                "ingest its partitions one by one."
+            )
+        return Field(self._field_name, *centres.pop(), telescope, self._antennas)
+
+    def segments(self, setup: int) -> list[range]:
+        first, dumps, baselines = self._grids[setup]
+        rows = range(first, first + dumps * baselines)
+        return split(rows, math.ceil(len(rows) / _SEGMENT_ROWS))
+
+    def rows(self, setup: int, span: range) -> Rows:
+        """A baseline that is missing from a dump is padded with NaN, and is no row."""
+        rows = np.arange(span.start, span.stop)
+        with plain_errors(self.path):
+            ours = self._partitions[setup].values("field_name") == self._field
+        rows = rows[ours[self._places(setup, rows)[0]]]
+        return rows[~np.isnan(self.uvw(setup, rows)).all(axis=1)] if len(rows) else rows
+
+    def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        cells, places = self._read(setup, "uvw", rows)
+        return np.asarray(cells[places], np.float64)
+
+    def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        with plain_errors(self.path):
+            return self._partitions[setup].times()[np.unique(self._places(setup, rows)[0])]
+
+    def read(
+        self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
+    ) -> tuple[NDArray[np.void], list[Samples]]:
+        all_hands = [self.setups[setup].hands(each) for each in stokes]
+        labels = self._labels(setup, rows)
+        excluded = np.equal(*labels["antennas"].T)
+        (data, places), (given, _), (flags, _) = (
+            self._read(setup, role, rows, channels)
+            for role in ("correlated_data", "weight", "flag")
+        )
+        out = [empty_samples(len(rows), data.shape[1]) for _ in stokes]
+        step = max(1, _PIECE_SAMPLES // data.shape[1])
+        for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
+            own = places[piece]
+            cells = data[own], given[own], flags[own].astype(bool, copy=False), excluded[piece]
+            for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
+                hands.reduce(*cells, (visibilities[piece], weights[piece]))
+        return labels, out
+
+    def least_read(self, setup: int) -> int:
+        with plain_errors(self.path):
+            dumps, baselines, *_ = self._partitions[setup].array("correlated_data").chunks
+        return min(dumps * baselines * self.setups[setup].cell_shape[0], _MOST_SAMPLES)
+
+    def check_unchanged(self) -> None:
+        if self._file_stamp() != self._stamp:
+            raise self.written_to()
+
+    def _read_setups(self) -> dict[int, Setup]:
+        numbers, setups = numbered(each.window_name() for each in self._partitions), {}
+        for key in self.row_counts:
+            partition = self._partitions[key]
+            partition.check_shapes()
+            window = partition.window(numbers[partition.window_name()][0])
+            setups[key] = Setup(window, tuple(partition.values("polarization").tolist()))
+        windows = {setup.window for setup in setups.values()}
+        if len({window.number for window in windows}) < len(windows):
+            raise BadInputError(
+                f"{self.path} gives one name to different spectral windows: "
+                "ingest its partitions one by one."
+            )
+        return setups
+
+    def _places(self, setup: int, rows: Rows) -> tuple[Rows, Rows]:
+        """Each row's dump and baseline."""
+        return np.divmod(rows - self._grids[setup].first_row, self._grids[setup].baselines)
+
+    def _labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
+        partition, (dumps, baselines) = self._partitions[setup], self._places(setup, rows)
+        labels = np.empty(len(rows), LABEL)
+        with plain_errors(self.path):
+            labels["time"] = partition.times()[dumps]
+            ends = (partition.values(f"baseline_antenna{end}_name")[baselines] for end in (1, 2))
+            for end, names in enumerate(ends):
+                labels["antennas"][:, end] = _numbers(names, self._antennas)
+        return labels
+
+    def _read(self, setup: int, role: str, rows: Rows, *rest: slice) -> tuple[NDArray[Any], Rows]:
+        """Cells that include these rows' own, as [cell, ...], and where each row's is."""
+        (dumps, at_dump), (baselines, at_baseline) = map(_cover, self._places(setup, rows))
+        with plain_errors(self.path):
+            array = self._partitions[setup].array(role)
+            at_once = max(1, _DECODING_BYTES // chunk_bytes(array))
+            with zarr.config.set({"async.concurrency": min(at_once, 8)}):
+                cells = np.asarray(array.oindex[(dumps, baselines, *rest)])
+        return cells.reshape(-1, *cells.shape[2:]), at_dump * cells.shape[1] + at_baseline
+
+    def _file_stamp(self) -> str:
+        """Changes with any write to the arrays that are read, and not with new data groups."""
+        digest = xxhash.xxh3_64()
+        for partition in self._partitions:
+            for role in ("correlated_data", "weight", "flag", "uvw"):
+                for file in sorted((partition.path / partition.variables[role]).rglob("*")):
+                    status = file.stat()
+                    digest.update(f"{status.st_size} {status.st_mtime_ns}".encode())
+        return digest.hexdigest()
+
+
+def _numbers(names: NDArray[np.str_], antennas: tuple[str, ...]) -> Rows:
+    distinct, places = np.unique(names, return_inverse=True)
+    numbers = {name: number for number, name in enumerate(antennas)}
+    return np.array([numbers[name] for name in distinct.tolist()])[places]
+
+
+def _cover(indices: Rows) -> tuple[slice | Rows, Rows]:
+    """What to read along an axis, and where each index then is. A slice is far quicker."""
+    distinct, places = np.unique(indices, return_inverse=True)
+    first, stop = int(distinct[0]), int(distinct[-1]) + 1
+    if stop - first <= 1.25 * len(distinct):
+        return slice(first, stop), indices - first
+    return distinct, places

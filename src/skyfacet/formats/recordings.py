@@ -1,0 +1,21 @@
+"""A file of visibilities, opened by whichever reader suits it. Each is slow to import."""
+
+from pathlib import Path
+
+from skyfacet.formats.sorting import Recording
+
+
+def open_recording(
+    path: str | Path, column: str = "DATA", field: int | str | None = None, stokes: str = "I"
+) -> Recording:
+    """A Measurement Set, or an MSv4 in Zarr: a processing set or one of its partitions.
+
+    `field` is a number or a name, and is needed if there are several. `stokes` is such as "IQUV".
+    """
+    if any(Path(path, name).is_file() for name in ("zarr.json", ".zgroup")):
+        from skyfacet.formats.msv4 import ProcessingSet
+
+        return Recording(ProcessingSet(Path(path).absolute(), column, field), stokes)
+    from skyfacet.formats.ms import MeasurementSet
+
+    return MeasurementSet(path, column, field, stokes)

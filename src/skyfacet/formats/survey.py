@@ -1,0 +1,98 @@
+"""What is learnt of a file before any of it is sent: what it holds, and that it can be imaged."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+import xxhash
+
+from skyfacet.contents import MOST_DUMPS, Contents, band
+from skyfacet.errors import BadInputError
+from skyfacet.formats.archive import Archive, Rows
+from skyfacet.sky import Pointing, Stokes
+
+PROBE_SAMPLES = 2**19
+"""How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
+
+_SEARCH_SAMPLES = 2**17
+
+
+class Survey:
+    """Is shown every row, a group at a time, and reads the samples of very few."""
+
+    def __init__(self, archive: Archive, stokes: Sequence[Stokes]) -> None:
+        self._archive, self._stokes = archive, stokes
+        channels = {key: setup.cell_shape[0] for key, setup in archive.setups.items()}
+        self.samples = sum(rows * channels[key] for key, rows in archive.row_counts.items())
+        self.digest = xxhash.xxh3_128()
+        self._unseen = list(stokes)
+        self._dumps, self._too_many_dumps = np.empty(0), False
+
+    def add(self, setup: int, rows: Rows, lost: Rows) -> None:
+        """The `lost` rows are those of `rows` that have no uvw."""
+        archive = self._archive
+        archive.check_cells(setup, rows)
+        if any(self._has_weight(setup, lost, each) for each in self._stokes):
+            raise BadInputError(
+                f"{archive.path} has unflagged rows whose UVW is not finite, at or after row "
+                f"{lost[0]}: flag them or recompute their coordinates."
+            )
+        self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
+        self._dumps = np.union1d(self._dumps, archive.times(setup, rows))
+        if len(self._dumps) > MOST_DUMPS:
+            self._dumps, self._too_many_dumps = self._dumps[[0, -1]], True
+        self._probe(setup, rows)
+
+    def conclude(self) -> tuple[Pointing, Contents]:
+        """The pointing is that of the first Stokes parameter."""
+        archive, field = self._archive, self._archive.field()
+        if self._unseen:
+            raise BadInputError(
+                f"Every sample of Stokes {self._unseen[0]} in {archive.column} of {archive.path} "
+                "is flagged, not finite, without weight or an autocorrelation: "
+                "check its flags and weights."
+            )
+        if field.frame.upper() not in ("J2000", "FK5", "ICRS"):
+            raise BadInputError(
+                f"The phase centre of {archive.path} is in the {field.frame} frame: "
+                "convert it to J2000."
+            )
+        windows = {setup.window.number: setup.window for setup in archive.setups.values()}
+        dumps = tuple(self._dumps.tolist())
+        contents = Contents(
+            windows=tuple(windows[number] for number in sorted(windows)),
+            times=(dumps[0], dumps[-1]),
+            dumps=() if self._too_many_dumps else dumps,
+            antennas=field.antennas,
+            field=field.name,
+        )
+        spectrum = band(channel for window in contents.windows for channel in window.channels)
+        pointing = Pointing(*field.direction, *spectrum, dumps[0], field.telescope, self._stokes[0])
+        return pointing, contents
+
+    def _has_weight(self, setup: int, rows: Rows, stokes: Stokes) -> bool:
+        """Whether any of these rows has a usable sample; it stops at the first that it finds."""
+        archive = self._archive
+        samples = max(_SEARCH_SAMPLES, archive.least_read(setup))
+        step = math.ceil(samples / archive.setups[setup].cell_shape[0])
+        for near in archive.usable(setup, rows):
+            for first in range(0, len(near), step):
+                _, [(_, weights)] = archive.read(setup, near[first : first + step], [stokes])
+                if weights.any():
+                    return True
+        return False
+
+    def _probe(self, setup: int, rows: Rows) -> None:
+        """Fingerprint all of a small file's samples, or spread runs of a large one's.
+
+        The last row is always read, so that a truncated file is noticed before any chunk is sent.
+        """
+        share = len(rows) * self._archive.setups[setup].cell_shape[0] / self.samples
+        runs = max(2, round(self._archive.probe_runs * share))
+        length = math.ceil(min(1, PROBE_SAMPLES / self.samples) * len(rows) / runs)
+        starts = np.linspace(0, len(rows) - length, runs).astype(int)
+        probed = np.zeros(len(rows), bool)
+        probed[starts[:, None] + np.arange(length)] = True
+        labels, samples = self._archive.read(setup, rows[probed], self._stokes)
+        for array in (labels, *(array for each in samples for array in each)):
+            self.digest.update(array.data)

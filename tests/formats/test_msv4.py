@@ -1,0 +1,142 @@
+"""MSv4 as xradio writes it. Every set here has passed xradio's own check of the schema."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+
+from skyfacet import imaging, reference
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats import sorting
+from skyfacet.formats.msv4 import partitions, reading
+from skyfacet.formats.recordings import open_recording
+from skyfacet.sky import ImageGeometry
+from tests.support.measurement_sets import all_chunks, edit
+from tests.support.polarised import CIRCULAR, SIZE, build_polarised
+from tests.support.service import running_service
+
+XRADIO = Path(sys.prefix, "xradio/bin/python")
+CONVERT = Path(__file__).parents[1] / "support/convert_with_xradio.py"
+
+
+def make_sets(folder):
+    """`plain`; and `mosaic`, with two fields and columns, missing rows and autocorrelations."""
+    plain = build_polarised(folder / "plain.ms")
+    build_polarised(folder / "whole.ms", CIRCULAR, seed=2)
+    with edit(folder / "whole.ms", "FIELD") as fields:
+        fields.copyrows(fields, nrow=1)
+        fields.putcell("NAME", 1, "second")
+        fields.putcell("PHASE_DIR", 1, np.array([[1.0, -0.5]]))
+    with edit(folder / "whole.ms") as main:
+        times, second = main.getcol("TIME"), main.getcol("ANTENNA2")
+        main.putcol("FIELD_ID", np.unique(times, return_inverse=True)[1] % 3 % 2)
+        main.putcol("ANTENNA1", np.where(second == 1, 1, main.getcol("ANTENNA1")))
+        main.addcols(
+            {"CORRECTED_DATA": main.getcoldesc("DATA") | {"dataManagerGroup": "Corrected"}}
+        )
+        main.putcol("CORRECTED_DATA", 1j * main.getcol("DATA"))
+        kept = main.selectrows(np.flatnonzero(np.arange(len(times)) % 11))
+        kept.copy(str(folder / "mosaic.ms"), deep=True).close()
+    jobs = [
+        {"in_file": "plain.ms", "out_file": "plain.ps.zarr"},
+        {
+            "in_file": "mosaic.ms",
+            "out_file": "mosaic.ps.zarr",
+            "main_chunksize": {"time": 4, "baseline_id": 30, "frequency": 5},
+        },
+    ]
+    assert XRADIO.exists(), "xradio has an environment of its own: `make test` sets it up"
+    subprocess.run([XRADIO, CONVERT, json.dumps(jobs)], cwd=folder, check=True)
+    return plain
+
+
+def samples_of(recording, stokes):
+    """{(window, channel, time, antennas): (uvw, frequency, visibility, weight)}"""
+    found = {}
+    for chunk in all_chunks(recording, stokes):
+        sampling, weights = chunk.sampling, np.broadcast_to(chunk.weights, chunk.sampling.shape)
+        sampling.check_within(recording.contents)
+        for i, j in np.ndindex(sampling.shape):
+            key = sampling.window, sampling.first_channel + j, sampling.times[i]
+            value = *sampling.uvw[i], sampling.frequencies[j], chunk.visibilities[i, j]
+            found[*key, *sampling.antennas[i]] = *value, weights[i, j]
+    assert len(found) == recording.visibilities
+    return found
+
+
+def check_the_same_samples(path, *choices):
+    old, new = (open_recording(path.with_suffix(kind), *choices) for kind in (".ms", ".ps.zarr"))
+    assert (new.pointing, new.contents) == (old.pointing, old.contents)
+    for stokes in old.stokes:
+        assert samples_of(new, stokes) == samples_of(old, stokes)
+
+
+def check_one_partition(folder):
+    whole = samples_of(open_recording(folder / "plain.ps.zarr"), "I")
+    part = samples_of(open_recording(folder / "plain.ps.zarr/plain_1"), "I")
+    assert part == {key: value for key, value in whole.items() if key[0] == 1}
+
+
+def check_a_resumed_ingest_gives_the_image(folder, plain):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    with running_service(folder) as service:
+        client, path = service.client, folder / "plain.ps.zarr"
+        with pytest.raises(KeyboardInterrupt):
+            client.ingest(path, "obs", progress=interrupt)
+        sent = len(client.received("obs"))
+        count = client.ingest(path, "obs", processes=2).accepted.chunks
+        chunks = [client.chunk("obs", index) for index in range(count)]
+    assert 0 < sent < count
+    geometry, total = ImageGeometry(SIZE, plain.pixel), sum(chunk.weight_sum for chunk in chunks)
+    image = sum(
+        imaging.invert(c.sampling.uvw, c.sampling.frequencies, c.visibilities, c.weights, geometry)
+        * (c.weight_sum / total)
+        for c in chunks
+        if c.weight_sum
+    )
+    assert reference.error(image, plain.image()) < 1e-6
+
+
+def check_refusals(folder, monkeypatch):
+    def refused(message, path, *arguments):
+        with pytest.raises(BadInputError, match=message):
+            all_chunks(open_recording(folder / path, *arguments))
+
+    refused(r"several fields: choose one of 0 \(simulated\), 1 \(second\)", "mosaic.ps.zarr")
+    refused("no data group model: choose one of base ", "plain.ps.zarr", "MODEL_DATA")
+    refused("no MSv4 visibilities", "plain.ps.zarr/plain_0/antenna_xds")
+    copy = shutil.copytree(folder / "plain.ps.zarr", folder / "copy.zarr")
+    recording = open_recording(copy)
+    assert recording.fingerprint == open_recording(folder / "plain.ps.zarr").fingerprint
+    zarr.open_array(copy / "plain_0/VISIBILITY")[2, 3] = 1
+    with pytest.raises(ConflictError, match="was written to"):
+        all_chunks(recording)
+    (copy / "plain_0/WEIGHT/c/0/0/0/0").write_bytes(b"cut short")
+    refused("is damaged", copy)
+    monkeypatch.setattr(partitions, "LARGEST_ZARR_CHUNK", 1000)
+    refused("chunks too large", "plain.ps.zarr")
+
+
+def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
+    """One test, because starting xradio takes longer than all the rest."""
+    plain = make_sets(tmp_path)
+    check_the_same_samples(tmp_path / "plain", "DATA", None, "IQUV")
+    check_the_same_samples(tmp_path / "mosaic", "CORRECTED_DATA", "second", "QV")
+    check_one_partition(tmp_path)
+    check_a_resumed_ingest_gives_the_image(tmp_path, plain)
+    with monkeypatch.context() as small:
+        small.setattr(sorting, "BLOCK_SAMPLES", 700)
+        small.setattr(sorting, "PART_SAMPLES", 1)
+        small.setattr(sorting, "_FEWEST_ROWS", 1)
+        small.setattr(reading, "_MOST_SAMPLES", 250)
+        small.setattr(reading, "_PIECE_SAMPLES", 50)
+        small.setattr(reading, "_SEGMENT_ROWS", 170)
+        check_the_same_samples(tmp_path / "mosaic", "DATA", 0)
+    check_refusals(tmp_path, monkeypatch)
