@@ -31,21 +31,22 @@ class Cut:
     def __init__(self, selection: Selection, contents: Contents) -> None:
         self._selection, self._contents = selection, contents
         self._first, self._last = selection.times_of(contents)
+        self._numbers = np.sort([window.number for window in contents.windows])
         self._share = cache(self._find_share)
 
     def touches(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
         """Which of these chunks have to be read."""
-        earliest, latest = summaries["times"].T
-        in_time = np.maximum(earliest, self._first) <= np.minimum(latest, self._last)
-        return in_time & (self._shares(summaries)[0] > 0)
+        shares, bands = self._shares(summaries)
+        return self._in_time(summaries) & (shares[0] > 0)[bands]
 
     def footprints(self, summaries: NDArray[np.void]) -> NDArray[np.void]:
-        """Of what `chunk` leaves of each."""
-        out = summaries["footprint"].copy()
-        shares = self._shares(summaries)
-        narrower = shares[0] < out["channels"]
+        """Of what `chunk` leaves of each that is touched."""
+        shares, bands = self._shares(summaries)
+        touched = self._in_time(summaries) & (shares[0] > 0)[bands]
+        out, bands = summaries["footprint"].compress(touched), bands[touched]
+        narrower = shares[0][bands] < out["channels"]
         own = out[narrower]
-        own["channels"], lowest, highest, breadth, own["span"] = shares[:, narrower]
+        own["channels"], lowest, highest, breadth, own["span"] = shares[:, bands[narrower]]
         own["track"] *= breadth
         for side, outwards in (("low", -np.inf), ("high", np.inf)):
             far = np.signbit(own[side]) == np.signbit(outwards)  # set by the highest frequency
@@ -79,14 +80,20 @@ class Cut:
             self._selection.wanted(sampling.window, sampling.first_channel, frequencies)
         )
 
-    def _shares(self, summaries: NDArray[np.void]) -> NDArray[np.float64]:
-        """[field of `_Share`, chunk]. Many chunks have few bands between them."""
-        bands = summaries["window"], summaries["first_channel"], summaries["footprint"]["channels"]
-        places = [np.unique(each, return_inverse=True)[1] for each in bands]
-        keys = np.ravel_multi_index(places, [len(summaries) + 1] * len(bands))
-        _, firsts, inverse = np.unique(keys, return_index=True, return_inverse=True)
-        shares = list(map(self._share, *(each[firsts].tolist() for each in bands)))
-        return np.array(shares, float).reshape(-1, len(_Share._fields))[inverse].T
+    def _in_time(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
+        earliest, latest = summaries["times"].T
+        return np.maximum(earliest, self._first) <= np.minimum(latest, self._last)
+
+    def _shares(self, summaries: NDArray[np.void]) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
+        """[field of `_Share`, band] for the few distinct bands, and which each chunk has."""
+        windows = self._numbers.searchsorted(summaries["window"])
+        columns = windows, summaries["first_channel"], summaries["footprint"]["channels"]
+        shape = [int(each.max()) + 1 for each in columns]
+        keys = np.ravel_multi_index(columns, shape)
+        distinct = np.unique(keys)
+        windows, firsts, counts = np.unravel_index(distinct, shape)
+        bands = self._numbers[windows].tolist(), firsts.tolist(), counts.tolist()
+        return np.array(list(map(self._share, *bands)), float).T, distinct.searchsorted(keys)
 
     def _find_share(self, number: int, first: int, count: int) -> _Share:
         window = self._contents.window(number)

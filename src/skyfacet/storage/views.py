@@ -6,7 +6,7 @@ the passes and the proof of exactly-once treat it as they do any other. It exist
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cached_property
 from itertools import accumulate
@@ -57,7 +57,7 @@ class View(ChunkSource):
                 cut = Cut(selection, source.contents)
                 for summaries in source.summaries():
                     picks.append(cut.touches(summaries))
-                    accepted += tally_of(summaries[picks[-1]])
+                    accepted += tally_of(summaries.compress(picks[-1]))
             else:
                 picks.append(np.ones(member.accepted.chunks, bool))
                 accepted += member.accepted
@@ -85,8 +85,10 @@ class View(ChunkSource):
 
     def footprints(self) -> NDArray[np.void]:
         out, start = np.empty(self.observation.accepted.chunks, FOOTPRINT), 0
-        for page in self._pages_of_footprints():
-            out[start : (start := start + len(page))] = page
+        for source, cut in zip(self._sources, self._cuts, strict=True):
+            for summaries in source.summaries():
+                page = cut.footprints(summaries) if cut else summaries["footprint"]
+                out[start : (start := start + len(page))] = page
         return out
 
     def chunk(self, index: int) -> Chunk:
@@ -100,14 +102,6 @@ class View(ChunkSource):
     def sampling(self, index: int) -> Sampling:
         source, cut, own = self._locate(index)
         return cut.sampling(source.sampling(own)) if cut else source.sampling(own)
-
-    def _pages_of_footprints(self) -> Iterator[NDArray[np.void]]:
-        for source, cut in zip(self._sources, self._cuts, strict=True):
-            for summaries in source.summaries():
-                if cut is None:
-                    yield summaries["footprint"]
-                elif (touched := cut.touches(summaries)).any():
-                    yield cut.footprints(summaries[touched])
 
     def _locate(self, index: int) -> tuple[WholeSource, Cut | None, int]:
         place = self._picks[index]
