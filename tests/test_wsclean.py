@@ -1,5 +1,6 @@
 """The whole product beside WSClean, from a Measurement Set to FITS and back to MODEL_DATA."""
 
+import json
 import math
 import os
 import shutil
@@ -11,7 +12,7 @@ from astropy.io import fits
 from astropy.wcs import WCS
 from casacore.tables import table
 
-from skyfacet import reference
+from skyfacet import __version__, reference
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
@@ -25,7 +26,7 @@ WSCLEAN_ERROR = 1e-6
 
 def wsclean(folder, pixel, arguments):
     command = (
-        "wsclean -j 2 -use-wgridder -wgridder-accuracy 1e-6 -no-small-inversion -weight natural "
+        "wsclean -j 2 -use-wgridder -wgridder-accuracy 1e-6 -no-small-inversion "
         f"-size {SIZE} {SIZE} -scale {math.degrees(pixel)!r}deg -name theirs {arguments}"
     )
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
@@ -64,7 +65,7 @@ def test_images_and_predictions_agree_with_wsclean(tmp_path):
     write_simulation(simulation, tmp_path / "ours.ms")
     source = shutil.copytree(tmp_path / "ours.ms", tmp_path / "theirs.ms")
 
-    wsclean(tmp_path, pixel, "theirs.ms")
+    wsclean(tmp_path, pixel, "-weight natural theirs.ms")
     wsclean(tmp_path, pixel, "-predict theirs.ms")
     with local_cluster(tmp_path / "home", nodes=1):
         shell = Shell(tmp_path / "home", tmp_path)
@@ -85,3 +86,58 @@ def test_images_and_predictions_agree_with_wsclean(tmp_path):
     ours, theirs = (column(tmp_path / name, "MODEL_DATA") for name in ("ours.ms", "theirs.ms"))
     assert reference.error(theirs[..., 0], exact) < WSCLEAN_ERROR
     assert reference.error(ours, theirs) < WSCLEAN_ERROR
+
+
+@pytest.fixture(scope="module")
+def observed(tmp_path_factory):
+    """A shell whose cluster has ingested `sky.ms`, and the pixel to image that with."""
+    folder = tmp_path_factory.mktemp("weights")
+    simulation = Simulation("cored", 2, antennas=32, dumps=12, channels=16, size=SIZE)
+    write_simulation(simulation, folder / "sky.ms")
+    with local_cluster(folder / "home", nodes=1):
+        shell = Shell(folder / "home", folder)
+        shell.run("ingest sky.ms --name sky")
+        yield shell, folder, simulation.image.pixel * 0.6
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [
+        ("--weight uniform", "-weight uniform"),
+        ("--weight briggs:0.3", "-weight briggs 0.3"),
+        (
+            "--taper {beam}deg --min-uv {least}lambda",
+            "-weight natural -taper-gaussian {beam}deg -minuv-l {least}",
+        ),
+        (
+            "--weight briggs:-0.5 --min-uv 40m --max-uv {most} --taper {beam}deg",
+            "-weight briggs -0.5 -minuvw-m 40 -maxuv-l {most} -taper-gaussian {beam}deg",
+        ),
+    ],
+)
+def test_weighted_images_and_beams_agree_with_wsclean(observed, ours, theirs):
+    """Without WSClean's rank filter, which clips outlying weights: see docs/imaging.md."""
+    shell, folder, pixel = observed
+    sizes = {"beam": math.degrees(5 * pixel), "least": 0.031 / pixel, "most": 0.203 / pixel}
+    wsclean(folder, pixel, f"-make-psf -weighting-rank-filter 0 {theirs.format(**sizes)} sky.ms")
+    shell.run(
+        f"invert sky --size {SIZE} --scale {pixel!r}rad {ours.format(**sizes)} "
+        "-o ours-dirty.fits --psf ours-psf.fits"
+    )
+    for product in ("dirty", "psf"):
+        here, there = (folder / f"{whose}-{product}.fits" for whose in ("ours", "theirs"))
+        print(
+            product,
+            reference.error(fits.getdata(here), fits.getdata(there)),
+            [(fits.getval(here, k), fits.getval(there, k)) for k in ("BMAJ", "BMIN", "BPA")],
+        )
+        assert reference.error(fits.getdata(here), fits.getdata(there)) < 2 * WSCLEAN_ERROR
+        for key in ("BMAJ", "BMIN"):
+            assert fits.getval(here, key) == pytest.approx(fits.getval(there, key), rel=1e-3)
+        turn = fits.getval(here, "BPA") - fits.getval(there, "BPA")
+        assert abs(math.remainder(turn, 180)) < 0.1
+    history = "".join(fits.getheader(folder / "ours-psf.fits")["HISTORY"])
+    run = json.loads(shell.run("runs --json"))[-1]
+    assert f'run = "{run["id"]}"' in history
+    assert f'version = "{__version__}"' in history
+    assert f'scheme = "{run["provenance"]["settings"]["weighting"]["scheme"]}"' in history

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from fractions import Fraction
+from functools import cached_property
 from itertools import pairwise
 from operator import mul
 from typing import Self
@@ -92,7 +93,7 @@ class Chunk:
         """What ingest accepted of it, and so what it counts as in the proof of exactly-once."""
         return self.whole or Tally(1, self.visibilities.size, Fraction(self.weight_sum))
 
-    @property
+    @cached_property
     def weight_sum(self) -> float:
         repeats = self.sampling.shape[1] // self.weights.shape[1]
         return float(self.weights.sum(dtype=np.float64)) * repeats

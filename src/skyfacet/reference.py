@@ -13,7 +13,7 @@ visibilities are [row, channel], weights broadcast against them, and images are 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -111,6 +111,67 @@ def predict_blocks(
         for uvw, frequencies in group:
             own, values = np.split(values, [len(uvw) * len(frequencies)])
             yield own.reshape(len(uvw), len(frequencies))
+
+
+def weighted(
+    blocks: Sequence[Block],
+    size: int,
+    pixel: float,
+    scheme: str = "natural",
+    robust: float = 0.0,
+    taper: float | None = None,
+    min_uv: float | None = None,
+    max_uv: float | None = None,
+    min_uvw_metres: float | None = None,
+    max_uvw_metres: float | None = None,
+) -> Iterator[Block]:
+    """The blocks with WSClean's imaging weights, from one whole grid in float64.
+
+    The grid has 1.2 times the image's cells, rounded up to a multiple of 4, and covers v >= 0.
+    `taper` is the full width at half maximum of its beam, in radians.
+    """
+    across = -(-size * 6 // 20) * 4
+    cell = 1 / (across * pixel)
+
+    def placed(block: Block) -> tuple[tuple[Array, Array], Array]:
+        uvw, frequencies, visibilities, weights = block
+        u, v, _ = _in_wavelengths(uvw, frequencies).T.reshape(3, *visibilities.shape)
+        y, x = np.floor(np.abs(v) / cell), np.floor(np.where(v < 0, -u, u) / cell + across // 2)
+        metres = np.sqrt((uvw**2).sum(axis=1))[:, None]
+        used = (y < across // 2) & (x >= 0) & (x < across)
+        used &= (metres >= (min_uvw_metres or 0)) & (metres <= (max_uvw_metres or np.inf))
+        return ((y * used).astype(int), (x * used).astype(int)), np.where(used, weights, 0.0)
+
+    density = np.zeros((across // 2, across))
+    for block in blocks:
+        np.add.at(density, *placed(block))
+    factors = np.ones_like(density)
+    if scheme == "uniform":
+        factors = np.divide(1, density, out=np.zeros_like(density), where=density > 0)
+    elif scheme == "briggs":
+        factors /= 1 + density * 25 / 100**robust * density.sum() / (density**2).sum()
+    radii = cell * np.hypot(*np.ogrid[: across // 2, -across // 2 : across // 2])
+    factors[(radii < (min_uv or 0)) | (radii > (max_uv or np.inf))] = 0
+    if taper:
+        sigma = taper / np.sqrt(8 * np.log(2))  # on the sky
+        factors *= np.exp(-2 * (np.pi * sigma * radii) ** 2)
+    for block in blocks:
+        cells, weights = placed(block)
+        yield *block[:3], weights * factors[cells]
+
+
+def of_a_point(blocks: Iterable[Block]) -> Iterator[Block]:
+    """The blocks whose image is the PSF: those of 1 Jy at the phase centre."""
+    return ((uvw, band, np.ones_like(values), weights) for uvw, band, values, weights in blocks)
+
+
+def minus_model(
+    blocks: Sequence[Block], model: Array, pixel: float, threads: int = 1
+) -> Iterator[Block]:
+    """The blocks whose image is the residual."""
+    predictions = predict_blocks((block[:2] for block in blocks), model, pixel, threads)
+    for (uvw, band, values, weights), predicted in zip(blocks, predictions, strict=True):
+        yield uvw, band, values - predicted, weights
 
 
 def direct_invert(

@@ -7,7 +7,8 @@ from pydantic import BaseModel, ConfigDict, Field
 
 from skyfacet import errors
 from skyfacet.contents import Contents
-from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.sky import Beam, ImageGeometry, Pointing
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
 MOST_CHUNKS_AT_ONCE = 16  # in one request, and so in one commit
@@ -155,6 +156,7 @@ class ImageInfo(Answer):
     tile: int
     dtype: PixelType
     tiles: list[str | None] = Field(description="Row by row, each tile's checksum; null for zeros.")
+    beam: Beam | None = Field(default=None, description="Fitted to the run's PSF, if it has one.")
 
 
 class RunOptions(Question):
@@ -168,6 +170,11 @@ class PlanRequest(Question):
     observation: str
     image: ImageGeometry
     options: RunOptions = Field(default_factory=RunOptions)
+    weighting: Weighting = NATURAL
+    psf: bool = Field(default=False, description="Make the product `psf` too, and fit its beam.")
+    subtract: Identifier | None = Field(
+        default=None, description="Image the data minus this model, or this complete invert run."
+    )
 
 
 class NewInvert(PlanRequest):
@@ -194,6 +201,22 @@ class LiveInfo(Answer):
     placement: dict[str, list[int]]
 
 
+class StepInfo(Answer):
+    """One pass of a run. They are done in order."""
+
+    name: str
+    kind: str = Field(examples=["density", "psf", "image", "predict"])
+    share: float = Field(description="Of the run's progress.")
+    progress: float = Field(description="0 to 1, durable work only. It is 1 only once done.")
+    statistics: dict[str, float]
+
+
+class ProvenanceInfo(Answer):
+    version: str = Field(default="", description="Of the software that accepted the run.")
+    settings: dict[str, Any] = Field(default={}, description="The request that was submitted.")
+    inputs: dict[str, str] = Field(default={}, description="Names, each with its fingerprint.")
+
+
 class RunStatus(Answer):
     id: str
     owner: str
@@ -216,6 +239,9 @@ class RunStatus(Answer):
     off_grid: int | None = Field(description="Visibilities left out; known once complete.")
     seconds: float | None = Field(default=None, description="From submit to complete.")
     visibilities_per_second: float | None = None
+    steps: list[StepInfo] = []
+    products: list[str] = Field(default=[], description="The images that can be read by now.")
+    provenance: ProvenanceInfo = ProvenanceInfo()
 
     @property
     def ended(self) -> bool:

@@ -10,6 +10,7 @@ from skyfacet.errors import BadInputError
 SPEED_OF_LIGHT = 299_792_458.0
 SMALLEST_IMAGE = 32
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
+_SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
 Stokes = Literal["I", "Q", "U", "V"]
 STOKES: tuple[Stokes, ...] = ("I", "Q", "U", "V")
@@ -41,6 +42,15 @@ class ImageGeometry:
             raise BadInputError(
                 f"The corners of this field lie beyond the horizon: with {self.size} pixels, "
                 f"use a scale well below {limit:.4g}asec."
+            )
+
+    def require_pixels_of(self, model: "ImageGeometry") -> None:
+        """A model that is subtracted shares the image's facets."""
+        if model.size != self.size or abs(model.pixel / self.pixel - 1) > _SAME_SCALE:
+            scale = math.degrees(model.pixel) * 3600
+            raise BadInputError(
+                "The model to subtract has other pixels than the image: "
+                f"ask for --size {model.size} --scale {scale:.15g}asec, or regrid the model."
             )
 
     @property
@@ -79,6 +89,15 @@ def stokes_in(text: str) -> tuple[Stokes, ...]:
 def stokes_name(name: str, stokes: Stokes) -> str:
     """What the observation is called that holds this parameter of the data ingested as `name`."""
     return name if stokes == "I" else f"{name}.{stokes}"
+
+
+@dataclass(frozen=True)
+class Beam:
+    """An elliptical Gaussian, by its full widths at half maximum. All in radians."""
+
+    major: float
+    minor: float
+    angle: float  # of the major axis, from north through east
 
 
 def separation(one: Sequence[float], other: Sequence[float]) -> float:

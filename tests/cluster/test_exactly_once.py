@@ -34,7 +34,7 @@ from skyfacet.storage.commits import NEARLY_COMPLETE, DeposedError, FencedRun, R
 from skyfacet.storage.records import Manifest, StoredImage
 from skyfacet.storage.runs import Runs
 from skyfacet.transform import FacetAccumulator, InvertUnit, cut_contributions
-from tests.support.plans import GIB, TINY, new_epoch, observe, plan_of, simulation_of
+from tests.support.plans import GIB, TINY, new_epoch, observe, one_pass, plan_of, simulation_of
 
 FACETS, UNITS = 4, 20
 RECIPE = replace(TINY, options=TINY.options | {"channels": 96})
@@ -242,7 +242,8 @@ class ExactlyOnce(RuleBasedStateMachine):
         self.store = open_store(str(self.folder / "store"))
         self.runs = Runs(self.catalog, self.store)
         observation = observe(self.catalog, self.store, RECIPE)
-        self.seen = self.runs.submit("run", "tester", "invert", observation, PLAN, 0.1)
+        drafts = one_pass(observation, PLAN)
+        self.seen = self.runs.submit("run", "tester", "invert", observation, drafts, 0.1)
         self.epochs = [Epoch(self.runs)]
         self.damaged: set[str] = set()
         self.destroyed = False  # every copy of some checkpoint

@@ -19,7 +19,7 @@ from skyfacet.storage.observations import Observations
 from skyfacet.storage.records import Observation, Recipe, Run, StoredImage
 from skyfacet.storage.runs import Runs
 from tests.support.clusters import LocalCluster, local_cluster, signal_all, tree, wait_for
-from tests.support.plans import TINY, observe, plan_of, simulation_of
+from tests.support.plans import TINY, observe, one_pass, plan_of, simulation_of
 
 LONG = Recipe("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
 WHOLE = slice(None)
@@ -51,7 +51,8 @@ class Service:
             model = StoredImage(geometry, observation.pointing, len(pixels), "float32", (tile,))
         plan = plan or plan_of(recipe)
         id = id or f"r{next(_ids)}"
-        return self.runs.submit(id, "tester", kind, observation, plan, 0.2, model).id
+        drafts = one_pass(observation, plan, model)
+        return self.runs.submit(id, "tester", kind, observation, drafts, 0.2).id
 
     def under_way(self, id: str) -> Run:
         """Wait until some work is durable, in every facet if there are checkpoints."""
@@ -149,7 +150,7 @@ def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None
     assert service.runs.live(long) is None
     wait_for(lambda: long not in service.runs.unswept(), "the sweep")
     tiles = service.runs.manifest(run).image.tiles
-    kept = {ref.key for ref in (run.plan, run.manifest, *tiles)}
+    kept = {ref.key for ref in (run.step.plan, run.step.manifest, *tiles)}
     assert set(service.store.keys(f"runs/{long}/")) == kept
 
 
@@ -199,7 +200,7 @@ def test_a_damaged_chunk_fails_its_run_by_name(service: Service) -> None:
     doomed = service.submit("invert", TINY, observation=observation)
     service.checked(service.submit("invert", TINY), TINY)
     run = service.ended(doomed)
-    assert (run.state, run.manifest) == ("failed", None)
+    assert (run.state, run.step.manifest) == ("failed", None)
     assert key in run.error
 
 

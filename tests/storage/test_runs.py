@@ -12,7 +12,7 @@ from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError
 from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, StoredImage
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.store import Ref, write
-from tests.support.plans import new_epoch, observe, plan_of
+from tests.support.plans import new_epoch, observe, one_pass, plan_of
 
 PLAN = plan_of(units=2)
 LIVE = Live(0.5, 1.0, 1, "the gridders", 0.0)
@@ -27,7 +27,7 @@ def submit(runs: Runs, id: str = "run", kind: str = "predict", owner: str = "tes
     observation = observe(runs.catalog, runs.store)
     model = StoredImage(PLAN.layout.image, observation.pointing, 64, "float32", (None,))
     model = model if kind == "predict" else None
-    return runs.submit(id, owner, kind, observation, PLAN, 60.0, model)
+    return runs.submit(id, owner, kind, observation, one_pass(observation, PLAN, model), 60.0)
 
 
 def started(runs: Runs, kind: str = "predict") -> FencedRun:

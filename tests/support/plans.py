@@ -8,7 +8,8 @@ from skyfacet.planning import Options, Plan, Resources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.observations import Observations
-from skyfacet.storage.records import Observation, Recipe
+from skyfacet.storage.records import Observation, Recipe, StoredImage
+from skyfacet.storage.steps import Draft
 from skyfacet.storage.store import Store
 
 GIB = 2**30
@@ -31,6 +32,12 @@ def plan_of(recipe: Recipe = TINY, units: int | None = None, facets: int = 4) ->
 
 def observe(catalog: Catalog, store: Store, recipe: Recipe = TINY) -> Observation:
     return Observations(catalog, store).add_streamed(f"seed-{recipe.seed}", "tester", recipe)
+
+
+def one_pass(observation: Observation, plan: Plan, model: StoredImage | None = None) -> list[Draft]:
+    """The only step of a plain invert, or with a model that of a predict."""
+    kind = "predict" if model else "image"
+    return [Draft(kind, kind, observation, plan, model)]
 
 
 def new_epoch(catalog: Catalog) -> int:

@@ -3,16 +3,19 @@
 import json as jsonlib
 from importlib import import_module
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import display, outputs, parsing
+from skyfacet.cli import display, outputs, parsing, weights
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import RunOptions
 from skyfacet.errors import BadInputError
 from skyfacet.sky import ImageGeometry
+
+if TYPE_CHECKING:
+    from skyfacet.client.models import Model
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 Size = Annotated[int, typer.Option(help="Pixels along each side of the image.")]
@@ -52,8 +55,18 @@ def invert(
     name: Name,
     size: Size,
     scale: Scale,
-    weight: Annotated[str, typer.Option(help="Only natural, so far.")] = "natural",
+    weight: weights.Weight = "natural",
+    taper: weights.Taper = None,
+    min_uv: weights.MinUv = None,
+    max_uv: weights.MaxUv = None,
+    subtract: Annotated[
+        str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
+    ] = None,
     output: outputs.ImageOutput = None,
+    psf: outputs.PsfOutput = None,
+    with_psf: Annotated[
+        bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
+    ] = False,
     detach: Detach = False,
     checkpoint_seconds: CheckpointSeconds = None,
     accuracy: Accuracy = None,
@@ -62,25 +75,38 @@ def invert(
 ) -> None:
     """Make the dirty image of an observation."""
     image = ImageGeometry(size, parsing.angle(scale))
-    parsing.require_natural(weight)
+    weighting = weights.weighting(weight, taper, min_uv, max_uv)
     options = _options(
         accuracy=accuracy, facets=facets, subgrids=subgrids, checkpoint_seconds=checkpoint_seconds
     )
-    if output:
-        _require_waiting(detach, "-o")
-        outputs.check_image_output(output)
+    files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
+    for product, path in files.items():
+        _require_waiting(detach, "--psf" if product == "psf" else "-o")
+        outputs.check_image_output(path)
+    if output and psf and output.resolve() == psf.resolve():
+        raise BadInputError("The image and the PSF would overwrite each other: name two files.")
+    sky = None if subtract is None else _model(subtract)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         ensure_workers()
-        run = client.invert(name, image, options).id
+        with display.progress_bar("Sending the model") as update:
+            run = client.invert(
+                name,
+                image,
+                options,
+                weighting=weighting,
+                psf=with_psf or bool(psf),
+                subtract=sky,
+                progress=update,
+            ).id
         if detach:
             _leave(run)
             return
-        if output:
+        if files:
             import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
         follow(client, run, ensure_workers)
-        if output:
-            outputs.write_image(client, run, output)
+        for product, path in files.items():
+            outputs.write_image(client, run, path, product)
 
 
 def predict(
@@ -96,15 +122,12 @@ def predict(
     subgrids: Subgrids = None,
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
-    from skyfacet.client.models import Model
-
     options = _options(
         accuracy=accuracy, facets=facets, subgrids=subgrids, checkpoint_seconds=checkpoint_seconds
     )
     if to_ms:
         _require_waiting(detach, "--to-ms")
-    names_a_file = Path(model).exists() or not model.replace("-", "").isalnum()
-    sky = Model.from_fits(model) if names_a_file else model
+    sky = _model(model)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         if to_ms:
@@ -118,6 +141,13 @@ def predict(
         follow(client, run, ensure_workers)
         if to_ms:
             outputs.write_ms(client, run, to_ms)
+
+
+def _model(text: str) -> "Model | str":
+    from skyfacet.client.models import Model
+
+    names_a_file = Path(text).exists() or not text.replace("-", "").isalnum()
+    return Model.from_fits(text) if names_a_file else text
 
 
 def _options(**given: float | None) -> RunOptions:

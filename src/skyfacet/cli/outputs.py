@@ -11,6 +11,10 @@ from skyfacet.client import Client
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
 ]
+PsfOutput = Annotated[
+    Path | None, typer.Option(help="Make the PSF too, fit its beam, and write it here.")
+]
+Product = Annotated[str, typer.Option(help="Which of the run's images, such as psf.")]
 ToMs = Annotated[
     Path | None, typer.Option(help="Write MODEL_DATA in the Measurement Set that was ingested.")
 ]
@@ -29,9 +33,9 @@ def check_ms_output(client: Client, observation: str, path: Path) -> None:
     check_model_target(path, [client.chunk(observation, 0).sampling])
 
 
-def write_image(client: Client, run: str, path: Path) -> None:
-    with progress_bar("Writing the image") as update:
-        client.export_image(run, path, update)
+def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
+    with progress_bar(f"Writing the {product}") as update:
+        client.export_image(run, path, update, product)
     print(f"Wrote {path}.")
 
 

@@ -41,14 +41,6 @@ def angle_text(radians: float) -> str:
     return f"{radians / _RADIANS_IN['asec']:.15g}asec"
 
 
-def require_natural(weight: str) -> None:
-    if weight == "natural":
-        return
-    if weight.partition(":")[0] in ("uniform", "briggs"):
-        raise BadInputError(f"The weighting {weight} is not supported yet: use --weight natural.")
-    raise BadInputError(f"There is no weighting {weight!r}: use --weight natural.")
-
-
 def settings(assignments: list[str]) -> dict[str, float]:
     try:
         return {name: float(value) for name, value in (each.split("=") for each in assignments)}

@@ -11,6 +11,7 @@ from skyfacet.cli import display, outputs
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
+from skyfacet.schemas import StepInfo
 
 RunId = Annotated[str, typer.Argument(metavar="RUN", help="The run's id.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
@@ -70,6 +71,7 @@ def status(run: RunId, json: Json = False) -> None:
         "submitted": _submitted(found),
         "state": found.state,
         "saved": _saved(found),
+        "steps": _steps(found) if len(found.steps) > 1 else None,
         "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
         "now": display.activity(found) if found.live else None,
         "chunks": found.chunks,
@@ -109,14 +111,19 @@ def verify(run: RunId) -> None:
     )
 
 
-def export(run: RunId, output: outputs.ImageOutput = None, to_ms: outputs.ToMs = None) -> None:
+def export(
+    run: RunId,
+    output: outputs.ImageOutput = None,
+    to_ms: outputs.ToMs = None,
+    product: outputs.Product = "image",
+) -> None:
     """Write a complete run's image to a file, or its visibilities to a Measurement Set."""
     if (output is None) == (to_ms is None):
         raise BadInputError("Give -o IMAGE.fits for an invert, or --to-ms OBS.ms for a predict.")
     with connect() as client:
         client.nodes()
         if output:
-            outputs.write_image(client, run, output)
+            outputs.write_image(client, run, output, product)
         if to_ms:
             outputs.write_ms(client, run, to_ms)
 
@@ -142,8 +149,12 @@ def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None
     print(display.outcome(ended))
 
 
-def _saved(run: RunStatus) -> str:
+def _saved(run: RunStatus | StepInfo) -> str:
     return f"{int(run.progress * 100)}%"  # rounded down, so as never to overstate
+
+
+def _steps(run: RunStatus) -> str:
+    return ", ".join(f"{step.name} {_saved(step)}" for step in run.steps)
 
 
 def _submitted(run: RunStatus) -> str:

@@ -4,6 +4,16 @@ from skyfacet.client.address import Address
 from skyfacet.client.api import new_id
 from skyfacet.client.client import Client
 from skyfacet.schemas import RunOptions, RunStatus
+from skyfacet.science.weighting import Weighting
 from skyfacet.sky import ImageGeometry, Pointing
 
-__all__ = ["Address", "Client", "ImageGeometry", "Pointing", "RunOptions", "RunStatus", "new_id"]
+__all__ = [
+    "Address",
+    "Client",
+    "ImageGeometry",
+    "Pointing",
+    "RunOptions",
+    "RunStatus",
+    "Weighting",
+    "new_id",
+]

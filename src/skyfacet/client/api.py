@@ -137,8 +137,9 @@ class Api:
     def cancel(self, run: str) -> RunStatus:
         return RunStatus(**self._request("POST", f"{_run(run)}/cancel").json())
 
-    def manifest(self, run: str) -> ManifestInfo:
-        return ManifestInfo(**self._request("GET", f"{_run(run)}/manifest", LABORIOUS).json())
+    def manifest(self, run: str, product: str = "image") -> ManifestInfo:
+        path = f"{_run(run)}/manifest?product={_escape(product)}"
+        return ManifestInfo(**self._request("GET", path, LABORIOUS).json())
 
     def verify(self, run: str) -> list[str]:
         """What is wrong with a run's results: nothing, if every checksum and count is right."""
@@ -146,8 +147,9 @@ class Api:
             **self._request("POST", f"{_run(run)}/verify", _WHOLE_RESULT).json()
         ).problems
 
-    def tile(self, run: str, index: int) -> bytes:
-        return self._request("GET", f"{_run(run)}/tiles/{index}", BULK).content
+    def tile(self, run: str, index: int, product: str = "image") -> bytes:
+        path = f"{_run(run)}/tiles/{index}?product={_escape(product)}"
+        return self._request("GET", path, BULK).content
 
     def predicted(self, run: str) -> list[int]:
         """The chunks of a predict that can be read, also while it is going."""

@@ -27,6 +27,7 @@ from skyfacet.schemas import (
     RunStatus,
     SimulationRecipe,
 )
+from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.sky import ImageGeometry
 from skyfacet.storage.store import checksum
 
@@ -152,13 +153,36 @@ class Client(Api):
         return self.estimate(request, self.observation(name).accepted.chunks)
 
     def invert(
-        self, name: str, image: ImageGeometry, options: RunOptions | None = None
+        self,
+        name: str,
+        image: ImageGeometry,
+        options: RunOptions | None = None,
+        *,
+        weighting: Weighting = NATURAL,
+        psf: bool = False,
+        subtract: Model | str | None = None,
+        progress: Progress | None = None,
     ) -> RunStatus:
-        """Queue a run that makes the dirty image, and return without waiting for it."""
+        """Queue a run that makes the dirty image, and return without waiting for it.
+
+        With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
+        run, to take from the data first; `progress` follows its upload.
+        """
         options = options or RunOptions()
-        return self._queue(
-            NewInvert(owner=self.owner, observation=name, image=image, options=options)
+        if subtract is not None:
+            if not isinstance(subtract, str):
+                image.require_pixels_of(subtract.geometry)
+            subtract = self._model_id(name, subtract, options, progress)
+        new = NewInvert(
+            owner=self.owner,
+            observation=name,
+            image=image,
+            options=options,
+            weighting=weighting,
+            psf=psf,
+            subtract=subtract,
         )
+        return self._queue(new)
 
     def predict(
         self,
@@ -169,15 +193,7 @@ class Client(Api):
     ) -> RunStatus:
         """Queue a run that predicts a model, which may be the id of a complete invert run."""
         options = options or RunOptions()
-        if not isinstance(model, str):
-            from skyfacet.client.models import upload_model
-
-            pointing = self.observation(name).pointing
-            if model.check_pointing:
-                model.check_pointing(pointing)
-            self.plan(name, model.geometry, options)  # to be refused before anything is stored
-            self.nodes()
-            model = upload_model(self, model, pointing, progress)
+        model = self._model_id(name, model, options, progress)
         return self._queue(
             NewPredict(owner=self.owner, observation=name, model=model, options=options)
         )
@@ -210,20 +226,20 @@ class Client(Api):
                 raise TimeoutError(f"Run {run} is not complete after {timeout:g} seconds.")
             time.sleep(min(max(waited / 100, 0.03), 2.0))  # at most 1% is added to a long run
 
-    def image(self, run: str) -> NDArray[np.floating]:
+    def image(self, run: str, product: str = "image") -> NDArray[np.floating]:
         """The whole [y, x] image of a complete invert run, in Jy/beam."""
         from skyfacet.client.results import RemoteImage
 
-        return RemoteImage(self, run).array()
+        return RemoteImage(self, run, product).array()
 
-    def open_image(self, run: str) -> xarray.Dataset:
+    def open_image(self, run: str, product: str = "image") -> xarray.Dataset:
         """The image, lazily: only the tiles that are looked at are fetched."""
         import xarray
 
         from skyfacet.client.results import RemoteImage
         from skyfacet.client.zarr_view import ZarrView
 
-        return xarray.open_zarr(ZarrView(RemoteImage(self, run)), chunks=None)
+        return xarray.open_zarr(ZarrView(RemoteImage(self, run, product)), chunks=None)
 
     def visibilities(self, run: str) -> Iterator[Chunk]:
         """Every chunk of a complete predict run, in order."""
@@ -231,21 +247,25 @@ class Client(Api):
 
         return all_predicted(self, run)
 
-    def export_image(self, run: str, path: str | Path, progress: Progress | None = None) -> None:
+    def export_image(
+        self, run: str, path: str | Path, progress: Progress | None = None, product: str = "image"
+    ) -> None:
         """Write a FITS file, or a Zarr group if the path ends in .zarr. It appears only whole."""
         from skyfacet.client.parallel import reporting
         from skyfacet.client.results import RemoteImage
         from skyfacet.formats import fits
 
-        image = RemoteImage(self, run)
-        info = image.info
+        image = RemoteImage(self, run, product)
+        info, label = image.info, image.label()
         pieces = reporting(image.pieces(), len(info.tiles), progress)
         if Path(path).suffix == ".zarr":
             from skyfacet.formats import zarr
 
-            zarr.write_image(path, info.geometry, info.pointing, pieces, info.dtype, info.tile)
+            zarr.write_image(
+                path, info.geometry, info.pointing, pieces, info.dtype, info.tile, label
+            )
         else:
-            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype)
+            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype, label)
 
     def export_to_ms(self, run: str, path: str | Path, progress: Progress | None = None) -> None:
         """Write a complete predict run to MODEL_DATA of the Measurement Set that was ingested."""
@@ -265,6 +285,21 @@ class Client(Api):
                 f"{name} holds Stokes {stokes}, and only Stokes I can be written to MODEL_DATA: "
                 "predict without --to-ms, and read the visibilities with the Python client."
             )
+
+    def _model_id(
+        self, name: str, model: Model | str, options: RunOptions, progress: Progress | None
+    ) -> str:
+        """Upload the model, unless it is an id already."""
+        if isinstance(model, str):
+            return model
+        from skyfacet.client.models import upload_model
+
+        pointing = self.observation(name).pointing
+        if model.check_pointing:
+            model.check_pointing(pointing)
+        self.plan(name, model.geometry, options)  # to be refused before anything is stored
+        self.nodes()
+        return upload_model(self, model, pointing, progress)
 
     def _queue(self, new: NewInvert | NewPredict) -> RunStatus:
         id, chunks = new_id(), self.observation(new.observation).accepted.chunks

@@ -10,6 +10,7 @@ from skyfacet.chunks import Chunk
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.errors import BadInputError, DamagedError
+from skyfacet.formats.output import Label
 from skyfacet.storage.store import checksum
 
 _BYTES_AT_ONCE = 2**28
@@ -17,24 +18,28 @@ _TRANSFERS_AT_ONCE = 4
 
 
 class RemoteImage:
-    """The image of a complete invert run, left where it is."""
+    """One image that a run has made, left where it is."""
 
-    def __init__(self, api: Api, run: str) -> None:
-        info = api.manifest(run).image
+    def __init__(self, api: Api, run: str, product: str = "image") -> None:
+        info = api.manifest(run, product).image
         if info is None:
             raise BadInputError(f"Run {run} made visibilities, not an image: use --to-ms.")
         self._api = api
-        self._run = run
+        self._run, self._product = run, product
         self.info = info
         self.tiles_per_side = math.ceil(info.geometry.size / info.tile)
         self._dtype = np.dtype(info.dtype).newbyteorder("<")
+
+    def label(self) -> Label:
+        provenance = self._api.status(self._run).provenance.model_dump()
+        return Label(self.info.beam, {"run": self._run, "product": self._product} | provenance)
 
     def tile(self, row: int, column: int) -> NDArray[np.floating]:
         """Padded with zeros beyond the image's edge."""
         index, side = row * self.tiles_per_side + column, self.info.tile
         if self.info.tiles[index] is None:
             return np.zeros((side, side), self._dtype)
-        data = self._api.tile(self._run, index)
+        data = self._api.tile(self._run, index, self._product)
         if checksum(data) != self.info.tiles[index]:
             raise DamagedError(f"Tile {index} does not match the manifest: verify run {self._run}.")
         return np.frombuffer(data, self._dtype).reshape(side, side)

@@ -15,7 +15,7 @@ class ZarrView(MemoryStore):
 
     def __init__(self, image: RemoteImage) -> None:
         info, side = image.info, range(image.tiles_per_side)
-        objects = metadata(info.geometry, info.pointing, info.tile, info.dtype)
+        objects = metadata(info.geometry, info.pointing, info.tile, info.dtype, image.label())
         objects |= {tile_key(row, column): b"" for row in side for column in side}
         as_buffer = default_buffer_prototype().buffer.from_bytes
         super().__init__({key: as_buffer(data) for key, data in objects.items()}, read_only=True)

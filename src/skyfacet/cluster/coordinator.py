@@ -24,18 +24,22 @@ from skyfacet.cluster.decisions.deaths import Deaths, Tenant
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.overflows import Overflows
 from skyfacet.cluster.decisions.placement import Demand, Homes, admit
-from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.fleet import Clock, Fleet
 from skyfacet.cluster.logs import log_to_stderr
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
-from skyfacet.cluster.passes.invert import InvertPass
-from skyfacet.cluster.passes.predict import PredictPass
+from skyfacet.cluster.passes.kinds import new_pass
 from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError, check_fence
+from skyfacet.storage.commits import (
+    DeposedError,
+    FencedRun,
+    RunEndedError,
+    StepEndedError,
+    check_fence,
+)
 from skyfacet.storage.models import Models
 from skyfacet.storage.nodes import live_nodes
 from skyfacet.storage.records import Live, Run
@@ -60,7 +64,7 @@ OBJECTS_BETWEEN_COLLECTIONS = 100_000
 
 @dataclass
 class _Entry:
-    """A run in the queue."""
+    """A run in the queue, during one of its steps."""
 
     task: asyncio.Task[None] = field(init=False)
     since: float  # when it last had all the memory that it wants, or none
@@ -95,6 +99,9 @@ class Coordinator:
         self._queue: dict[str, _Entry] = {}
         self._passes: list[Pass[Any]] = []
         self._released: dict[Worker, Released] = {}
+        self._context = Context(
+            runs.store, self._fleet, self._clock, self._feed, self._feed_all, self._released
+        )
 
     async def run(self) -> None:
         """Ends only by an exception, such as `DeposedError`."""
@@ -167,17 +174,25 @@ class Coordinator:
         entry.task = self._spawn(self._conduct(id, entry))
 
     async def _conduct(self, id: str, entry: _Entry) -> None:
+        """Take the run through a step. For the next it asks for memory afresh, in its old place."""
         fenced = FencedRun(self._runs, await persist(self._runs.get, id), self._fence)
         with suppress(RunEndedError):
-            try:
-                await self._carry_out(fenced, entry)
-            except (DeposedError, RunEndedError):
-                raise
-            except Exception as error:
-                log.error(
-                    "Run %s failed: %s", id, error, exc_info=not isinstance(error, SkyfacetError)
-                )
-                await persist(fenced.fail, explain(error))
+            with suppress(StepEndedError):
+                await self._succeed_or_fail(fenced, entry)
+            if not fenced.run.finished:
+                self._overflows.forget(id)
+                self._deaths.forget(id)
+                self._enqueue(id)
+
+    async def _succeed_or_fail(self, fenced: FencedRun, entry: _Entry) -> None:
+        try:
+            await self._carry_out(fenced, entry)
+        except (DeposedError, RunEndedError, StepEndedError):
+            raise
+        except Exception as error:
+            unforeseen = not isinstance(error, SkyfacetError)
+            log.error("Run %s failed: %s", fenced.run.id, error, exc_info=unforeseen)
+            await persist(fenced.fail, explain(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
         demand, gridder_bytes = await persist(self._needs_of, fenced.run)
@@ -187,11 +202,12 @@ class Coordinator:
         try:
             homes = await self._await_admission(fenced, entry)
             await persist(fenced.start)
-            entry.active = active = await self._new_pass(fenced)
+            entry.active = active = await new_pass(self._context, self._runs, fenced)
             entry.active_since = self._clock.now()
         finally:
             entry.wants = None
-        log.info("Run %s starts on %d facet workers", fenced.run.id, len(homes))
+        run = fenced.run
+        log.info("Run %s starts its %s on %d facet workers", run.id, run.step.name, len(homes))
         active.schedule.place(homes)
         self._passes.append(active)
         try:
@@ -231,18 +247,6 @@ class Coordinator:
         if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
             await self._say_waiting(fenced, "memory on the facet workers")
         return await asyncio.shield(entry.admitted)
-
-    async def _new_pass(self, fenced: FencedRun) -> Pass[Any]:
-        plan = await persist(self._runs.plan, fenced.run)
-        context = Context(self._fleet, self._clock, self._feed, self._feed_all, self._released)
-        model = await persist(self._runs.model, fenced.run)
-        if model is None:
-            return InvertPass(context, fenced, plan)
-        now = self._clock.now()
-        schedule = await persist(
-            lambda: PredictSchedule(plan, self._runs.receipts(fenced.run), now)
-        )
-        return PredictPass(context, fenced, schedule, model)
 
     # Sharing the workers
 

@@ -1,7 +1,7 @@
 """The facet worker: one process on each node, which keeps facets resident.
 
 In an invert it pulls contributions from the gridders' outboxes, as fast as its credit allows.
-In a predict the gridders pull contributions from it.
+In a predict the gridders pull contributions from it. A residual pass does both at once.
 """
 
 import logging
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 import ray
@@ -34,7 +34,7 @@ from skyfacet.cluster.messages import (
     explain,
 )
 from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
-from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.cluster.resident import Resident, ResidentFacet, ResidentShard
 from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import StoredImage
@@ -58,7 +58,7 @@ _PROBE = np.broadcast_to(1e9, 2**18)
 class _State:
     job: Job
     credit: Budget
-    facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
+    facets: dict[Incarnation, Resident[Any]] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     deliveries: SimpleQueue[tuple[int, Delivery]] = field(default_factory=SimpleQueue)
@@ -95,7 +95,8 @@ class FacetWorker(Actor[_State]):
     ) -> NDArray[np.bool_]:
         """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
         state = self._open(job)
-        facet = ResidentFacet(self._store, job, incarnation.facet, checkpoint, self._spread)
+        kind = ResidentShard if job.kind == "density" else ResidentFacet
+        facet = kind(self._store, job, incarnation.facet, checkpoint, self._spread)
         state.facets[incarnation] = facet
         return facet.ledger.units.copy()
 
@@ -120,7 +121,7 @@ class FacetWorker(Actor[_State]):
     def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         return _resident(self._state(job).facets, incarnation).save()
 
-    def finish(self, job: str, incarnation: Incarnation) -> tuple[Ref, Tally]:
+    def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
         return _resident(self._state(job).facets, incarnation).finish()
 
     def _take(self, state: _State, ticket: int, offer: Offer) -> None:

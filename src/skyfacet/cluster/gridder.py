@@ -17,9 +17,10 @@ import numpy as np
 import ray
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Tally
+from skyfacet.chunks import Chunk, Sampling
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
+from skyfacet.cluster.griddings import DensityPatches, Gridding, Preparation, SubgridImages
 from skyfacet.cluster.messages import (
     GoneError,
     Gridded,
@@ -32,10 +33,10 @@ from skyfacet.cluster.messages import (
     Worker,
 )
 from skyfacet.cluster.model_reader import ModelReader
-from skyfacet.cluster.peers import MESSAGE_BYTES
 from skyfacet.cluster.read_ahead import ReadAhead
 from skyfacet.cluster.reserve import Reserve
 from skyfacet.planning.memory import IO_BYTES
+from skyfacet.science.density import DensityUnit
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.runs import folder
 from skyfacet.storage.sources import ChunkSource
@@ -43,29 +44,23 @@ from skyfacet.storage.store import Ref, write
 from skyfacet.storage.views import open_source
 from skyfacet.transform import (
     InvertUnit,
-    Layout,
     PredictUnit,
-    Subgrid,
-    cut_contributions,
+    ResidualUnit,
+    Workspace,
     join_contributions,
 )
 
 READ_THREADS = 8
 WRITE_THREADS = 12
 
-
-@dataclass(frozen=True)
-class _Gridding:
-    subgrids: list[Subgrid]
-    images: list[NDArray[np.complex128]]
-    tally: Tally
+Hosts = dict[Worker, list[Incarnation]]
 
 
 @dataclass
 class _State:
-    layout: Layout
     source: ChunkSource
-    outbox: dict[int, _Gridding] = field(default_factory=dict)
+    prepare: Preparation
+    outbox: dict[int, Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     running: set[int] = field(default_factory=set)
 
@@ -108,43 +103,45 @@ class Gridder(Actor[_State]):
         if not self._jobs and self._core.acquire(timeout=0.1):
             self._reserve.workspace(job.layout)
             self._core.release()
-        return _State(job.layout, open_source(self._store, job.observation))
+        return _State(open_source(self._store, job.observation), Preparation(self._store, job))
 
-    def grid(self, job: Job, attempt: int, released: Released, chunks: list[int]) -> Gridded:
-        """Grid a whole unit into the outbox, where it stays until it is released."""
+    def grid(
+        self,
+        job: Job,
+        attempt: int,
+        released: Released,
+        chunks: list[int],
+        hosts: Hosts | None = None,
+    ) -> Gridded:
+        """Grid a whole unit into the outbox, where it stays until it is released.
+
+        With `hosts`, the model that they hold is subtracted first.
+        """
         with self._attempt(job, attempt, released) as (state, check):
+            samplings = deque(self._readers.map(state.source.sampling, chunks) if hosts else ())
             sizes = [(index, state.source.most_bytes(index)) for index in chunks]
             with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
-                turn = _Turn()
-                stream = _arrivals(reads, turn, check)
-                unit = InvertUnit(job.layout, stream, self._reserve.workspace(job.layout))
-                images = []
-                for index in range(len(unit.subgrids)):
-                    check()
-                    images.append(unit.grid(index))
-                state.outbox[attempt] = _Gridding(unit.subgrids, images, unit.tally)
-                return Gridded(
-                    image_bytes=sum(image.nbytes for image in images),
-                    contribution_bytes=sum(map(job.layout.contribution_bytes, unit.subgrids)),
-                    subgrids=len(images),
-                    visibilities=unit.tally.visibilities,
-                    spent=turn.spent(),
-                )
+                turn, waited = _Turn(), 0.0
+                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
+                gridding: Gridding
+                if job.kind == "density":
+                    gridding = DensityPatches(DensityUnit(job.weight_grid, job.weighting, stream))
+                elif hosts:
+                    unit = ResidualUnit(job.layout, _draining(samplings), workspace)
+                    waited = _degrid(job, unit, hosts, check).waited
+                    unit.subtract_from(map(state.prepare, stream))
+                    gridding = _grid(job, unit, check)
+                else:
+                    stream = map(state.prepare, stream)
+                    gridding = _grid(job, InvertUnit(job.layout, stream, workspace), check)
+                state.outbox[attempt] = gridding
+                return gridding.report(turn.spent(waited))
 
     @ray.method(concurrency_group="serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
-        """About one message's worth of these facets' contributions, from subgrid `start` on."""
-        state = self._state(job)
-        if (gridding := state.outbox.get(attempt)) is None:
+        if (gridding := self._state(job).outbox.get(attempt)) is None:
             raise GoneError
-        contributions, size, stop = [], 0, start
-        while stop < len(gridding.subgrids) and size < MESSAGE_BYTES:
-            subgrid, image = gridding.subgrids[stop], gridding.images[stop]
-            contributions.append(cut_contributions(state.layout, subgrid, image, facets))
-            size += contributions[-1].nbytes
-            stop += 1
-        last = stop == len(gridding.subgrids)
-        return Piece(gridding.subgrids[start:stop], contributions, gridding.tally, last)
+        return gridding.cut(facets, start)
 
     @ray.method(concurrency_group="control")
     def release(self, job: str, attempt: int) -> None:
@@ -162,7 +159,7 @@ class Gridder(Actor[_State]):
         attempt: int,
         released: Released,
         chunks: list[int],
-        hosts: dict[Worker, list[Incarnation]],
+        hosts: Hosts,
     ) -> Predicted:
         """Predict a whole unit. On return its chunks are durable, under keys that nothing names."""
         with self._attempt(job, attempt, released) as (state, check):
@@ -170,12 +167,8 @@ class Gridder(Actor[_State]):
             with self._core:
                 turn = _Turn()
                 check()
-                stream = (samplings.popleft() for _ in chunks)
-                unit = PredictUnit(job.layout, stream, self._reserve.workspace(job.layout))
-                model = ModelReader(job, hosts, unit.subgrids)
-                for index, subgrid in enumerate(unit.subgrids):
-                    check()
-                    unit.degrid(index, join_contributions(job.layout, subgrid, model.next()))
+                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(job))
+                model = _degrid(job, unit, hosts, check)
                 writes = []
                 for index, visibilities in zip(chunks, unit.visibilities(), strict=True):
                     check()
@@ -214,6 +207,13 @@ class Gridder(Actor[_State]):
         with self._core:
             return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
 
+    def _sole_workspace(self, job: Job) -> Workspace:
+        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
+        for id, other in list(self._jobs.items()):
+            if id != job.id:
+                other.prepare.release()
+        return self._reserve.workspace(job.layout)
+
     def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
         data = np.ascontiguousarray(values, "<c8").data.cast("B")
         key = f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
@@ -222,6 +222,28 @@ class Gridder(Actor[_State]):
         written = self._writers.submit(write, self._store, key, data)
         written.add_done_callback(lambda _: self._unwritten.give(size))
         return written
+
+
+def _grid(job: Job, unit: InvertUnit | ResidualUnit, check: Callable[[], None]) -> SubgridImages:
+    images = []
+    for index in range(len(unit.subgrids)):
+        check()
+        images.append(unit.grid(index))
+    return SubgridImages(job.layout, unit.subgrids, images, unit.tally)
+
+
+def _degrid(job: Job, unit: PredictUnit, hosts: Hosts, check: Callable[[], None]) -> ModelReader:
+    model = ModelReader(job, hosts, unit.subgrids)
+    for index, subgrid in enumerate(unit.subgrids):
+        check()
+        unit.degrid(index, join_contributions(job.layout, subgrid, model.next()))
+    return model
+
+
+def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:
+    """Each is freed as soon as it has been used."""
+    while samplings:
+        yield samplings.popleft()
 
 
 def _arrivals(

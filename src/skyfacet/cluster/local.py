@@ -263,7 +263,9 @@ def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
     with suppress(UnavailableError):
         for id in runs.waiting():
             with suppress(DamagedError):  # the coordinator will fail that run
-                needed = max(needed, math.ceil(runs.plan(runs.get(id)).gridder_bytes / SLACK))
+                run = runs.get(id)
+                for step in run.steps[run.steps_done :]:
+                    needed = max(needed, math.ceil(runs.plan(run, step).gridder_bytes / SLACK))
     if settings.gridder_memory or needed <= gridder:
         return cores, gridder, facet
     cores = settings.cores_per_node or max(cores * gridder // needed, 1)

@@ -1,14 +1,14 @@
 """What the coordinator, the gridders and the facet workers say to each other."""
 
 from dataclasses import dataclass, field
-from typing import NamedTuple
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import Any, NamedTuple
 
 from skyfacet.chunks import Tally
 from skyfacet.errors import SkyfacetError
-from skyfacet.storage.records import Observation, Receipt
+from skyfacet.science.weight_grid import WeightGrid
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.storage.records import Observation, Receipt, StepKind
+from skyfacet.storage.store import Ref
 from skyfacet.transform import Layout, Subgrid
 
 
@@ -44,6 +44,14 @@ class Job:
     unit_count: int
     credit_bytes: int
     facet_credit_bytes: int
+    kind: StepKind = "image"
+    weighting: Weighting = NATURAL
+    density: Ref | None = None  # the manifest of the step that summed it
+
+    @property
+    def weight_grid(self) -> WeightGrid:
+        """With a shard in the place of each facet."""
+        return WeightGrid(self.layout.image, self.layout.facets_per_axis)
 
 
 @dataclass
@@ -82,7 +90,7 @@ class Piece:
     """Some consecutive subgrids of a gridding, cut for some facets."""
 
     subgrids: list[Subgrid]
-    contributions: list[NDArray[np.complex128]]  # for each subgrid, [facet, ky, kx]
+    contributions: list[Any]  # for each subgrid, [facet, ky, kx]; or patches
     tally: Tally  # of the whole unit
     last: bool
 

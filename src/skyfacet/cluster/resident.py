@@ -1,8 +1,14 @@
-"""A facet in memory during an invert: an accumulator, and the ledger of what is in it."""
+"""A facet in memory while a pass sums into it: an accumulator, and the ledger of what is in it.
 
+An invert sums the pixels of an image. A density pass sums a shard of the weight grid.
+"""
+
+import secrets
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any, Generic, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +16,7 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.cluster.messages import Job
 from skyfacet.errors import BadInputError
+from skyfacet.science.density import DensityShard
 from skyfacet.storage.checkpoints import (
     Ledger,
     read_checkpoint,
@@ -18,31 +25,44 @@ from skyfacet.storage.checkpoints import (
 )
 from skyfacet.storage.images import write_tile
 from skyfacet.storage.runs import folder
-from skyfacet.storage.store import Ref, Store, read
+from skyfacet.storage.store import Ref, Store, read, write
 from skyfacet.transform import FacetAccumulator, Subgrid
 from skyfacet.transform.facets import Spread
 
+A = TypeVar("A", FacetAccumulator, DensityShard)
 
-class ResidentFacet:
-    """Whenever its lock is free, the pixels hold exactly the ledger's units, or it is poisoned."""
+NOTHING_TO_IMAGE = (
+    "No unflagged sample lies on the grid: use a smaller pixel scale, or wider uv limits."
+)
+
+
+class Resident(ABC, Generic[A]):
+    """Whenever its lock is free, the sums hold exactly the ledger's units, or it is poisoned."""
 
     def __init__(
         self, store: Store, job: Job, facet: int, checkpoint: Ref | None, spread: Spread = map
     ) -> None:
-        self._store, self._job, self._facet = store, job, facet
-        self.ledger, pixels = Ledger.empty(job.unit_count), None
+        self._store, self._job, self._facet, self._spread = store, job, facet, spread
+        self.ledger, sums = Ledger.empty(job.unit_count), None
         if checkpoint:
-            self.ledger, pixels = read_checkpoint(store, checkpoint)
-        self._accumulator = FacetAccumulator(job.layout, facet, job.slots, pixels, spread)
+            self.ledger, sums = read_checkpoint(store, checkpoint)
+        self._accumulator: A = self._new_accumulator(sums)
         self._lock = threading.Lock()
         self._poisoned = False
+
+    @abstractmethod
+    def _new_accumulator(self, sums: NDArray[np.float64] | None) -> A: ...
+
+    @abstractmethod
+    def finish(self) -> tuple[Any, Tally]:
+        """Write the result, and return it only once it has been read back intact."""
 
     def apply(
         self,
         unit: int,
         tally: Tally,
         subgrids: Sequence[Subgrid],
-        contributions: Sequence[NDArray[np.complex128]],
+        contributions: Sequence[Any],
     ) -> None:
         """Add a whole unit, unless it is here already."""
         with self._changing():
@@ -59,11 +79,25 @@ class ResidentFacet:
         require_a_sound_copy(self._store, copies)
         return copies, ledger.units
 
+    @contextmanager
+    def _changing(self) -> Iterator[None]:
+        """An exception in here may leave half a unit behind, so the facet is never used again."""
+        with self._lock:
+            if self._poisoned:
+                raise RuntimeError("An earlier error left the facet half changed.")
+            self._poisoned = True
+            yield
+            self._poisoned = False
+
+
+class ResidentFacet(Resident[FacetAccumulator]):
+    def _new_accumulator(self, sums: NDArray[np.float64] | None) -> FacetAccumulator:
+        return FacetAccumulator(self._job.layout, self._facet, self._job.slots, sums, self._spread)
+
     def finish(self) -> tuple[Ref, Tally]:
-        """Write the finished tile, and return it only once it has been read back intact."""
         tally = self.ledger.tally
         if not tally.gridded_weight:
-            raise BadInputError("No unflagged sample lies on the grid: use a smaller pixel scale.")
+            raise BadInputError(NOTHING_TO_IMAGE)
         with self._changing():
             pixels = self._accumulator.finish(float(tally.gridded_weight))
         if not np.isfinite(pixels).all():
@@ -74,12 +108,28 @@ class ResidentFacet:
         read(self._store, tile)
         return tile, tally
 
-    @contextmanager
-    def _changing(self) -> Iterator[None]:
-        """An exception in here may leave half a unit behind, so the facet is never used again."""
-        with self._lock:
-            if self._poisoned:
-                raise RuntimeError("An earlier error left the facet half changed.")
-            self._poisoned = True
-            yield
-            self._poisoned = False
+
+class StoredShard(NamedTuple):
+    tiles: list[Ref | None]
+    total: float  # sum D
+    squares: float  # sum D^2
+
+
+class ResidentShard(Resident[DensityShard]):
+    def _new_accumulator(self, sums: NDArray[np.float64] | None) -> DensityShard:
+        return DensityShard(self._job.weight_grid, sums)
+
+    def finish(self) -> tuple[StoredShard, Tally]:
+        with self._changing():
+            sums = self._accumulator.fold()  # it has every unit, so it changes no more
+        if sums.max() > np.finfo(np.float32).max:
+            raise BadInputError("The sums of the weights overflow: rescale the weights.")
+        tiles: list[Ref | None] = [None] * len(sums)
+
+        def keep(index: int) -> None:
+            key = f"{folder(self._job.run)}density/{self._facet}/{secrets.token_hex(12)}"
+            tiles[index] = tile = write(self._store, key, sums[index].astype("<f4").data.cast("B"))
+            read(self._store, tile)
+
+        list(self._spread(keep, np.flatnonzero(sums.any(axis=1)).tolist()))
+        return StoredShard(tiles, float(sums.sum()), float(np.vdot(sums, sums))), self.ledger.tally

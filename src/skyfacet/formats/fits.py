@@ -1,5 +1,6 @@
 """FITS images with WSClean's header, written and read a piece at a time."""
 
+import json
 import math
 import os
 import warnings
@@ -7,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from astropy.io import fits
@@ -16,8 +17,8 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
-from skyfacet.formats.output import Piece, atomic_output, covering
-from skyfacet.sky import STOKES, ImageGeometry, Pointing, separation
+from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
+from skyfacet.sky import STOKES, Beam, ImageGeometry, Pointing, separation
 
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
@@ -54,17 +55,35 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
     return keywords
 
 
+def beam_keywords(beam: Beam | None) -> dict[str, str | float]:
+    angles = {"BMAJ": beam.major, "BMIN": beam.minor, "BPA": beam.angle} if beam else {}
+    return {name: math.degrees(angle) for name, angle in angles.items()}
+
+
+def _history(name: str, value: Any) -> Iterator[str]:
+    """A line for each setting that has a value, such as `settings.weighting.robust = 0.5`."""
+    if isinstance(value, dict):
+        for key, inner in value.items():
+            yield from _history(f"{name}.{key}" if name else key, inner)
+    elif value is not None:
+        yield f"{json.dumps(name)[1:-1]} = {json.dumps(value)}"  # so that it is all ASCII
+
+
 def write_image(
     path: str | Path,
     geometry: ImageGeometry,
     pointing: Pointing,
     pieces: Iterable[Piece],
     dtype: str = "float32",
+    label: Label = UNLABELLED,
 ) -> None:
     """Write pieces that cover the image once, in any order. The file appears only when whole."""
     size, stored = geometry.size, np.dtype(dtype).newbyteorder(">")
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
     header.update(sky_keywords(geometry, pointing), NAXIS1=size, NAXIS2=size)
+    header.update(beam_keywords(label.beam))
+    for line in _history("", label.provenance):
+        header.add_history(line)
     head = header.tostring().encode("ascii")
     records = math.ceil(size**2 * stored.itemsize / _RECORD_BYTES)
     with atomic_output(path, replace=True) as draft, draft.open("wb") as file:

@@ -3,15 +3,29 @@
 import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
+from skyfacet.sky import Beam
 
 Piece = tuple[int, int, NDArray]
 """(y, x, pixels): part of an image, and where its first pixel lies."""
+
+
+@dataclass(frozen=True)
+class Label:
+    """What a result says of itself, besides where it lies on the sky."""
+
+    beam: Beam | None = None
+    provenance: dict[str, Any] = field(default_factory=dict)  # as JSON
+
+
+UNLABELLED = Label()
 
 
 def check_destination(path: str | Path, replace: bool) -> None:

@@ -15,17 +15,17 @@ import zarr
 from zarr.codecs import BytesCodec
 from zarr.storage import MemoryStore, StoreLike
 
-from skyfacet.formats.fits import sky_keywords
-from skyfacet.formats.output import Piece, atomic_output, covering
+from skyfacet.formats.fits import beam_keywords, sky_keywords
+from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
 from skyfacet.sky import ImageGeometry, Pointing
 
 
 def metadata(
-    geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str
+    geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str, label: Label = UNLABELLED
 ) -> dict[str, bytes]:
     """Every object of the group but the image's tiles, by key."""
     objects: dict[str, Any] = {}
-    _create_group(MemoryStore(objects), geometry, pointing, tile, dtype)
+    _create_group(MemoryStore(objects), geometry, pointing, tile, dtype, label)
     return {key: buffer.to_bytes() for key, buffer in objects.items()}
 
 
@@ -46,23 +46,29 @@ def write_image(
     pieces: Iterable[Piece],
     dtype: str = "float32",
     tile: int = 2048,
+    label: Label = UNLABELLED,
 ) -> None:
     """Write pieces that cover the image once, fastest if they are its tiles.
 
     The group appears only when whole, because a missing chunk would read as zeros.
     """
     with atomic_output(path, replace=False) as draft:
-        image = _create_group(draft, geometry, pointing, tile, dtype)
+        image = _create_group(draft, geometry, pointing, tile, dtype, label)
         for y, x, pixels in covering(geometry.size, pieces):
             image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
 
 
 def _create_group(
-    store: StoreLike, geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str
+    store: StoreLike,
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    tile: int,
+    dtype: str,
+    label: Label,
 ) -> zarr.Array:
     """Write all but the image's pixels, and return the array that takes them."""
     size = geometry.size
-    group = zarr.create_group(store, zarr_format=3)
+    group = zarr.create_group(store, zarr_format=3, attributes=label.provenance)
     bare: dict[str, Any] = {"serializer": BytesCodec(endian="little"), "compressors": None}
     north = (np.arange(size) - size // 2) * geometry.pixel
     for name, towards, cosines in (("l", "east", 0 - north), ("m", "north", north)):
@@ -81,7 +87,10 @@ def _create_group(
         dtype=dtype,
         fill_value=0,
         dimension_names=["m", "l"],
-        attributes={"units": "Jy/beam", "wcs": sky_keywords(geometry, pointing)},
+        attributes={
+            "units": "Jy/beam",
+            "wcs": sky_keywords(geometry, pointing) | beam_keywords(label.beam),
+        },
         **bare,
     )
     # xarray looks for consolidated metadata, which zarr warns is an extension to v3.

@@ -2,6 +2,6 @@
 
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
-from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.request import Duties, Options, Resources
 
-__all__ = ["Options", "Plan", "Resources", "make_plan"]
+__all__ = ["Duties", "Options", "Plan", "Resources", "make_plan"]

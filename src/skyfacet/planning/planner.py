@@ -91,7 +91,7 @@ def _plan_on(
     @cache
     def search(support: int) -> _Search:
         kind = with_support(lattice, support, options.accuracy)
-        return _Search(kind, footprints, resources, options.subgrids)
+        return _Search(kind, footprints, resources, options)
 
     whole = Partition.whole(len(footprints))
     units = search(SUPPORTS[-1]).rough_units(whole)
@@ -107,13 +107,15 @@ class _Search:
         lattice: Lattice,
         footprints: NDArray[np.void],
         resources: Resources,
-        subgrids: int | None,
+        options: Options,
     ) -> None:
-        self._lattice, self._resources, self._subgrids = lattice, resources, subgrids
+        self._lattice, self._resources, self._subgrids = lattice, resources, options.subgrids
         self._chunks = chunk_boxes(lattice, footprints)
         self._facets_each = math.ceil(lattice.facet_count / resources.facet_workers)
-        usable = memory.SLACK * resources.gridder_memory
-        self._room = max(usable - memory.PROCESS_BYTES - memory.IO_BYTES, 16 * MIB)
+        self._duties = options.duties
+        self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES
+        self._fixed += memory.duty_bytes(lattice.image, self._chunks, self._duties)
+        self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
 
     def rough_units(self, whole: Partition) -> Partition:
         """For the layout that would be best if every chunk were a unit."""
@@ -130,11 +132,12 @@ class _Search:
         credit = memory.credit_bytes(layout, images)
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
         overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
+        overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
         working += int(memory.track_bytes(boxes).max())
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
-        facet = memory.pixel_bytes(layout) + slots * memory.spectrum_bytes(layout)
+        facet = memory.facet_bytes(layout, slots, self._duties)
         return Plan(
             layout=layout,
             slots=slots,
@@ -147,7 +150,7 @@ class _Search:
             facet_credit_bytes=facet_credit,
             facet_bytes=facet,
             overhead_bytes=overhead,
-            gridder_bytes=int(memory.PROCESS_BYTES + memory.IO_BYTES + working + outbox),
+            gridder_bytes=int(self._fixed + working + outbox),
             facet_worker_bytes=memory.PROCESS_BYTES + overhead + self._facets_each * facet,
             chunks=units.order,
             edges=units.edges,
@@ -220,9 +223,10 @@ class _Search:
 
         # Leave a quarter of the room, for other runs and for the facets of a worker that is lost.
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
-        each = min(0.75 * spare, spare - overhead) / self._facets_each - memory.pixel_bytes(layout)
+        bare, one = (memory.facet_bytes(layout, slots, self._duties) for slots in (0, 1))
+        each = min(0.75 * spare, spare - overhead) / self._facets_each - bare
         useful = min(layout.plane_count, wanted + wanted // 2)  # units do not end in order
-        slots = int(np.clip(each // memory.spectrum_bytes(layout), 1, useful))
+        slots = int(np.clip(each // (one - bare), 1, useful))
         visits = float((last - first + 1).sum())
         missed = max(0, 1 - slots / wanted)
         return slots, min(visits, layout.plane_count + missed * visits)

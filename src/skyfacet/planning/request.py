@@ -1,6 +1,6 @@
 """What a plan is made for."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -14,7 +14,16 @@ class Resources:
 
 
 @dataclass(frozen=True)
+class Duties:
+    """What a pass does beyond a plain invert or predict, which takes memory."""
+
+    weighting: bool = False  # or summing the density for it
+    subtracting: bool = False  # a model, from the data that it inverts
+
+
+@dataclass(frozen=True)
 class Options:
     accuracy: float = 1e-6
     facets: int | None = None  # in all, so a square number; None lets the planner choose
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
+    duties: Duties = field(default_factory=Duties)

@@ -3,13 +3,15 @@
 from contextlib import suppress
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
-from skyfacet.planning import Options, Plan, Resources, capacity, make_plan
+from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
 from skyfacet.planning.strays import without_strays
 from skyfacet.schemas import BusyError, NewInvert, NewPredict, PlanRequest, RunOptions
 from skyfacet.service.context import Context
+from skyfacet.service.steps import duties_of, imaging_steps, provenance
 from skyfacet.sky import ImageGeometry, separation
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
+from skyfacet.storage.steps import Draft
 
 QUEUE_RETRY_SECONDS = 5.0
 LARGEST_OFFSET = 1e-3
@@ -19,29 +21,40 @@ LARGEST_OFFSET = 1e-3
 def submit(context: Context, id: str, new: NewInvert | NewPredict) -> Run:
     """Queue the run, unless an earlier try of the same request already has."""
     observation = context.observations.get(new.observation)
-    if isinstance(new, NewPredict):
-        model = _model(context, new.model, observation)
-        image = model.geometry
-    else:
-        model, image = None, new.image
     with suppress(NotFoundError):
-        return _same_run(context, context.runs.get(id), new, image, model)
+        return _same_run(context.runs.get(id), new)
     # Several nodes may pass this check at once, so the queue can overshoot by a few runs.
     if len(context.runs.waiting()) >= context.limits.queued_runs:
         raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
-    plan, _ = _plan(context, observation, image, new.options, inverting=model is None)
-    return context.runs.submit(
-        id, new.owner, new.kind, observation, plan, new.options.checkpoint_seconds, model
-    )
+    drafts = _drafts(context, observation, new)
+    seconds, origin = new.options.checkpoint_seconds, provenance(new, observation, drafts)
+    run = context.runs.submit(id, new.owner, new.kind, observation, drafts, seconds, origin)
+    return _same_run(run, new)
 
 
 def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
-    """The figures of the plan that an invert would get, and its estimate for this cluster."""
+    """The figures of the plan that an invert's last step would get, and its estimate here."""
     observation = context.observations.get(request.observation)
-    plan, resources = _plan(context, observation, request.image, request.options, inverting=True)
+    image, duties = request.image, duties_of(request)
+    plan, resources = _plan(context, observation, image, request.options, duties)
     source = capacity.source_of(observation.streamed, context.store.remote)
     figures = plan.summary()
     return figures | capacity.estimate(figures, resources.facet_workers, resources.gridders, source)
+
+
+def _drafts(context: Context, observation: Observation, new: NewInvert | NewPredict) -> list[Draft]:
+    if isinstance(new, NewPredict):
+        model = _model(context, new.model, observation)
+        plan, _ = _plan(context, observation, model.geometry, new.options, None)
+        return [Draft("predict", "predict", observation, plan, model)]
+
+    def plan_for(part: Observation, duties: Duties) -> Plan:
+        return _plan(context, part, new.image, new.options, duties)[0]
+
+    sky = _model(context, new.subtract, observation) if new.subtract else None
+    if sky:
+        new.image.require_pixels_of(sky.geometry)
+    return imaging_steps(new, observation, sky, plan_for)
 
 
 def _plan(
@@ -49,20 +62,21 @@ def _plan(
     observation: Observation,
     image: ImageGeometry,
     wishes: RunOptions,
-    inverting: bool,
+    duties: Duties | None,
 ) -> tuple[Plan, Resources]:
     """Plan for the nodes that are here, or failing that, for those that may come back.
 
-    Who is here changes by the second, which is no ground for a final refusal.
+    Who is here changes by the second, which is no ground for a final refusal. A predict has
+    no `duties`. It fills flagged rows too, and so does an invert that subtracts.
     """
     source = context.source(observation)
-    chunk = source.chunk if inverting else None
+    chunk = source.chunk if duties and not duties.subtracting else None
     footprints = without_strays(image, source.footprints(), source.sampling, chunk)
     live = [node for node in live_nodes(context.catalog) if node.cores]
     known = [node for node in all_nodes(context.catalog) if node.cores]
     if not known:
         raise UnavailableError("No node with cores has joined the cluster yet: start one.")
-    options = Options(wishes.accuracy, wishes.facets, wishes.subgrids)
+    options = Options(wishes.accuracy, wishes.facets, wishes.subgrids, duties or Duties())
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, Resources]:
         resources = _resources(nodes)
@@ -99,17 +113,7 @@ def _model(context: Context, id: str, observation: Observation) -> StoredImage:
     return model
 
 
-def _same_run(
-    context: Context,
-    run: Run,
-    new: NewInvert | NewPredict,
-    image: ImageGeometry,
-    model: StoredImage | None,
-) -> Run:
-    if (
-        (run.owner, run.kind, run.observation.name) != (new.owner, new.kind, new.observation)
-        or context.runs.plan(run).layout.image != image
-        or context.runs.model(run) != model
-    ):
+def _same_run(run: Run, new: NewInvert | NewPredict) -> Run:
+    if run.provenance.settings != new.model_dump(mode="json"):
         raise ConflictError(f"There is already another run {run.id}: choose a new id.")
     return run

@@ -1,7 +1,9 @@
-"""What runs have made. An image is readable only once complete; a predicted chunk, once whole."""
+"""What runs have made. An image is readable once its step ends; a predicted chunk, once whole."""
+
+from typing import Annotated
 
 import numpy as np
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Query, Response
 
 from skyfacet.chunks import Chunk
 from skyfacet.errors import NotFoundError
@@ -15,11 +17,13 @@ from skyfacet.storage.store import Bytes, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
 
+Product = Annotated[str, Query(max_length=64, description="One of the run's `products`.")]
+
 
 @router.get("/manifest")
-def get_manifest(context: Shared, id: Identifier) -> ManifestInfo:
-    """What a complete run counted, beside what ingest accepted, and its image's checksums."""
-    return manifest_info(context.runs.manifest(context.runs.get(id)))
+def get_manifest(context: Shared, id: Identifier, product: Product = "image") -> ManifestInfo:
+    """What a finished step counted, beside what ingest accepted, and its image's checksums."""
+    return manifest_info(context.runs.manifest(context.runs.get(id), product))
 
 
 @router.post("/verify")
@@ -30,9 +34,9 @@ async def verify_run(context: Shared, id: Identifier) -> Verdict:
 
 
 @router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
-def get_tile(context: Shared, id: Identifier, index: Index) -> Response:
+def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "image") -> Response:
     """A bare little-endian [y, x] array, padded to the full tile size. Tiles go row by row."""
-    image = context.runs.manifest(context.runs.get(id)).image
+    image = context.runs.manifest(context.runs.get(id), product).image
     ref = image.tiles[index] if image and index < len(image.tiles) else None
     if ref is None:
         raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")

@@ -1,7 +1,7 @@
 """The catalog's records as users see them: no store keys, and nothing that is not theirs to use."""
 
 from skyfacet.chunks import Tally
-from skyfacet.schemas import Counts, ImageInfo, ManifestInfo, ObservationInfo, RunStatus
+from skyfacet.schemas import Counts, ImageInfo, ManifestInfo, ObservationInfo, RunStatus, StepInfo
 from skyfacet.storage.records import Live, Manifest, Observation, Run, StoredImage
 
 
@@ -33,6 +33,14 @@ def manifest_info(manifest: Manifest) -> ManifestInfo:
     )
 
 
+def step_infos(run: Run) -> list[StepInfo]:
+    progress = [1.0] * run.steps_done + [run.step_progress] + [0.0] * len(run.steps)
+    return [
+        StepInfo.model_validate(vars(step) | {"progress": own})
+        for step, own in zip(run.steps, progress, strict=False)
+    ]
+
+
 def run_status(run: Run, live: Live | None = None) -> RunStatus:
     accepted = run.observation.accepted
     fields = vars(run) | {
@@ -40,6 +48,8 @@ def run_status(run: Run, live: Live | None = None) -> RunStatus:
         "chunks": accepted.chunks,
         "visibilities": accepted.visibilities,
         "live": live,
+        "steps": step_infos(run),
+        "products": run.products,
     }
     # The two times come from two nodes' clocks, which may disagree.
     if run.state == "complete" and run.finished is not None and run.finished > run.submitted:

@@ -9,6 +9,9 @@
 A commit that raises `UnavailableError` may have happened, or may yet. The caller repeats the
 same call until it returns. Each call is idempotent, and returns only after moving the run's
 version on, which no earlier attempt can then match.
+
+A run's steps are passes of their own. One commit names a step's manifest and forgets its
+checkpoints, which begins the next step. No commit of an earlier step can follow that one.
 """
 
 import time
@@ -17,7 +20,7 @@ from dataclasses import replace
 
 from skyfacet.errors import ConflictError
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
-from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, encode
+from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, decode, encode
 from skyfacet.storage.runs import ACTIVE, Runs, changes, ended, miscounts, receipt_key
 from skyfacet.storage.store import Ref, read
 
@@ -36,6 +39,10 @@ class RunEndedError(Exception):
     """The run is complete, failed or cancelled, and takes no more commits."""
 
 
+class StepEndedError(Exception):
+    """The run has gone on to a later step."""
+
+
 def check_fence(catalog: Catalog, fence: int) -> None:
     leader = catalog.get("leader")
     if leader is None or leader.version != fence:
@@ -43,13 +50,14 @@ def check_fence(catalog: Catalog, fence: int) -> None:
 
 
 class FencedRun:
-    """One coordinator's right to change one run. Make one commit at a time."""
+    """One coordinator's right to change one run during one step. Make one commit at a time."""
 
     def __init__(self, runs: Runs, run: Run, fence: int) -> None:
         self.run = run
         """The record as of the last commit that is certain."""
         self._runs = runs
         self._fence = fence
+        self._step = run.steps_done
 
     def start(self) -> None:
         """Take the run over. From here on, `run` holds all that earlier epochs committed."""
@@ -99,28 +107,32 @@ class FencedRun:
         A unit keeps its first receipt, so a chunk never changes once it could be read.
         """
         new = {receipt_key(self.run.id, unit): encode(each) for unit, each in receipts.items()}
-        self._commit(lambda run: _advanced(run, share), new)
+        self._commit(lambda run: _advanced(run, run.worth(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
-        """Store the proof that a run is complete, if it is proof, and read it back."""
-        if problems := miscounts(self.run.kind, manifest):
+        """Store the proof that the step is done, if it is proof, and read it back."""
+        if problems := miscounts(self.run.step.kind, manifest):
             raise ConflictError(problems[0])
         ref = self._runs.write_document(self.run.id, "manifest", encode(manifest))
         read(self._runs.store, ref)
         return ref
 
-    def complete(self, manifest: Ref, statistics: dict[str, float]) -> None:
-        counted = self._runs.manifest(replace(self.run, manifest=manifest)).counted[0]
-        self._commit(
-            lambda run: replace(
-                ended(run, "complete"),
-                progress=1.0,
-                lost_progress=0.0,
-                manifest=manifest,
-                statistics=statistics,
-                off_grid=counted.off_grid,
-            )
-        )
+    def complete(self, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
+        """End the step, and with the last one the run. Returns objects for `delete`."""
+        counted = decode(Manifest, read(self._runs.store, manifest)).counted[0]
+        spent = [ref for each in self.run.checkpoints.values() for ref in each.copies]
+
+        def change(run: Run) -> Run:
+            steps = list(run.steps)
+            steps[self._step] = replace(run.step, manifest=manifest, statistics=statistics)
+            run = replace(_advanced(run, run.worth(1)), lost_progress=0.0, steps=tuple(steps))
+            if run.steps_done < len(steps):
+                return replace(run, checkpoints={})
+            run = ended(run, "complete")
+            return replace(run, progress=1.0, statistics=statistics, off_grid=counted.off_grid)
+
+        self._commit(change)
+        return spent if self.run.state in ACTIVE else []  # else the sweep takes them
 
     def fail(self, reason: str) -> None:
         self._commit(lambda run: replace(ended(run, "failed"), error=reason))
@@ -139,6 +151,8 @@ class FencedRun:
             run, version = self._runs.versioned(self.run.id)
             if run.state not in ACTIVE:
                 raise RunEndedError
+            if run.steps_done != self._step:
+                raise StepEndedError
             run = change(run)
             put, delete = changes(run)
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
@@ -150,7 +164,7 @@ class FencedRun:
 
 
 def _naming(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:
-    share = sum(each.done for each in checkpoints.values()) / facet_count
+    share = run.worth(sum(each.done for each in checkpoints.values()) / facet_count)
     lost = max(run.progress - share, 0.0)
     return _advanced(replace(run, checkpoints=checkpoints, lost_progress=lost), share)
 

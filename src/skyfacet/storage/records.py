@@ -16,19 +16,21 @@ predicted/ID/UNIT       Receipt
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from skyfacet.chunks import Tally
+from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
-from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.sky import Beam, ImageGeometry, Pointing
 from skyfacet.storage.store import Bytes, Ref
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
+StepKind = Literal["density", "psf", "image", "predict"]
 
 
 @dataclass(frozen=True)
@@ -99,6 +101,16 @@ class StoredImage:
     tile: int
     dtype: Literal["float32", "float64"]
     tiles: tuple[Ref | None, ...]
+    beam: Beam | None = None  # fitted to the PSF, if the run made one
+
+
+@dataclass(frozen=True)
+class StoredDensity:
+    """A `WeightGrid`'s tiles in order, as bare little-endian float32. None is a tile of zeros."""
+
+    shards_per_axis: int
+    mean: float  # sum D^2 / sum D
+    tiles: tuple[Ref | None, ...]
 
 
 @dataclass(frozen=True)
@@ -121,11 +133,43 @@ class Receipt:
 
 @dataclass(frozen=True)
 class Manifest:
-    """Proof of what a complete run counted, and the names of its results."""
+    """Proof of what a finished step counted, and the names of its results."""
 
     accepted: Tally  # by ingest
     counted: tuple[Tally, ...]  # invert: by each facet; predict: one, over all receipts
     image: StoredImage | None = None
+    density: StoredDensity | None = None
+
+    @property
+    def tiles(self) -> list[Ref]:
+        result = self.image or self.density
+        return [tile for tile in result.tiles if tile] if result else []
+
+
+@dataclass(frozen=True)
+class Step:
+    """One pass of a run. Once it has a manifest, it never changes."""
+
+    name: str  # its own within the run, and that of its product
+    kind: StepKind
+    observation: Observation
+    plan: Ref
+    share: float = 1.0  # of the run's progress
+    model: Ref | None = None  # the encoded StoredImage to predict, or to subtract
+    weighting: Weighting = NATURAL
+    density: str | None = None  # the earlier step that its weights come from
+    psf: str | None = None  # the earlier step that its beam comes from
+    manifest: Ref | None = None  # set in the commit that ends the step
+    statistics: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Provenance:
+    """What a run was made from and with, for its results to carry."""
+
+    version: str = ""  # of the software that accepted it
+    settings: dict[str, Any] = field(default_factory=dict)  # the request, as JSON
+    inputs: dict[str, str] = field(default_factory=dict)  # each one's name, and its fingerprint
 
 
 @dataclass(frozen=True)
@@ -134,26 +178,64 @@ class Run:
     owner: str
     kind: Literal["invert", "predict"]
     observation: Observation  # as sealed
-    plan: Ref
     checkpoint_seconds: float
     submitted: float  # Unix times, for display
-    model: Ref | None = None  # predict: the encoded StoredImage
+    steps: tuple[Step, ...] = ()  # done one after another
+    provenance: Provenance = field(default_factory=Provenance)
     state: RunState = "queued"
     progress: float = 0.0  # committed work only; 1 only when complete
-    checkpoints: dict[int, Checkpoint] = field(default_factory=dict)  # by facet
-    manifest: Ref | None = None  # set in the commit that makes the run complete
+    checkpoints: dict[int, Checkpoint] = field(default_factory=dict)  # of `step`, by facet
     started: float | None = None
     finished: float | None = None
     error: str | None = None
     warnings: tuple[str, ...] = ()
     lost_progress: float = 0.0  # the part of `progress` whose checkpoints the store has damaged
-    statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory
+    statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory, of `step`
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
+
+    @property
+    def steps_done(self) -> int:
+        return sum(step.manifest is not None for step in self.steps)
+
+    @property
+    def step(self) -> Step:
+        """The one under way, or the last."""
+        return self.steps[min(self.steps_done, len(self.steps) - 1)]
+
+    @property
+    def step_progress(self) -> float:
+        """The part of `step` that `progress` stands for."""
+        if self.step.manifest:
+            return 1.0
+        return max(self.progress - self.worth(0), 0) / self.step.share
+
+    @property
+    def products(self) -> list[str]:
+        """The images that can be read."""
+        return [each.name for each in self.steps if each.manifest and each.kind in ("psf", "image")]
+
+    def worth(self, part: float) -> float:
+        """The progress of the steps before `step`, and of this part of it."""
+        before = self.steps[: min(self.steps_done, len(self.steps) - 1)]
+        return sum(step.share for step in before) + part * self.step.share
+
+    def result_of(self, step: str | None) -> Ref | None:
+        """The manifest of the step of this name, if it is done."""
+        return next((each.manifest for each in self.steps if each.name == step), None)
+
+
+@dataclass(frozen=True)
+class _OnePass:
+    """How a run's record held its only step, before runs had several."""
+
+    plan: Ref
+    model: Ref | None = None
+    manifest: Ref | None = None
 
 
 @dataclass(frozen=True)
 class Live:
-    streamed: float  # share of the pass that is in workers' memory; a fault may lower it
+    streamed: float  # share of the run that is done or in workers' memory; a fault may lower it
     rate: float  # visibilities/s over the last few seconds
     gridded: int  # visibilities so far in this epoch, replays included
     waiting_for: str  # what holds the pass back, in a few words
@@ -167,6 +249,15 @@ def encode(record: object) -> bytes:
 
 def decode(kind: type[T], data: Bytes) -> T:
     return msgspec.json.decode(data, type=kind, dec_hook=_fraction_from_text)
+
+
+def decode_run(data: Bytes) -> Run:
+    run = decode(Run, data)
+    if run.steps:
+        return run
+    kind: StepKind = "image" if run.kind == "invert" else "predict"
+    step = Step(kind, kind, run.observation, **vars(decode(_OnePass, data)))
+    return replace(run, steps=(replace(step, statistics=run.statistics),))
 
 
 def _fraction_to_text(value: object) -> str:

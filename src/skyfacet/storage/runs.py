@@ -4,29 +4,34 @@ What the coordinator writes while a run goes on is in `commits`.
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
-from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.storage.catalog import ABSENT, Catalog
 from skyfacet.storage.records import (
     Live,
     Manifest,
     Observation,
+    Provenance,
     Receipt,
     Run,
     RunState,
+    Step,
+    StepKind,
     StoredImage,
     decode,
+    decode_run,
     encode,
 )
+from skyfacet.storage.steps import Draft, shares
 from skyfacet.storage.store import Ref, Store, checksum, read, write
 
 ACTIVE: tuple[RunState, ...] = ("queued", "running")
@@ -55,15 +60,15 @@ def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
     return put | {f"sweep/{run.id}": b""}, [f"queue/{run.id}", f"live/{run.id}"]
 
 
-def miscounts(kind: str, manifest: Manifest) -> list[str]:
+def miscounts(kind: StepKind, manifest: Manifest) -> list[str]:
     """How a manifest fails to show that every accepted chunk was counted exactly once."""
 
     def counts(tally: Tally) -> str:
-        weights = f" of weight {tally.weight_sum}" if kind == "invert" else ""
+        weights = f" of weight {tally.weight_sum}" if kind != "predict" else ""
         return f"{tally.chunks} chunks with {tally.visibilities} visibilities{weights}"
 
     return [
-        f"{f'Facet {index}' if kind == 'invert' else 'The pass'} counted {counts(tally)}, "
+        f"{f'Facet {index}' if kind != 'predict' else 'The pass'} counted {counts(tally)}, "
         f"but ingest accepted {counts(manifest.accepted)}."
         for index, tally in enumerate(manifest.counted)
         if counts(tally) != counts(manifest.accepted)
@@ -82,20 +87,17 @@ class Runs:
         owner: str,
         kind: Literal["invert", "predict"],
         observation: Observation,
-        plan: Plan,
+        drafts: Sequence[Draft],
         checkpoint_seconds: float,
-        model: StoredImage | None = None,
+        provenance: Provenance = Provenance(),  # noqa: B008 (frozen)
     ) -> Run:
         """Queue a run, durably. Submitting the same id again returns the run as it now stands."""
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
-        if (kind == "predict") != (model is not None):
-            raise BadInputError("Give a model to predict from, and none to invert.")
         if self.catalog.get(f"runs/{id}") is None:
-            plan_ref = self.write_document(id, "plan", plan.encode())
-            model_ref = self.write_document(id, "model", encode(model)) if model else None
+            steps = self._write_steps(id, drafts)
             run = Run(
-                id, owner, kind, observation, plan_ref, checkpoint_seconds, time.time(), model_ref
+                id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
             )
             put = {f"runs/{id}": encode(run), f"queue/{id}": b""}
             if self.catalog.commit({f"runs/{id}": ABSENT}, put) is not None:
@@ -124,11 +126,11 @@ class Runs:
         entry = self.catalog.get(f"runs/{id}")
         if entry is None:
             raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
-        return decode(Run, entry.value), entry.version
+        return decode_run(entry.value), entry.version
 
     def all(self) -> list[Run]:
         """Oldest first."""
-        runs = [decode(Run, entry.value) for entry in self.catalog.scan("runs/").values()]
+        runs = [decode_run(entry.value) for entry in self.catalog.scan("runs/").values()]
         return sorted(runs, key=lambda run: run.submitted)
 
     def waiting(self) -> list[str]:
@@ -140,16 +142,23 @@ class Runs:
         entry = self.catalog.get(f"live/{id}")
         return decode(Live, entry.value) if entry else None
 
-    def plan(self, run: Run) -> Plan:
-        return Plan.decode(bytes(read(self.store, run.plan)))
+    def plan(self, run: Run, step: Step | None = None) -> Plan:
+        """Of the step under way, unless another is given."""
+        return Plan.decode(bytes(read(self.store, (step or run.step).plan)))
 
-    def model(self, run: Run) -> StoredImage | None:
-        return decode(StoredImage, read(self.store, run.model)) if run.model else None
+    def model(self, run: Run, step: Step | None = None) -> StoredImage | None:
+        ref = (step or run.step).model
+        return decode(StoredImage, read(self.store, ref)) if ref else None
 
-    def manifest(self, run: Run) -> Manifest:
-        if run.manifest is None:
+    def manifest(self, run: Run, product: str = "image") -> Manifest:
+        """Of a step that has been committed. A predict has one, whatever is asked for."""
+        name = run.step.name if run.kind == "predict" else product
+        if all(step.name != name for step in run.steps):
+            names = ", ".join(each.name for each in run.steps if each.kind != "density")
+            raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
+        if (ref := run.result_of(name)) is None:
             raise ConflictError(f"Run {run.id} has no result: its state is {run.state}.")
-        return decode(Manifest, read(self.store, run.manifest))
+        return decode(Manifest, read(self.store, ref))
 
     def receipts(self, run: Run) -> Iterator[tuple[int, Receipt]]:
         """Each unit that has been predicted for good, with its receipt."""
@@ -162,7 +171,7 @@ class Runs:
 
     def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
         """A whole, checksummed chunk as complex64 [row, channel], or None while it is absent."""
-        units = self._units_of_chunks(run.plan)
+        units = self._units_of_chunks(run.step.plan)
         if not 0 <= index < len(units):
             raise NotFoundError(f"Run {run.id} has chunks 0 to {len(units) - 1}, not {index}.")
         entry = self.catalog.get(receipt_key(run.id, int(units[index])))
@@ -173,20 +182,25 @@ class Runs:
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
+        problems = (problem for step in run.steps for problem in self._verify(run, step))
+        return list(dict.fromkeys(problems))
+
+    def _verify(self, run: Run, step: Step) -> Iterator[str]:
         try:
-            manifest = self.manifest(run)
+            manifest = self.manifest(run, step.name)
         except (ConflictError, DamagedError) as error:
-            return [str(error)]
-        if run.kind == "predict":
+            yield str(error)
+            return
+        if step.kind == "predict":
             tally = sum((receipt.tally for _, receipt in self.receipts(run)), Tally())
             manifest = replace(manifest, counted=(tally,))
-        problems = miscounts(run.kind, replace(manifest, accepted=run.observation.accepted))
-        for ref in self._results(run):
+        for problem in miscounts(step.kind, replace(manifest, accepted=step.observation.accepted)):
+            yield f"In the step {step.name}: {problem}" if len(run.steps) > 1 else problem
+        for ref in self._results(run, step):
             try:
                 read(self.store, ref)
             except DamagedError as error:
-                problems.append(str(error))
-        return problems
+                yield str(error)
 
     def write_document(self, id: str, name: str, data: bytes) -> Ref:
         """Store a plan, model or manifest, under a key that depends on its content."""
@@ -202,21 +216,32 @@ class Runs:
         if run.state in ACTIVE:
             raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
         try:
-            named = {ref.key for ref in self._results(run)}
+            named = {ref.key for step in run.steps for ref in self._results(run, step)}
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
-            named |= {ref.key for ref in (run.plan, run.model, run.manifest) if ref}
+            for step in run.steps:
+                named |= {ref.key for ref in (step.plan, step.model, step.manifest) if ref}
             for key in [key for key in self.store.keys(folder(id)) if key not in named]:
                 self.store.delete(key)
         self.catalog.commit({}, {}, [f"sweep/{id}"])
 
-    def _results(self, run: Run) -> Iterator[Ref]:
-        if run.kind == "predict":
+    def _write_steps(self, id: str, drafts: Sequence[Draft]) -> tuple[Step, ...]:
+        plans = {draft.plan for draft in drafts}  # steps often share one
+        refs = {plan: self.write_document(id, "plan", plan.encode()) for plan in plans}
+        steps = []
+        for draft, share in zip(drafts, shares(drafts), strict=True):
+            model = self.write_document(id, "model", encode(draft.model)) if draft.model else None
+            stored: dict[str, Any] = {"plan": refs[draft.plan], "model": model, "share": share}
+            steps.append(Step(**vars(draft) | stored))
+        return tuple(steps)
+
+    def _results(self, run: Run, step: Step) -> Iterator[Ref]:
+        if step.kind == "predict":
             for _, receipt in self.receipts(run):
                 yield from receipt.refs
-        elif run.manifest and (image := self.manifest(run).image):
-            yield from filter(None, image.tiles)
+        elif step.manifest:
+            yield from self.manifest(run, step.name).tiles
 
     def _read_units_of_chunks(self, ref: Ref) -> NDArray[np.int32]:
         plan = Plan.decode(bytes(read(self.store, ref)))

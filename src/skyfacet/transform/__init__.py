@@ -8,7 +8,7 @@ from skyfacet.transform.contributions import cut_contributions, join_contributio
 from skyfacet.transform.facets import FacetAccumulator, FacetModel
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.towers import Workspace
-from skyfacet.transform.units import InvertUnit, PredictUnit
+from skyfacet.transform.units import InvertUnit, PredictUnit, ResidualUnit
 
 __all__ = [
     "FacetAccumulator",
@@ -16,6 +16,7 @@ __all__ = [
     "InvertUnit",
     "Layout",
     "PredictUnit",
+    "ResidualUnit",
     "Subgrid",
     "Workspace",
     "cut_contributions",

@@ -6,6 +6,7 @@ room by giving up the one that it used longest ago.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +17,7 @@ from skyfacet.transform.layout import MARGIN_QUANTA, Band, Layout, Subgrid
 Array = NDArray[np.complex128]
 
 
-Spread = Callable[[Callable[[slice], None], Iterable[slice]], Iterable[None]]
+Spread = Callable[[Callable[[Any], None], Iterable[Any]], Iterable[None]]
 """`map`, or that of a thread pool, which then shares out the blocks of a fold."""
 
 BLOCK_POINTS = 150_000

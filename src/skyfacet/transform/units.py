@@ -24,12 +24,7 @@ class InvertUnit:
         self.tally = Tally()
         for chunk in chunks:
             part = ChunkTracks(layout, tracks, chunk.sampling, chunk.weights.max(axis=1) > 0)
-            part.fill(chunk)
-            tally = chunk.tally
-            gridded = tally.weight_sum
-            if part.off_grid or chunk.whole:
-                gridded = Fraction(part.weight_on_grid(chunk.weights))
-            self.tally += replace(tally, off_grid=part.off_grid, gridded_weight=gridded)
+            self.tally += _fill(part, chunk)
         self._towers = Towers(layout, tracks, workspace)
         self.subgrids: list[Subgrid] = self._towers.subgrids
 
@@ -62,3 +57,23 @@ class PredictUnit:
         if self._waiting:
             raise RuntimeError(f"{len(self._waiting)} subgrids have not been degridded")
         return (part.spill() for part in self._parts)
+
+
+class ResidualUnit(PredictUnit):
+    """Degrid every subgrid, subtract, then grid. The same sorted tracks serve both ways."""
+
+    def subtract_from(self, chunks: Iterable[Chunk]) -> None:
+        """Load each chunk minus its prediction. They come in the order of the samplings."""
+        self.tally = Tally()
+        for part, chunk, values in zip(self._parts, chunks, self.visibilities(), strict=True):
+            np.subtract(chunk.visibilities, values, out=values)
+            self.tally += _fill(part, replace(chunk, visibilities=values))
+
+    def grid(self, index: int) -> Image:
+        return self._towers.grid(index)
+
+
+def _fill(part: ChunkTracks, chunk: Chunk) -> Tally:
+    part.fill(chunk)
+    gridded = part.weight_on_grid(chunk.weights) if part.off_grid else chunk.weight_sum
+    return replace(chunk.tally, off_grid=part.off_grid, gridded_weight=Fraction(gridded))

@@ -7,12 +7,13 @@ A facet's own ledger is the truth, and replaces the copy whenever the facet is l
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
-from skyfacet.cluster.decisions.schedule import Attempt, Release, Schedule
+from skyfacet.cluster.decisions.schedule import Attempt, Drop, Release, Schedule
 from skyfacet.cluster.messages import Delivery, Gridded, Incarnation, Offer, Worker
 from skyfacet.planning import Plan
 from skyfacet.storage.records import Checkpoint
@@ -53,7 +54,8 @@ class InvertSchedule(Schedule):
     ) -> None:
         super().__init__(plan, now)
         facet_count = plan.layout.facet_count
-        self.tiles: dict[int, tuple[Ref, Tally]] = {}
+        self.tiles: dict[int, tuple[Any, Tally]] = {}
+        """What each finished facet has written: an image's tile, or a shard's tiles."""
         self.backlog: Counter[Worker] = Counter()
         """Offers that each facet worker has not answered yet."""
         # Until a checkpoint has been read, we grid nothing on its account.
@@ -200,17 +202,21 @@ class InvertSchedule(Schedule):
         if incarnation in self._leaving:
             self._leave(incarnation, now)
 
-    def finished(self, incarnation: Incarnation, tile: Ref, tally: Tally) -> None:
+    def finished(self, incarnation: Incarnation, tile: object, tally: Tally) -> None:
         """The facet's tile is durable, so from now on its worker may die at no cost."""
         if self.facets.is_serving(incarnation):
             self.tiles[incarnation.facet] = tile, tally
-            self.facets.finish(incarnation.facet)
+            self._retire(incarnation)
             for gridding in list(self._griddings.values()):
                 gridding.awaited.discard(incarnation.facet)
                 self._settle(gridding)
 
+    def _retire(self, incarnation: Incarnation) -> None:
+        self.facets.finish(incarnation.facet)
+        self.actions.append(Drop(incarnation))
+
     def _finish_if_whole(self, incarnation: Incarnation) -> None:
-        if self._is_whole(incarnation.facet):
+        if self._is_whole(incarnation.facet) and incarnation.facet not in self.tiles:
             self.actions.append(Finish(incarnation))
 
     def _is_whole(self, facet: int) -> bool:

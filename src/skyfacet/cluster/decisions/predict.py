@@ -79,11 +79,6 @@ class PredictSchedule(Schedule):
             self.pace.record(host, seconds, size)
             self.counts["exchanged_bytes"] += size
 
-    def unreachable(self, attempt: Attempt, host: Worker, now: float) -> None:
-        if attempt.id in self.running and self.facets.on(host):
-            self.cuts.report(attempt.gridder, host, now)
-        self.abandoned(attempt)
-
     def batch(self) -> dict[int, Receipt]:
         """The receipts to commit next."""
         batch: dict[int, Receipt] = {}

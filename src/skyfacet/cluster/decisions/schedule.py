@@ -111,6 +111,11 @@ class Schedule(ABC):
     def streamed(self) -> float:
         """The share of the pass that is done, durably or not."""
 
+    @property
+    @abstractmethod
+    def done(self) -> bool:
+        """Whether every result is durable."""
+
     @abstractmethod
     def _needs(self, unit: int) -> bool:
         """Whether the unit must be computed (again), were no attempt under way."""
@@ -172,6 +177,12 @@ class Schedule(ABC):
         """The attempt came to nothing, through no fault of its unit."""
         if self._end(attempt):
             self._enqueue([attempt.unit])
+
+    def unreachable(self, attempt: Attempt, host: Worker, now: float) -> None:
+        """The attempt could not read a model from this facet worker."""
+        if attempt.id in self.running and self.facets.on(host):
+            self.cuts.report(attempt.gridder, host, now)
+        self.abandoned(attempt)
 
     def pause(self, now: float) -> None:
         """The store is unavailable, so more units would only fail too."""

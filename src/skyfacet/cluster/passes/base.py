@@ -1,12 +1,12 @@
-"""What carrying out either pass involves."""
+"""What carrying out any pass involves."""
 
 import asyncio
 import logging
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Generic, ParamSpec, TypeVar
 
 from skyfacet.cluster.decisions.schedule import (
@@ -19,11 +19,20 @@ from skyfacet.cluster.decisions.schedule import (
     Schedule,
 )
 from skyfacet.cluster.fleet import Clock, Fleet, WorkerLostError
-from skyfacet.cluster.messages import GoneError, Incarnation, Job, Released, Worker, explain
+from skyfacet.cluster.messages import (
+    GoneError,
+    Incarnation,
+    Job,
+    Released,
+    UnreachableError,
+    Worker,
+    explain,
+)
 from skyfacet.cluster.passes.report import Report
 from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest
+from skyfacet.storage.store import Ref, Store
 
 S = TypeVar("S", bound=Schedule)
 T = TypeVar("T")
@@ -64,6 +73,7 @@ async def persist(step: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
 class Context:
     """What a pass uses of the coordinator."""
 
+    store: Store
     fleet: Fleet
     clock: Clock
     feed: Callable[[Worker], None]  # gives a gridder more units, if it has room
@@ -79,22 +89,25 @@ class Pass(ABC, Generic[S]):
         self.job = Job(
             f"{run.id}/{secrets.token_hex(4)}",
             run.id,
-            run.observation,
+            run.step.observation,
             plan.layout,
             plan.slots,
             plan.unit_count,
             plan.credit_bytes,
             plan.facet_credit_bytes,
+            run.step.kind,
+            run.step.weighting,
+            run.result_of(run.step.density),
         )
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released = context.released
-        self._fenced = fenced
+        self._store, self._fenced = context.store, fenced
         self._committing = asyncio.Lock()
         self._report = Report(schedule, self._now())
         self._used: set[Worker] = set()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._outcome: asyncio.Future[Manifest] = asyncio.get_running_loop().create_future()
+        self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     @abstractmethod
     async def _compute(self, attempt: Attempt) -> None:
@@ -104,23 +117,27 @@ class Pass(ABC, Generic[S]):
     async def _load(self, incarnation: Incarnation) -> None: ...
 
     @abstractmethod
-    def _manifest(self) -> Manifest | None:
-        """The manifest, once everything in it is durable."""
+    def _manifest(self) -> Manifest:
+        """Once the schedule is done. It is called off the loop, so it may read the store."""
 
     async def run(self) -> None:
-        """Returns when the run is complete. However it ends, the workers free what it held."""
+        """Returns when the step is done. However it ends, the workers free what it held."""
         try:
             self._spawn(self._publish())
             self.act()
-            manifest = await self._outcome
+            await self._outcome
         finally:
             self._outcome.cancel()
             for task in self._tasks:
                 task.cancel()
             peaks = await self._end_job()
-        ref = await persist(self._fenced.write_manifest, manifest)
+        ref = await persist(self._fenced.write_manifest, await persist(self._manifest))
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
-        await persist(self._fenced.complete, ref, statistics)
+        await self._discard(await persist(self._fenced.complete, ref, statistics))
+
+    async def _discard(self, garbage: Iterable[Ref]) -> None:
+        with suppress(UnavailableError):  # the sweep will find them
+            await asyncio.to_thread(self._fenced.delete, garbage)
 
     @property
     def streaming(self) -> bool:
@@ -128,7 +145,7 @@ class Pass(ABC, Generic[S]):
 
     @property
     def progress(self) -> float:
-        return self._fenced.run.progress
+        return self._fenced.run.step_progress
 
     def begin(self, unit: int, gridder: Worker) -> None:
         self._spawn(self._attempt(self.schedule.begin(unit, gridder, self._now())))
@@ -142,8 +159,8 @@ class Pass(ABC, Generic[S]):
         actions = self.schedule.actions
         while actions and self.streaming:
             self._spawn(self._perform(actions.popleft()))
-        if self.streaming and (manifest := self._manifest()):
-            self._outcome.set_result(manifest)
+        if self.streaming and self.schedule.done:
+            self._outcome.set_result(None)
 
     async def _perform(self, action: object) -> None:
         match action:
@@ -169,6 +186,8 @@ class Pass(ABC, Generic[S]):
             await self._compute(attempt)
         except (WorkerLostError, GoneError):
             self.schedule.abandoned(attempt)
+        except UnreachableError as error:
+            self.schedule.unreachable(attempt, error.peer, self._now())
         except UnavailableError:
             self.schedule.pause(self._now())
             self.schedule.abandoned(attempt)
@@ -232,6 +251,7 @@ class Pass(ABC, Generic[S]):
             await asyncio.sleep(1.0)
             with suppress(UnavailableError):
                 live = self._report.live(self._fleet.gridders, self._now())
+                live = replace(live, streamed=min(self._fenced.run.worth(live.streamed), 1.0))
                 await asyncio.to_thread(self._fenced.publish, live)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:

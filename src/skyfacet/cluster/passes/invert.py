@@ -1,20 +1,27 @@
-"""Carrying out an invert pass."""
+"""Carrying out the passes that sum into facets: an invert, with or without a model to subtract."""
 
 import asyncio
 import pickle
 from contextlib import suppress
+from dataclasses import replace
 from itertools import count
+from typing import Any
 
+from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
-from skyfacet.cluster.decisions.schedule import Attempt, Drop
+from skyfacet.cluster.decisions.residual import ResidualSchedule
+from skyfacet.cluster.decisions.schedule import Attempt
 from skyfacet.cluster.fleet import WorkerLostError
 from skyfacet.cluster.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.cluster.passes.base import CONTROL_SECONDS, Context, FacetError, Pass, persist
-from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.errors import DamagedError
 from skyfacet.planning import Plan
+from skyfacet.science.beam import CUT_OUT, fit_beam
+from skyfacet.sky import Beam
 from skyfacet.storage.commits import FencedRun
-from skyfacet.storage.records import Manifest, StoredImage
-from skyfacet.storage.store import Ref
+from skyfacet.storage.images import read_region
+from skyfacet.storage.records import Manifest, StoredImage, decode
+from skyfacet.storage.store import Ref, read
 
 UNPACED_HOSTS = 16
 PERIOD_PER_HOST = 0.04
@@ -22,11 +29,13 @@ PERIOD_PER_HOST = 0.04
 Nothing is held back while no unit is being gridded, as at the end of a pass."""
 
 
-class InvertPass(Pass[InvertSchedule]):
+class SummingPass(Pass[InvertSchedule]):
+    SCHEDULE = InvertSchedule
+
     def __init__(self, context: Context, fenced: FencedRun, plan: Plan) -> None:
         run = fenced.run
         now = context.clock.now()
-        schedule = InvertSchedule(plan, run.checkpoints, run.checkpoint_seconds, now)
+        schedule = self.SCHEDULE(plan, run.checkpoints, run.checkpoint_seconds, now)
         super().__init__(context, fenced, schedule)
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
@@ -108,19 +117,50 @@ class InvertPass(Pass[InvertSchedule]):
                 facet, facets = incarnation.facet, self.job.layout.facet_count
                 garbage = await persist(self._fenced.name_checkpoint, facet, checkpoint, facets)
                 self.schedule.counts["checkpoints"] += 1
-        with suppress(UnavailableError):  # the sweep will find them
-            await asyncio.to_thread(self._fenced.delete, garbage)
+        await self._discard(garbage)
 
     async def _finish(self, incarnation: Incarnation) -> None:
         tile, tally = await self._call_host(incarnation, "finish", self.job.id, incarnation)
         self.schedule.finished(incarnation, tile, tally)
-        self.schedule.actions.append(Drop(incarnation))
 
-    def _manifest(self) -> Manifest | None:
-        if not self.schedule.done:
-            return None
+    def _finished(self) -> tuple[tuple[Any, ...], tuple[Tally, ...]]:
+        """What each facet has written, and what it counted."""
+        facets = (self.schedule.tiles[facet] for facet in range(self.job.layout.facet_count))
+        results, tallies = zip(*facets, strict=True)
+        return results, tallies
+
+
+class InvertPass(SummingPass):
+    def _manifest(self) -> Manifest:
         layout, observation = self.job.layout, self.job.observation
-        facets = (self.schedule.tiles[facet] for facet in range(layout.facet_count))
-        tiles, tallies = zip(*facets, strict=True)
+        tiles, tallies = self._finished()
         image = StoredImage(layout.image, observation.pointing, layout.facet_size, "float32", tiles)
-        return Manifest(observation.accepted, tallies, image)
+        return Manifest(observation.accepted, tallies, replace(image, beam=self._beam(image)))
+
+    def _beam(self, image: StoredImage) -> Beam | None:
+        run = self._fenced.run
+        if run.step.kind == "psf":
+            size = image.geometry.size
+            middle = slice(max(size - CUT_OUT, 0) // 2, (size + CUT_OUT) // 2)
+            return fit_beam(read_region(self._store, image, middle, middle), image.geometry.pixel)
+        ref = run.result_of(run.step.psf)
+        psf = decode(Manifest, read(self._store, ref)).image if ref else None
+        return psf.beam if psf else None
+
+
+class ResidualPass(InvertPass):
+    SCHEDULE = ResidualSchedule
+
+    def __init__(self, context: Context, fenced: FencedRun, plan: Plan, model: StoredImage) -> None:
+        super().__init__(context, fenced, plan)
+        self._model = model
+
+    async def _compute(self, attempt: Attempt) -> None:
+        if self.schedule.facets.away:  # since the attempt was chosen
+            return self.schedule.abandoned(attempt)
+        result = await self._call_gridder(attempt, "grid", self.schedule.facets.by_host())
+        return self.schedule.gridded(attempt, result, self._now())
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        await self._call_host(incarnation, "load", self.job, incarnation, self._model)
+        await super()._load(incarnation)

@@ -2,7 +2,7 @@
 
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.schedule import Attempt
-from skyfacet.cluster.messages import Incarnation, UnreachableError
+from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest, StoredImage
@@ -23,10 +23,7 @@ class PredictPass(Pass[PredictSchedule]):
     async def _compute(self, attempt: Attempt) -> None:
         if self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.abandoned(attempt)
-        try:
-            result = await self._call_gridder(attempt, "predict", self.schedule.facets.by_host())
-        except UnreachableError as error:
-            return self.schedule.unreachable(attempt, error.peer, self._now())
+        result = await self._call_gridder(attempt, "predict", self.schedule.facets.by_host())
         self.schedule.predicted(attempt, result, self._now())
         if self.schedule.all_written:
             self._commit_soon()
@@ -46,7 +43,5 @@ class PredictPass(Pass[PredictSchedule]):
                 await persist(self._fenced.name_receipts, batch, self.schedule.share_with(batch))
                 self.schedule.committed(batch)
 
-    def _manifest(self) -> Manifest | None:
-        if not self.schedule.done:
-            return None
+    def _manifest(self) -> Manifest:
         return Manifest(self.job.observation.accepted, (self.schedule.tally,))

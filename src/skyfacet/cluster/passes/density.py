@@ -1,0 +1,17 @@
+"""Carrying out a density pass: an invert whose facets are shards of the weight grid."""
+
+from skyfacet.cluster.passes.invert import SummingPass
+from skyfacet.cluster.resident import NOTHING_TO_IMAGE
+from skyfacet.errors import BadInputError
+from skyfacet.storage.records import Manifest, StoredDensity
+
+
+class DensityPass(SummingPass):
+    def _manifest(self) -> Manifest:
+        shards, tallies = self._finished()
+        total, squares = sum(each.total for each in shards), sum(each.squares for each in shards)
+        if not total:
+            raise BadInputError(NOTHING_TO_IMAGE)
+        tiles = tuple(tile for shard in shards for tile in shard.tiles)
+        density = StoredDensity(self.job.layout.facets_per_axis, squares / total, tiles)
+        return Manifest(self.job.observation.accepted, tallies, density=density)

@@ -1,0 +1,27 @@
+"""Which pass carries out which kind of step."""
+
+from typing import Any
+
+from skyfacet.cluster.decisions.predict import PredictSchedule
+from skyfacet.cluster.passes.base import Context, Pass, persist
+from skyfacet.cluster.passes.density import DensityPass
+from skyfacet.cluster.passes.invert import InvertPass, ResidualPass
+from skyfacet.cluster.passes.predict import PredictPass
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.runs import Runs
+
+
+async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any]:
+    """For the step that the run is at, resumed from whatever has been committed."""
+    run = fenced.run
+    plan = await persist(runs.plan, run)
+    if run.step.kind == "density":
+        return DensityPass(context, fenced, plan)
+    model = await persist(runs.model, run)
+    if model is None:
+        return InvertPass(context, fenced, plan)
+    if run.step.kind == "image":
+        return ResidualPass(context, fenced, plan, model)
+    now = context.clock.now()
+    schedule = await persist(lambda: PredictSchedule(plan, runs.receipts(run), now))
+    return PredictPass(context, fenced, schedule, model)

@@ -1,0 +1,50 @@
+"""From what a user asks for to the steps that make it."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+from skyfacet import __version__
+from skyfacet.planning import Duties, Plan
+from skyfacet.schemas import NewInvert, NewPredict, PlanRequest
+from skyfacet.science.weighting import NATURAL
+from skyfacet.storage.records import Observation, Provenance, StoredImage, encode
+from skyfacet.storage.steps import Draft
+from skyfacet.storage.store import checksum
+
+
+def duties_of(new: PlanRequest) -> Duties:
+    """What the last and heaviest step asks of the workers, beyond a plain invert."""
+    return Duties(weighting=new.weighting != NATURAL, subtracting=new.subtract is not None)
+
+
+def imaging_steps(
+    new: NewInvert,
+    observation: Observation,
+    model: StoredImage | None,
+    plan_for: Callable[[Observation, Duties], Plan],
+    prefix: str = "",
+) -> list[Draft]:
+    """The density and the PSF if they are wanted, and then the image, which takes their results."""
+    duties = duties_of(new)
+    plan = plain = plan_for(observation, duties)
+    if duties.subtracting and (new.psf or new.weighting.needs_density):
+        plain = plan_for(observation, replace(duties, subtracting=False))
+    drafts = []
+    draft = Draft(f"{prefix}image", "image", observation, plain, weighting=new.weighting)
+    if new.weighting.needs_density:
+        drafts.append(replace(draft, name=f"{prefix}density", kind="density"))
+        draft = replace(draft, density=drafts[-1].name)
+    if new.psf:
+        drafts.append(replace(draft, name=f"{prefix}psf", kind="psf"))
+        draft = replace(draft, psf=drafts[-1].name)
+    return [*drafts, replace(draft, plan=plan, model=model)]
+
+
+def provenance(
+    new: NewInvert | NewPredict, observation: Observation, drafts: Sequence[Draft]
+) -> Provenance:
+    inputs = {f"observation {observation.name}": observation.fingerprint}
+    if model := next((draft.model for draft in drafts if draft.model), None):
+        name = new.model if isinstance(new, NewPredict) else new.subtract
+        inputs[f"model {name}"] = checksum(encode([tile and tile.checksum for tile in model.tiles]))
+    return Provenance(__version__, new.model_dump(mode="json"), inputs)

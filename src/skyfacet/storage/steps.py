@@ -1,0 +1,38 @@
+"""The steps of a run, as they are drawn up before it is queued."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from skyfacet.planning import Plan
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.storage.records import Observation, StepKind, StoredImage
+
+_DENSITY_EFFORT = 0.5  # of an invert's, roughly
+
+
+@dataclass(frozen=True)
+class Draft:
+    """A `Step` whose plan and model are not in the store yet."""
+
+    name: str
+    kind: StepKind
+    observation: Observation
+    plan: Plan
+    model: StoredImage | None = None
+    weighting: Weighting = NATURAL
+    density: str | None = None
+    psf: str | None = None
+
+    @property
+    def effort(self) -> float:
+        """Estimated core-seconds."""
+        seconds = float(self.plan.costs.sum())
+        if self.kind == "density":
+            return seconds * _DENSITY_EFFORT
+        return seconds * (2 if self.kind == "image" and self.model else 1)
+
+
+def shares(drafts: Sequence[Draft]) -> list[float]:
+    """How much of the run's progress each step is worth."""
+    total = sum(draft.effort for draft in drafts)
+    return [draft.effort / total for draft in drafts]
