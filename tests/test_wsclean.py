@@ -11,13 +11,16 @@ import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 from casacore.tables import table
+from scipy.optimize import least_squares
 
 from skyfacet import __version__, reference
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
+from skyfacet.sky import Beam
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
+from tests.support.weighted import gaussian
 
 SIZE = 256
 WSCLEAN_ERROR = 1e-6
@@ -88,11 +91,24 @@ def test_images_and_predictions_agree_with_wsclean(tmp_path):
     assert reference.error(ours, theirs) < WSCLEAN_ERROR
 
 
+def beam_of(path, pixel):
+    """In pixels."""
+    major, minor, angle = np.radians([fits.getval(path, key) for key in ("BMAJ", "BMIN", "BPA")])
+    return Beam(major / pixel, minor / pixel, angle)
+
+
+def best_gaussian(psf, part):
+    def misfit(shape):
+        return (gaussian(Beam(*shape), SIZE) - psf)[part, part].ravel()
+
+    return gaussian(Beam(*least_squares(misfit, [5, 4, 1]).x), SIZE)
+
+
 @pytest.fixture(scope="module")
 def observed(tmp_path_factory):
     """A shell whose cluster has ingested `sky.ms`, and the pixel to image that with."""
     folder = tmp_path_factory.mktemp("weights")
-    simulation = Simulation("cored", 2, antennas=32, dumps=12, channels=16, size=SIZE)
+    simulation = Simulation("demo", 2, antennas=32, dumps=12, channels=16, size=SIZE, flagged=0.2)
     write_simulation(simulation, folder / "sky.ms")
     with local_cluster(folder / "home", nodes=1):
         shell = Shell(folder / "home", folder)
@@ -126,16 +142,15 @@ def test_weighted_images_and_beams_agree_with_wsclean(observed, ours, theirs):
     )
     for product in ("dirty", "psf"):
         here, there = (folder / f"{whose}-{product}.fits" for whose in ("ours", "theirs"))
-        print(
-            product,
-            reference.error(fits.getdata(here), fits.getdata(there)),
-            [(fits.getval(here, k), fits.getval(there, k)) for k in ("BMAJ", "BMIN", "BPA")],
-        )
-        assert reference.error(fits.getdata(here), fits.getdata(there)) < 2 * WSCLEAN_ERROR
-        for key in ("BMAJ", "BMIN"):
-            assert fits.getval(here, key) == pytest.approx(fits.getval(there, key), rel=1e-3)
-        turn = fits.getval(here, "BPA") - fits.getval(there, "BPA")
-        assert abs(math.remainder(turn, 180)) < 0.1
+        assert reference.error(fits.getdata(here), fits.getdata(there)) < WSCLEAN_ERROR
+
+    # WSClean 3.1 fits only the quadrant from the peak on, in both x and y. We fit all four.
+    psf = fits.getdata(there)[0, 0]
+    for whose, start in (("ours", 0), ("theirs", SIZE // 2)):
+        for product in ("dirty", "psf") if whose == "ours" else ("psf",):
+            beam = gaussian(beam_of(folder / f"{whose}-{product}.fits", pixel), SIZE)
+            assert np.abs(beam - best_gaussian(psf, slice(start, None))).max() < 1e-4
+
     history = "".join(fits.getheader(folder / "ours-psf.fits")["HISTORY"])
     run = json.loads(shell.run("runs --json"))[-1]
     assert f'run = "{run["id"]}"' in history

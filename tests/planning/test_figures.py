@@ -6,7 +6,10 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
-from skyfacet.planning import Options, Resources, make_plan, memory
+from skyfacet.planning import Duties, Options, Resources, make_plan, memory
+from skyfacet.science.density import DensityUnit
+from skyfacet.science.weight_grid import WeightGrid
+from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
 from skyfacet.transform import (
     FacetAccumulator,
@@ -65,6 +68,33 @@ def test_a_gridder_stays_within_its_figure(planned):
 
     others = memory.PROCESS_BYTES + memory.IO_BYTES + plan.overhead_bytes + plan.outbox_bytes
     assert peak_bytes(grid) <= plan.gridder_bytes - others + plan.unit_image_bytes
+
+
+def test_the_density_fits_where_the_images_and_facets_would(planned):
+    simulation, plan = planned
+    grid = WeightGrid(simulation.image, plan.layout.facets_per_axis)
+    assert 2 * 8 * np.prod(grid.shard_shape) <= plan.facet_bytes
+    for index in range(plan.unit_count):
+        unit = DensityUnit(grid, Weighting("uniform"), map(simulation.chunk, plan.unit(index)))
+        assert 0 < unit.nbytes <= plan.unit_image_bytes
+        assert unit.largest_cut_bytes <= plan.credit_bytes
+
+
+def test_a_facet_that_subtracts_stays_within_its_figure():
+    samples = Samples.scattered(geometry(4096, 2), 40, band(1), w_depth=40)
+    plan = samples.plan(Options(facets=16, subgrids=1024, duties=Duties(subtracting=True)))
+    layout = plan.layout
+    subgrids = InvertUnit(layout, [samples.chunk()]).subgrids
+
+    def subtract():
+        model = FacetModel(layout, 0, np.ones((layout.facet_size,) * 2), plan.slots)
+        facet = FacetAccumulator(layout, 0, plan.slots)
+        for subgrid in subgrids:
+            facet.add([subgrid], model.extract([subgrid]))
+        return facet.fold().copy()
+
+    scratch = memory.overhead_bytes(credit=0)
+    assert 0.7 * plan.facet_bytes <= peak_bytes(subtract) <= plan.facet_bytes + scratch
 
 
 @pytest.fixture(scope="module")

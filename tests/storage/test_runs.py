@@ -1,5 +1,6 @@
 """Runs and the fenced commits on them. Checkpoints are covered by `cluster/test_exactly_once`."""
 
+import json
 from dataclasses import replace
 from pathlib import Path
 
@@ -8,9 +9,19 @@ import pytest
 from skyfacet.chunks import Tally
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError
-from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, StoredImage
+from skyfacet.storage.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
+from skyfacet.storage.records import (
+    Checkpoint,
+    Live,
+    Manifest,
+    Receipt,
+    Run,
+    StoredImage,
+    decode_run,
+    encode,
+)
 from skyfacet.storage.runs import Runs
+from skyfacet.storage.steps import Draft
 from skyfacet.storage.store import Ref, write
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
 
@@ -147,3 +158,41 @@ def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Pat
     assert [key in problem for problem in runs.verify(fenced.run)] == [True]
     with pytest.raises(DamagedError):
         runs.predicted_chunk(fenced.run, named[1].chunks[0])
+
+
+def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Runs) -> None:
+    observation, fence = observe(runs.catalog, runs.store), new_epoch(runs.catalog)
+    drafts = [Draft(name, name, observation, PLAN) for name in ("psf", "image")]
+    first = FencedRun(runs, runs.submit("run", "me", "invert", observation, drafts, 1), fence)
+    first.name_checkpoint(0, checkpoint(2), 1)
+    assert (first.run.progress, first.run.step_progress) == (0.25, 0.5)
+    manifest = first.write_manifest(Manifest(observation.accepted, (observation.accepted,)))
+    assert first.complete(manifest, {}) == list(checkpoint(2).copies)
+
+    run = runs.get("run")
+    assert (run.progress, run.checkpoints, run.products) == (0.5, {}, ["psf"])
+    assert runs.waiting() == ["run"]
+    with pytest.raises(StepEndedError):
+        first.complete(manifest, {})
+    with pytest.raises(StepEndedError):
+        first.name_checkpoint(0, checkpoint(3), 1)
+    assert runs.get("run") == run
+
+    second = FencedRun(runs, run, fence)
+    second.name_checkpoint(0, checkpoint(1), 1)
+    assert second.run.progress == 0.625
+    for copy in checkpoint(1).copies:
+        second.discard_copy(0, copy, 1)
+    assert (second.run.progress, second.run.lost_progress) == (0.625, 0.125)
+    second.complete(manifest, {})
+    assert (second.run.state, second.run.progress, runs.waiting()) == ("complete", 1, [])
+
+
+@pytest.mark.parametrize("kind", ["invert", "predict"])
+def test_a_record_from_before_runs_had_steps_is_read_as_one_step(runs: Runs, kind: str) -> None:
+    run = submit(runs, kind=kind)
+    old = json.loads(encode(run))
+    (step,) = old.pop("steps")
+    del old["provenance"]
+    old |= {name: step[name] for name in ("plan", "model", "manifest")}
+    assert decode_run(json.dumps(old).encode()) == run

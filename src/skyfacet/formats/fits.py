@@ -55,7 +55,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
     return keywords
 
 
-def beam_keywords(beam: Beam | None) -> dict[str, str | float]:
+def beam_keywords(beam: Beam | None) -> dict[str, float]:
     angles = {"BMAJ": beam.major, "BMIN": beam.minor, "BPA": beam.angle} if beam else {}
     return {name: math.degrees(angle) for name, angle in angles.items()}
 

@@ -89,7 +89,7 @@ def _create_group(
         dimension_names=["m", "l"],
         attributes={
             "units": "Jy/beam",
-            "wcs": sky_keywords(geometry, pointing) | beam_keywords(label.beam),
+            "wcs": {**sky_keywords(geometry, pointing), **beam_keywords(label.beam)},
         },
         **bare,
     )

@@ -7,6 +7,7 @@ from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.invert import Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.predict import PredictSchedule
+from skyfacet.cluster.decisions.residual import ResidualSchedule
 from skyfacet.cluster.decisions.schedule import Attempt, Drop, Fail, Release, Schedule
 from skyfacet.cluster.messages import Delivery, Gridded, Predicted, Spent, Worker
 from skyfacet.storage.commits import MOST_RECEIPTS
@@ -23,8 +24,10 @@ def plan(units: int):
     return replace(plan_of(units=units), unit_image_bytes=IMAGES, outbox_bytes=3 * IMAGES)
 
 
-def inverting(units: int = 20, checkpoint_seconds: float = 1e6) -> InvertSchedule:
-    schedule = InvertSchedule(plan(units), (), checkpoint_seconds, 0.0)
+def inverting(
+    units: int = 20, checkpoint_seconds: float = 1e6, kind: type = InvertSchedule
+) -> InvertSchedule:
+    schedule = kind(plan(units), (), checkpoint_seconds, 0.0)
     schedule.place({A: [0, 1], B: [2, 3]})
     for incarnation in schedule.facets.current.values():
         schedule.loaded(incarnation, np.zeros(units, bool))
@@ -308,6 +311,36 @@ class TestFailingUnits:
         assert feed(schedule, G1) is None
         finish(schedule, trial)
         assert not feed(schedule, G1).trial
+
+
+class TestResidual:
+    def half_finished(self) -> InvertSchedule:
+        """A's facets have written their tiles, and B's lack the only unit."""
+        schedule = inverting(1, kind=ResidualSchedule)
+        grid(schedule, G1)
+        deliver(schedule, A)
+        for action in taken(schedule, Finish):
+            schedule.finished(action.incarnation, REF, Tally())
+        return schedule
+
+    def test_a_replay_waits_for_the_models_of_finished_facets_too(self) -> None:
+        schedule = self.half_finished()
+        assert taken(schedule, Drop) == []
+        for worker in (G1, A):
+            schedule.worker_lost(worker, 0.0)
+        assert feed(schedule, G2) is None
+        schedule.take_offers(B)
+        schedule.place({B: [0, 1]})
+        for facet in (0, 1):
+            schedule.loaded(schedule.facets.current[facet], np.zeros(1, bool))
+        grid(schedule, G2)
+        deliver(schedule, B)
+        assert [action.incarnation.facet for action in taken(schedule, Finish)] == [2, 3]
+
+    def test_a_finished_facet_can_leave_a_worker_that_is_cut_off(self) -> None:
+        schedule = self.half_finished()
+        schedule.move(schedule.facets.on(A), 0.0)
+        assert schedule.demand(0.0).homeless == [0, 1]
 
 
 class TestPredict:

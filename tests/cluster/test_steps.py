@@ -1,0 +1,177 @@
+"""Runs of several steps on a real cluster: weights, the PSF and residuals, with faults."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import pytest
+
+from skyfacet import __version__, reference
+from skyfacet.client import Client, RunOptions, Weighting
+from skyfacet.client.client import RunEndedError
+from skyfacet.client.models import Model
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.schemas import NewInvert
+from skyfacet.service.steps import imaging_steps
+from skyfacet.storage.backends import open_store
+from skyfacet.storage.images import write_tile
+from skyfacet.storage.records import Recipe, Run, StoredImage
+from skyfacet.storage.runs import Runs
+from tests.support.clusters import LocalCluster, local_cluster, wait_for
+from tests.support.plans import observe, plan_of, simulation_of
+from tests.support.weighted import true_products
+
+CORED = Recipe("cored", 4, {"antennas": 40, "channels": 64, "dumps": 8, "size": 256})
+LONG = Recipe("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
+SKY = simulation_of(CORED)
+PIXEL = SKY.image.pixel
+BRIGGS = Weighting("briggs", 0.0)
+
+
+def noise(size: int) -> np.ndarray:
+    return np.random.default_rng(0).normal(size=(size, size)).astype(np.float32)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with local_cluster(tmp_path_factory.mktemp("steps")) as up:
+        with Client(home=up.home) as client:
+            client.simulate(CORED.preset, "sky", seed=CORED.seed, options=CORED.options)
+        yield up
+
+
+@pytest.fixture
+def client(cluster: LocalCluster) -> Iterator[Client]:
+    cluster.await_engine(cluster.nodes())
+    with Client(home=cluster.home) as connected:
+        yield connected
+
+
+@pytest.fixture
+def runs(cluster: LocalCluster) -> Runs:
+    return Runs(cluster.catalog, open_store(str(cluster.home / "store")))
+
+
+def assert_right(client: Client, runs: Runs, id: str, true: dict[str, np.ndarray]) -> None:
+    status, run = client.wait(id, timeout=400), runs.get(id)
+    assert client.verify(id) == []
+    for product in status.products:
+        assert reference.error(client.image(id, product), true[product]) <= 1e-6
+    for step in run.steps:
+        manifest = client.manifest(id, step.name)
+        assert {each.exact_weight_sum for each in manifest.counted} == {
+            str(run.observation.accepted.weight_sum)
+        }
+
+
+@pytest.mark.parametrize(
+    ("weighting", "subtracts"),
+    [
+        (Weighting("uniform"), False),
+        (Weighting("briggs", 0.5, taper=3 * PIXEL, min_uvw_metres=25, max_uv=0.301 / PIXEL), True),
+        (Weighting(taper=6 * PIXEL, min_uv=0.0203 / PIXEL), False),
+        (Weighting(), True),
+    ],
+)
+def test_every_product_matches_the_reference(client, runs, weighting, subtracts) -> None:
+    pixels = noise(SKY.image.size) if subtracts else None
+    model = Model(SKY.image, lambda y, x: pixels[y, x]) if subtracts else None
+    options = RunOptions(facets=9)
+    id = client.invert("sky", SKY.image, options, weighting=weighting, psf=True, subtract=model).id
+    assert_right(client, runs, id, true_products(SKY, weighting, pixels))
+
+    status, run = client.status(id), runs.get(id)
+    assert status.products == ["psf", "image"]
+    assert len(status.steps) == 2 + weighting.needs_density
+    assert client.manifest(id).image.beam == client.manifest(id, "psf").image.beam is not None
+    assert not [key for key in runs.store.keys(f"runs/{id}/") if "/predicted/" in key]
+    for step in run.steps:
+        plan = runs.plan(run, step)
+        assert 0 < step.statistics["gridder_peak_bytes"] <= plan.gridder_bytes
+        assert 0 < step.statistics["facet_worker_peak_bytes"] <= plan.facet_worker_bytes
+
+
+def test_a_result_says_how_it_was_made(client: Client) -> None:
+    first = client.wait(client.invert("sky", SKY.image).id)
+    assert [step.name for step in first.steps] == first.products == ["image"]
+    with pytest.raises(NotFoundError, match="no product psf"):
+        client.image(first.id, "psf")
+    with pytest.raises(BadInputError, match="--size 256"):
+        client.invert("sky", replace(SKY.image, size=128), subtract=first.id)
+
+    id = client.invert("sky", SKY.image, weighting=BRIGGS, psf=True, subtract=first.id).id
+    provenance = client.wait(id).provenance
+    assert provenance.version == __version__
+    assert provenance.settings["weighting"]["scheme"] == "briggs"
+    assert provenance.inputs.keys() == {"observation sky", f"model {first.id}"}
+    psf = client.open_image(id, "psf")
+    assert psf.attrs == {"run": id, "product": "psf"} | provenance.model_dump()
+    assert psf.image.attrs["wcs"]["BMAJ"] == np.degrees(client.manifest(id).image.beam.major)
+
+
+@pytest.mark.parametrize("scheme", ["natural", "briggs"])
+def test_limits_that_leave_nothing_fail_plainly(client: Client, scheme) -> None:
+    run = client.invert("sky", SKY.image, weighting=Weighting(scheme, min_uvw_metres=1e9))
+    with pytest.raises(RunEndedError, match="wider uv limits"):
+        client.wait(run.id)
+
+
+@cache
+def true_long_products() -> dict[str, np.ndarray]:
+    return true_products(simulation_of(LONG), BRIGGS, noise(512))
+
+
+def submit_long(runs: Runs, id: str) -> None:
+    """Straight to the catalog, with a unit for each chunk."""
+    observation, plan = observe(runs.catalog, runs.store, LONG), plan_of(LONG)
+    tile = write_tile(runs.store, "models", noise(512), 512, "float32")
+    model = StoredImage(plan.layout.image, observation.pointing, 512, "float32", (tile,))
+    new = NewInvert(owner="me", observation="", image=model.geometry, weighting=BRIGGS, psf=True)
+    drafts = imaging_steps(new, observation, model, lambda *_: plan)
+    runs.submit(id, "me", "invert", observation, drafts, 0.05)
+
+
+def saved_in(runs: Runs, id: str, step: str, seen: list[float]) -> Run:
+    """Wait until every facet has a checkpoint in this step, noting the progress on the way."""
+
+    def begun() -> Run | None:
+        run = runs.get(id)
+        seen.append(run.progress)
+        assert run.result_of(step) is None, "The step ended before the fault."
+        return run if run.step.name == step and len(run.checkpoints) == 4 else None
+
+    return wait_for(begun, f"checkpoints of the {step}")
+
+
+@pytest.mark.parametrize(
+    ("roles", "restored"), [(("gridder", "facet_worker"), 2), (("coordinator",), 4)]
+)
+def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restored) -> None:
+    id, seen = roles[0], list[float]()
+    submit_long(runs, id)
+    for step in ("density", "psf", "image"):
+        run = saved_in(runs, id, step, seen)
+        for role in roles:
+            cluster.process(cluster.leader().node, role).kill()
+        assert run.worth(0) < run.progress < run.worth(1)
+        with pytest.raises(ConflictError):
+            runs.manifest(run)
+    assert_right(client, runs, id, true_long_products())
+    assert seen == sorted(seen)
+    run = runs.get(id)
+    assert [step.statistics["facets_restored"] for step in run.steps] == [restored] * 3
+
+    wait_for(lambda: id not in runs.unswept(), "the sweep")
+    assert runs.verify(run) == []
+    assert not [key for key in runs.store.keys(f"runs/{id}/") if "checkpoints" in key]
+
+
+def test_a_run_cancelled_in_its_last_step_keeps_the_products_before(client, runs) -> None:
+    submit_long(runs, "halted")
+    saved_in(runs, "halted", "image", [])
+    assert client.cancel("halted").products == ["psf"]
+    wait_for(lambda: "halted" not in runs.unswept(), "the sweep")
+    assert reference.error(client.image("halted", "psf"), true_long_products()["psf"]) <= 1e-6
+    with pytest.raises(ConflictError):
+        client.image("halted")

@@ -1,0 +1,22 @@
+import math
+
+import numpy as np
+import pytest
+
+from skyfacet.science.beam import fit_beam
+from skyfacet.sky import Beam
+from tests.support.weighted import gaussian
+
+
+@pytest.mark.parametrize("beam", [Beam(5, 3, 0.4), Beam(2.2, 1.1, -1.2), Beam(60, 8, 1.5)])
+def test_a_gaussian_gives_its_own_shape(beam: Beam) -> None:
+    found = fit_beam(gaussian(beam, 128), 2.0)
+    assert (found.major / 2, found.minor / 2) == pytest.approx((beam.major, beam.minor), rel=1e-6)
+    assert found.angle == pytest.approx(beam.angle, abs=1e-6)
+
+
+@pytest.mark.parametrize("psf", [np.ones((32, 32)), np.pad([[1.0]], (16, 15)), np.eye(32)])
+def test_a_psf_with_no_proper_lobe_still_gives_a_beam(psf: np.ndarray) -> None:
+    beam = fit_beam(psf, 1.0)
+    assert 0 < beam.minor <= beam.major <= 32
+    assert abs(beam.angle) <= math.pi / 2

@@ -1,0 +1,57 @@
+"""Density summed in units and shards, and the weights from it, against one whole grid."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.science.density import DensityShard, DensityUnit
+from skyfacet.science.weight_grid import Density, WeightGrid, imaging_weights
+from skyfacet.science.weighting import Weighting
+from skyfacet.simulate import Simulation
+from skyfacet.sky import ImageGeometry
+from tests.support.weighted import blocks_of
+
+SIMULATION = Simulation("cored", 3, antennas=40, dumps=8, channels=64, size=256)
+CHUNKS = [SIMULATION.chunk(index) for index in range(SIMULATION.chunk_count)]
+PIXEL = SIMULATION.image.pixel
+
+
+def summed(grid: WeightGrid, weighting: Weighting, chunks: list) -> Density:
+    shards = [DensityShard(grid) for _ in range(grid.shards_per_axis**2)]
+    for unit in (DensityUnit(grid, weighting, chunks[first::2]) for first in range(2)):
+        for index, shard in enumerate(shards):
+            shard.add([], [unit.cut(index)])
+    tiles = np.concatenate([shard.fold() for shard in shards])
+    return Density(grid, (tiles**2).sum() / tiles.sum(), tiles.astype(np.float32).__getitem__)
+
+
+@pytest.mark.parametrize(
+    ("size", "coarser", "shards"), [(32, 1, 2), (250, 3, 3), (1302, 1, 2), (256, 1, 8)]
+)
+@pytest.mark.parametrize(
+    "weighting",
+    [
+        Weighting("uniform"),
+        Weighting("briggs", -0.7, taper=4 * PIXEL, min_uvw_metres=30, max_uvw_metres=900),
+        Weighting(min_uv=0.0131 / PIXEL, max_uv=0.101 / PIXEL),
+    ],
+)
+def test_weights_are_those_of_a_whole_grid(size, coarser, shards, weighting) -> None:
+    grid = WeightGrid(ImageGeometry(size, coarser * PIXEL), shards)
+    density = summed(grid, weighting, CHUNKS) if weighting.needs_density else None
+    wanted = reference.weighted(blocks_of(SIMULATION), size, grid.image.pixel, **vars(weighting))
+    out = np.concatenate([imaging_weights(weighting, grid, density, c).ravel() for c in CHUNKS])
+    assert 0 < np.count_nonzero(out) < len(out)
+    true = np.concatenate([block[3].ravel() for block in wanted])
+    np.testing.assert_allclose(out, true, rtol=2e-7, atol=1e-37)
+
+
+def test_a_chunk_wants_only_the_tiles_under_it() -> None:
+    grid, uniform = WeightGrid(ImageGeometry(2048, PIXEL), 4), Weighting("uniform")
+    density, asked = summed(grid, uniform, CHUNKS), set()
+    watched = replace(density, tile=lambda index: asked.add(index) or density.tile(index))
+    shortest = min(CHUNKS, key=lambda chunk: np.abs(chunk.sampling.uvw).max())
+    imaging_weights(uniform, grid, watched, shortest)
+    assert 0 < len(asked) <= 8 < 16 * grid.shard_shape[0] / 8
