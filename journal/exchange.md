@@ -67,8 +67,19 @@ gain is that of faster towers, which came in between.
 | `78f3b10` | 4,069, 5,853, 4,730 | 4,860, 5,107, 4,232 |
 | `8704d69` | 8,240, 7,453, 6,411 | 8,473, 7,635, 7,345 |
 
-On 16 cores of a VM whose host was short of CPU, `1f21e3d`, which lacks the larger credit, gave 8,534, 7,690
-and 9,073 for invert, and 9,708 and 11,332 for predict. On another, `3d3732a` had given 9,220 and 5,981.
+On 16 cores of 32-core VMs, a different one for each row:
 
-What is left is spread thin: Ray's copies are a tenth of the CPU, Python a seventh, and clearing 3 GB of
-fresh pages for the facets a fifteenth.
+| | invert | predict |
+|---|---|---|
+| `3d3732a`, before | 9,220 | 5,981 |
+| `1f21e3d`, without the larger credit; its host was short of CPU | 8,534, 7,690, 9,073 | 9,708, 11,332 |
+| `8704d69`, on a new cluster each time | 7,005, 8,158, 8,947 | 9,594, 9,672, 11,204 |
+
+**The aim is missed.** Predict is 1.6 to 1.9 times as fast, and reaches it in two runs of five. Invert shows
+no gain on 16 cores, and is no faster there than on 8 of the Xeon's. So CPU is not what limits it, and our
+guess, too few pulls, was at best part of the reason. Two of its 7 to 9 s follow the last gridding. The next
+suspects, not measured, are a facet worker's GIL, which it takes for each contribution that it adds, and the
+first touch of 3 GB of spectra and pixels under the facets' locks.
+
+On 8 cores the CPU is spread thin: copying takes a tenth, Python a seventh, and clearing fresh pages a
+fifteenth.
