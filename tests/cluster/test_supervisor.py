@@ -133,8 +133,8 @@ def free_port_base() -> int:
 
 @contextmanager
 def node(folder: Path, name: str, *flags: str) -> Iterator[psutil.Popen]:
-    command = [sys.executable, "-m", "skyfacet", "node", f"--name={name}", *flags]
-    command += [f"--catalog=sqlite://{folder}/catalog", f"--store={folder}/store"]
+    command = [sys.executable, "-m", "skyfacet", "node", f"--name={name}"]
+    command += [f"--catalog=sqlite://{folder}/catalog", f"--store={folder}/store", *flags]
     environment = client_environment(folder) | {"SKYFACET_TOKEN": "a token"}
     process = psutil.Popen(command, env=environment, stdin=subprocess.DEVNULL)
     try:
@@ -168,3 +168,22 @@ def test_separate_nodes_keep_to_their_ports_and_hand_over_when_they_leave(tmp_pa
         assert view.lease.released or view.leader.node == "heir"
         assert [each.name for each in all_nodes(cluster.catalog)] == ["heir", "worker"]
         assert cluster.await_engine(["heir", "worker"], after_epoch=1).node == "heir"
+
+
+def test_a_node_that_alone_has_lost_the_store_is_given_no_work_until_it_is_back(tmp_path):
+    cluster, mount = Nodes(open_catalog(f"sqlite://{tmp_path}/catalog")), tmp_path / "mount"
+    mount.symlink_to(tmp_path / "store")
+    flags = "--cores=1", "--no-api"
+    with node(tmp_path, "sound", *flags, f"--port-base={free_port_base()}"):
+        cluster.await_engine(["sound"])
+        with node(
+            tmp_path, "astray", *flags, f"--port-base={free_port_base()}", f"--store={mount}"
+        ):
+            cluster.await_engine(["astray"])
+            kept, lost = (cluster.process(name, "facet_worker") for name in ("sound", "astray"))
+            mount.unlink()
+            await_end([lost])
+            time.sleep(3)
+            assert not cluster.processes("astray", "facet_worker") and not has_ended(kept)
+            mount.symlink_to(tmp_path / "store")
+            cluster.await_engine(["sound", "astray"])

@@ -9,6 +9,7 @@ import logging
 import secrets
 import time
 from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import count
@@ -19,7 +20,7 @@ from ray.actor import ActorHandle
 from ray.exceptions import RayError, RayTaskError
 
 from skyfacet.cluster.actor import Actor
-from skyfacet.cluster.decisions.stragglers import Speeds
+from skyfacet.cluster.decisions.stragglers import Speeds, Stranding
 from skyfacet.cluster.engine import NODE_LABEL
 from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.gridder import Gridder
@@ -81,6 +82,7 @@ class Fleet:
         self.gridders: set[Worker] = set()
         self.facet_workers: set[Worker] = set()
         self.speeds = Speeds()
+        self._stranding = Stranding()
         self._store_url = store_url
         self._clock = clock
         self._spawn = spawn
@@ -109,12 +111,13 @@ class Fleet:
             if killed := self._processes.pop((each.name, each.overflowed), None):
                 self._retire(killed, "it passed its memory cap")
                 self._on_overflow(killed)
-        alive = {
-            each["NodeID"]: each["Labels"].get(NODE_LABEL) for each in raylets if each["Alive"]
-        }
+        reaches_store = {name: node.reaches_store for name, node in working.items()}
+        stranded = self._stranding.update(reaches_store, self._clock.now())
+        names = ((each, each["Labels"].get(NODE_LABEL)) for each in raylets if each["Alive"])
+        alive = {each["NodeID"]: name for each, name in names if name not in stranded}
         for raylet in self._raylets.keys() - alive.keys():
             for worker in self._raylets.pop(raylet):
-                self._retire(worker, "its node has left")
+                self._retire(worker, "its node has left, or alone cannot reach the store")
             self._expected.pop(self._node_of.pop(raylet), None)
         for raylet in alive.keys() - self._raylets.keys():
             if node := working.get(alive[raylet]):
@@ -174,7 +177,8 @@ class Fleet:
 
     async def _employ(self, role: Role, raylet: str, node: str, memory: int) -> None:
         """Keep one worker of this role on the raylet, for as long as the raylet lives."""
-        while raylet in self._raylets:
+        staff = self._raylets.get(raylet)
+        while staff is not None and self._raylets.get(raylet) is staff:  # not a later spell's
             worker = Worker(f"{node}/{role.__name__}/{secrets.token_hex(4)}", node, memory)
             if role is FacetWorker:
                 self._expected.setdefault(node, self._clock.now())
@@ -184,7 +188,11 @@ class Fleet:
                 log.exception("Ray did not create %s", worker.name)
             else:
                 self._members[worker] = _Member(handle)
-                await self._watch(role, worker, raylet)
+                staff.append(worker)
+                if self._raylets.get(raylet) is not staff:
+                    self._retire(worker, "its node left while it was being made")
+                await self._watch(role, worker)
+                staff.remove(worker)
             await asyncio.sleep(0.1)
 
     def _create(self, role: Role, worker: Worker, raylet: str) -> ActorHandle:
@@ -192,10 +200,9 @@ class Fleet:
         arguments = (self._store_url, worker.memory) if role is Gridder else (self._store_url,)
         return _actor_class(role).options(name=worker.name, **options).remote(*arguments)
 
-    async def _watch(self, role: Role, worker: Worker, raylet: str) -> None:
-        staff = self._raylets.get(raylet, [])
-        staff.append(worker)
-        try:
+    async def _watch(self, role: Role, worker: Worker) -> None:
+        """Returns when the worker is lost."""
+        with suppress(WorkerLostError):
             pid = await self.call(worker, "ping", seconds=START_SECONDS)
             if worker in self._members:
                 (self.gridders if role is Gridder else self.facet_workers).add(worker)
@@ -211,8 +218,6 @@ class Fleet:
                     await self._probe(worker)
                 else:
                     await self.call(worker, "ping", seconds=SILENCE[role])
-        except WorkerLostError:
-            staff.remove(worker)
 
     async def _quiet_for(self, seconds: float, worker: Worker) -> None:
         """A worker that keeps answering other calls needs no ping."""

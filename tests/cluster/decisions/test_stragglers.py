@@ -1,4 +1,4 @@
-from skyfacet.cluster.decisions.stragglers import PROBES, Speeds
+from skyfacet.cluster.decisions.stragglers import PROBES, Speeds, Stranding
 from skyfacet.cluster.messages import Worker
 
 WORKERS = [Worker(name, name, 1) for name in "abcd"]
@@ -23,3 +23,14 @@ def test_a_worker_is_sluggish_only_while_it_is_slow_every_time() -> None:
 
 def test_nobody_is_sluggish_when_all_slow_down() -> None:
     assert not probed((1, 1, 1, 1), *[(10, 10, 10, 10)] * PROBES).sluggish
+
+
+def test_only_a_few_nodes_without_the_store_are_stranded_and_only_after_a_while():
+    stranding, fine = Stranding(), dict.fromkeys("abcd", True)
+    assert not stranding.update(fine | {"a": False}, 0)  # the first to notice an outage
+    for now in (5, 100):
+        assert not stranding.update(dict.fromkeys(fine, False), now)
+    assert not stranding.update(fine | {"a": False}, 101)  # the last to notice its end
+    assert stranding.update(fine | {"a": False}, 120) == {"a"}
+    assert stranding.update(dict.fromkeys(fine, False), 130) == {"a"}
+    assert not stranding.update(fine, 140)

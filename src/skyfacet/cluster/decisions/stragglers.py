@@ -1,6 +1,7 @@
-"""Finding the facet worker that holds a pass back, and the gridders that cannot reach one."""
+"""Finding who holds a pass back: a slow facet worker, or a worker or node that is cut off."""
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from statistics import median
 
 from skyfacet.cluster.messages import Worker
@@ -10,6 +11,29 @@ SLOWER = 3.0
 FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
 SLUGGISH, PROBES, PEERS = 4.0, 3, 3
 """Sluggish is this many times the median, in so many probes in a row, among so many others."""
+
+STRANDED_SECONDS = 15.0
+"""Far longer than nodes take to agree that the store has gone, or has come back."""
+
+
+class Stranding:
+    """Nodes that cannot reach the store while at least half can. Every pass would wait for them.
+
+    When most cannot, the fault is the store's, and the work in memory is worth waiting with.
+    """
+
+    def __init__(self) -> None:
+        self._since: dict[str, float] = {}
+        self._stranded: set[str] = set()
+
+    def update(self, reaches_store: Mapping[str, bool], now: float) -> set[str]:
+        """The stranded nodes. Each stays so until it reaches the store itself."""
+        failing = {name for name, reaches in reaches_store.items() if not reaches}
+        few = failing if 2 * len(failing) <= len(reaches_store) else ()
+        self._since = {name: self._since.get(name, now) for name in few}
+        self._stranded &= failing
+        self._stranded |= {name for name in few if now >= self._since[name] + STRANDED_SECONDS}
+        return set(self._stranded)
 
 
 class Speeds:
