@@ -76,7 +76,7 @@ class Crowd:
         """Runs/s, with enough under way to keep every core busy."""
 
         def run(number: int) -> None:
-            self._client.wait(self._submit(self._client, "common", number / CALIBRATION_RUNS))
+            self._client.wait(self.submit(self._client, "common", number / CALIBRATION_RUNS))
 
         run(CALIBRATION_RUNS)
         began = time.monotonic()
@@ -94,9 +94,9 @@ class Crowd:
                 time.sleep(max(due - time.monotonic(), 0))
                 next(self.offered)
                 with suppress(UnavailableError):
-                    runs.append(self._submit(hasty, "common", random.random()))
+                    runs.append(self.submit(hasty, "common", random.random()))
             ingest.result()
-        return [*runs, self._submit(patient, name, 1)]
+        return [*runs, self.submit(patient, name, 1)]
 
     def error(self, run: RunStatus) -> float:
         cycle = self._cycle
@@ -111,7 +111,7 @@ class Crowd:
         list(in_threads(lambda each: client.put_chunk(opened, *each), numbered, UPLOADS))
         client.seal(opened, len(self._chunks))
 
-    def _submit(self, client: Client, name: str, draw: float) -> str:
+    def submit(self, client: Client, name: str, draw: float) -> str:
         if draw < PREDICT_SHARE:
             return client.predict(name, self._model).id
         return client.invert(name, self._image).id

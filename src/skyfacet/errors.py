@@ -21,6 +21,10 @@ class UnauthorisedError(SkyfacetError):
     """The token is missing or wrong."""
 
 
+class ForbiddenError(SkyfacetError):
+    """It is another user's, or for admins, or past the user's quota."""
+
+
 class DamagedError(SkyfacetError):
     """A stored object does not match its checksum. The message names the object."""
 

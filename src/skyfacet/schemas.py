@@ -22,7 +22,10 @@ CHECKPOINT_SECONDS = 300.0
 Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
 Checksum = Annotated[str, Field(pattern=r"^[0-9a-f]{32}$")]
-Owner = Annotated[str, Field(min_length=1, max_length=64)]
+Owner = Annotated[
+    str, Field(min_length=1, max_length=64, description="Heeded only with the cluster's token.")
+]
+Priority = Literal["low", "normal", "high", "urgent"]
 TileSide = Annotated[int, Field(ge=1, le=LARGEST_TILE)]
 PixelType = Literal["float32", "float64"]
 
@@ -43,6 +46,7 @@ ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {
     "bad_input": (errors.BadInputError, 400),
     "garbled": (GarbledError, 400),
     "unauthorised": (errors.UnauthorisedError, 401),
+    "forbidden": (errors.ForbiddenError, 403),
     "not_found": (errors.NotFoundError, 404),
     "absent": (AbsentError, 404),
     "conflict": (errors.ConflictError, 409),
@@ -138,6 +142,7 @@ class ObservationInfo(Answer):
     accepted: Counts = Field(description="All zero until the observation is sealed.")
     recipe: SimulationRecipe | None
     streamed: bool
+    created: float | None = None
 
 
 class NewModel(Question):
@@ -159,11 +164,20 @@ class ImageInfo(Answer):
     beam: Beam | None = Field(default=None, description="Fitted to the run's PSF, if it has one.")
 
 
+class ModelInfo(Answer):
+    id: str
+    owner: str
+    created: float | None
+
+
 class RunOptions(Question):
     accuracy: float = Field(default=1e-6, gt=0, lt=1)
     facets: int | None = Field(default=None, ge=1, le=2**16, description="In all; a square.")
     subgrids: int | None = Field(default=None, ge=1, le=2**24, description="In all; a square.")
     checkpoint_seconds: float = Field(default=CHECKPOINT_SECONDS, gt=0)
+    priority: Priority = Field(
+        default="normal", description="Among the owner's runs. Urgent, for admins, is above all."
+    )
 
 
 class PlanRequest(Question):
@@ -224,6 +238,9 @@ class RunStatus(Answer):
     observation: str
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
+    priority: Priority = "normal"
+    paused: bool = Field(default=False, description="If so, the state is queued.")
+    place: int | None = Field(default=None, description="Among the runs that wait, from 1.")
     lost_progress: float = Field(
         default=0.0, description="The part of it that the store has damaged, and is being redone."
     )

@@ -1,7 +1,9 @@
 """Whole passes on a real cluster, with faults, checked against the independent reference."""
 
 import signal
+import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache
 from itertools import count
@@ -41,6 +43,7 @@ class Service:
         plan: Plan | None = None,
         observation: Observation | None = None,
         id: str | None = None,
+        checkpoint_seconds: float = 0.2,
     ) -> str:
         observation = observation or observe(self.cluster.catalog, self.store, recipe)
         model = None
@@ -52,7 +55,7 @@ class Service:
         plan = plan or plan_of(recipe)
         id = id or f"r{next(_ids)}"
         drafts = one_pass(observation, plan, model)
-        return self.runs.submit(id, "tester", kind, observation, drafts, 0.2).id
+        return self.runs.submit(id, "tester", kind, observation, drafts, checkpoint_seconds).id
 
     def under_way(self, id: str) -> Run:
         """Wait until some work is durable, in every facet if there are checkpoints."""
@@ -64,6 +67,18 @@ class Service:
             return run if saved else None
 
         return wait_for(begun, "durable progress")
+
+    def streaming(self, id: str) -> None:
+        wait_for(lambda: (live := self.runs.live(id)) and live.streamed, "some units")
+
+    @contextmanager
+    def gridders_stopped(self) -> Iterator[None]:
+        gridders = [self.cluster.process(name, "gridder") for name in self.cluster.nodes()]
+        signal_all(gridders, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            signal_all(gridders, signal.SIGCONT)
 
     def ended(self, id: str) -> Run:
         seen = [0.0]
@@ -152,6 +167,49 @@ def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None
     tiles = service.runs.manifest(run).image.tiles
     kept = {ref.key for ref in (run.step.plan, run.step.manifest, *tiles)}
     assert set(service.store.keys(f"runs/{long}/")) == kept
+
+
+@pytest.mark.parametrize("kind", ["invert", "predict"])
+def test_a_pause_frees_the_workers_and_no_unit_is_done_twice(service: Service, kind: str) -> None:
+    id = service.submit(kind, checkpoint_seconds=1e6)
+    service.streaming(id)
+    streamed = service.runs.live(id).streamed
+    service.runs.amend(id, paused=True)
+    wait_for(lambda: "resume" in service.runs.live(id).waiting_for, "the pause")
+    saved = service.runs.get(id).progress
+    assert saved >= streamed - 1e-9
+    service.checked(service.submit("invert", TINY), TINY)
+    assert service.runs.get(id).progress == saved < 1
+    service.runs.amend(id, paused=False)
+    run = service.checked(id)
+    assert run.statistics["gridded_visibilities"] < run.observation.accepted.visibilities
+
+
+def test_a_small_run_is_lent_a_gridder_by_one_with_long_units(service: Service) -> None:
+    plan = plan_of(LONG, units=4)
+    observation, tiny = observe(service.cluster.catalog, service.store, LONG), plan_of()
+    with service.gridders_stopped():
+        long = service.submit("invert", LONG, replace(plan, costs=60 * plan.costs), observation)
+        wait_for(lambda: service.runs.live(long), "the long run")
+        small = service.submit("predict", TINY, tiny)
+        wait_for(lambda: service.runs.live(small), "the small run")
+    service.checked(small, TINY)
+    assert service.checked(long).statistics["units_called_off"]
+
+
+def test_a_large_run_makes_way_for_a_small_one_and_then_finishes(service: Service) -> None:
+    room = min(node.facet_memory for node in service.cluster.nodes().values())
+    plan = plan_of(LONG)
+    plan = replace(plan, facet_bytes=int(0.4 * room), overhead_bytes=0)
+    large = service.submit("invert", plan=plan, checkpoint_seconds=1e6)
+    service.streaming(large)
+    small = service.submit("invert", TINY, replace(plan_of(units=4), facet_bytes=plan.facet_bytes))
+    wait_for(lambda: service.runs.standing().waiting == (small,), "the small run to wait")
+    while not service.runs.get(large).progress:  # so slow that it cannot simply end first
+        with service.gridders_stopped():
+            time.sleep(1)
+        time.sleep(0.02)
+    assert service.checked(small, TINY).finished < service.checked(large).finished
 
 
 @pytest.mark.parametrize("kind", ["invert", "predict"])

@@ -19,6 +19,7 @@ from skyfacet.storage.chunk_format import encode_chunk
 from skyfacet.storage.nodes import report
 from skyfacet.storage.records import Node
 from skyfacet.storage.store import Store, checksum
+from skyfacet.user_schemas import UserSettings
 
 TOKEN = "the-token"
 SMALL = {"antennas": 16, "channels": 128, "dumps": 4, "size": 128, "field": 2.0}
@@ -37,6 +38,11 @@ class Service:
     def add_node(self, name="node0", memory=2**32, url=None, beat=0):
         node = Node(name, "127.0.0.1", 1, 2, memory, memory, url, seen=0.0, beat=beat)
         report(self.catalog, node)
+
+    def user(self, name, **settings):
+        """A new user's client."""
+        self.client.users.add(name, UserSettings(**settings))
+        return Client(self.url, self.client.users.issue(name).token)
 
     def simulate(self, name="obs", **keywords):
         return self.client.simulate("standin", name, seed=1, options=SMALL, **keywords)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import typer
 from pydantic import ValidationError
 
-from skyfacet.cli import cluster, jobs, observations, runs
+from skyfacet.cli import cluster, jobs, observations, queue, runs, users
 from skyfacet.errors import SkyfacetError
 from skyfacet.schemas import explain
 
@@ -28,10 +28,14 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
     ],
     "Jobs": [jobs.plan, jobs.invert, jobs.predict],
     "Runs": [runs.runs, runs.status, runs.wait, runs.cancel, runs.verify, runs.export],
+    "The queue": [queue.pause, queue.resume, queue.prioritise, queue.delete],
 }
 for panel, commands in _PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)
+app.command(rich_help_panel="Users")(users.whoami)
+app.add_typer(users.users, name="users", rich_help_panel="Users")
+app.add_typer(users.tokens, name="tokens", rich_help_panel="Users")
 
 
 def main() -> None:

@@ -19,6 +19,10 @@ FacetMemory = Annotated[
     str | None,
     typer.Option(metavar="SIZE", help="Cap on a node's facet worker. Default: derived."),
 ]
+TlsCert = Annotated[
+    Path | None, typer.Option(metavar="PEM", help="Serve the API by TLS, with this certificate.")
+]
+TlsKey = Annotated[Path | None, typer.Option(metavar="PEM", help="The certificate's key.")]
 _STORE_HELP = "A folder that every node sees, or s3://BUCKET[/PREFIX][?endpoint=URL]."
 _CATALOG_HELP = "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE], or sqlite:///PATH on one machine."
 
@@ -35,17 +39,19 @@ def up(
     facet_memory: FacetMemory = None,
     store: Annotated[str | None, typer.Option(help=_STORE_HELP)] = None,
     catalog: Annotated[str | None, typer.Option(help=_CATALOG_HELP)] = None,
+    tls_cert: TlsCert = None,
+    tls_key: TlsKey = None,
 ) -> None:
     """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
     _start_no_blas_threads()
     from skyfacet.client.address import default_home
     from skyfacet.cluster.local import LocalSettings, run_local
     from skyfacet.cluster.logs import log_to_stderr
+    from skyfacet.cluster.tls import Tls
 
     log_to_stderr("WARNING")
-    settings = LocalSettings(
-        nodes, cores_per_node, port, _bytes(gridder_memory), _bytes(facet_memory), store, catalog
-    )
+    caps, tls = (_bytes(gridder_memory), _bytes(facet_memory)), Tls.checked(tls_cert, tls_key)
+    settings = LocalSettings(nodes, cores_per_node, port, *caps, store, catalog, tls)
     run_local(default_home(), settings, lambda urls: print(f"ready {urls[0]}", flush=True))
 
 
@@ -73,6 +79,8 @@ def node(
     facet_memory: FacetMemory = None,
     api: Annotated[bool, typer.Option(help="Serve the HTTP API.")] = True,
     lead: Annotated[bool, typer.Option(help="Stand for election as leader.")] = True,
+    tls_cert: TlsCert = None,
+    tls_key: TlsKey = None,
 ) -> None:
     """Run one node of a real cluster, until Ctrl-C.
 
@@ -84,6 +92,7 @@ def node(
     from skyfacet.cluster.logs import log_to_stderr
     from skyfacet.cluster.settings import NodeSettings, Ports
     from skyfacet.cluster.supervisor import run_node
+    from skyfacet.cluster.tls import Tls
 
     log_to_stderr("INFO")
     name = name or socket.gethostname().split(".")[0]
@@ -104,6 +113,7 @@ def node(
             gridder_memory=gridder_cap,
             facet_memory=facet_cap,
             may_lead=lead,
+            tls=Tls.checked(tls_cert, tls_key, host),
         )
     )
 

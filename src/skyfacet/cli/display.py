@@ -5,6 +5,7 @@ import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from datetime import datetime
 
 from pydantic import BaseModel
 
@@ -82,11 +83,19 @@ def size_text(size: float) -> str:
     return decimal(int(size))
 
 
+def time_text(unix_time: float) -> str:
+    return datetime.fromtimestamp(unix_time).isoformat(" ", "seconds")
+
+
+def state(status: RunStatus) -> str:
+    return "paused" if status.paused else status.state
+
+
 def activity(status: RunStatus) -> str:
     """What an unfinished run is doing."""
     live = status.live
-    if live is None:
-        return status.state
+    if live is None or (status.paused and not live.placement):
+        return state(status)
     holding_back = f", waiting for {live.waiting_for}" if live.waiting_for else ""
     return f"{live.streamed:.0%} streamed, {live.rate:.3g} visibilities/s{holding_back}"
 

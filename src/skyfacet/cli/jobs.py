@@ -12,6 +12,7 @@ from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import RunOptions
 from skyfacet.errors import BadInputError
+from skyfacet.schemas import Priority
 from skyfacet.sky import ImageGeometry
 
 if TYPE_CHECKING:
@@ -24,6 +25,7 @@ Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and 
 Accuracy = Annotated[float | None, typer.Option(help="The relative error. Default: 1e-6.")]
 Facets = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
 Subgrids = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
+Rank = Annotated[Priority | None, typer.Option(help="Among your own runs. Default: normal.")]
 CheckpointSeconds = Annotated[
     float | None, typer.Option(help="How often work is saved. Default: 300.")
 ]
@@ -68,6 +70,7 @@ def invert(
         bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
     ] = False,
     detach: Detach = False,
+    priority: Rank = None,
     checkpoint_seconds: CheckpointSeconds = None,
     accuracy: Accuracy = None,
     facets: Facets = None,
@@ -77,7 +80,11 @@ def invert(
     image = ImageGeometry(size, parsing.angle(scale))
     weighting = weights.weighting(weight, taper, min_uv, max_uv)
     options = _options(
-        accuracy=accuracy, facets=facets, subgrids=subgrids, checkpoint_seconds=checkpoint_seconds
+        accuracy=accuracy,
+        facets=facets,
+        subgrids=subgrids,
+        checkpoint_seconds=checkpoint_seconds,
+        priority=priority,
     )
     files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
     for product, path in files.items():
@@ -116,6 +123,7 @@ def predict(
     ],
     to_ms: outputs.ToMs = None,
     detach: Detach = False,
+    priority: Rank = None,
     checkpoint_seconds: CheckpointSeconds = None,
     accuracy: Accuracy = None,
     facets: Facets = None,
@@ -123,7 +131,11 @@ def predict(
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
     options = _options(
-        accuracy=accuracy, facets=facets, subgrids=subgrids, checkpoint_seconds=checkpoint_seconds
+        accuracy=accuracy,
+        facets=facets,
+        subgrids=subgrids,
+        checkpoint_seconds=checkpoint_seconds,
+        priority=priority,
     )
     if to_ms:
         _require_waiting(detach, "--to-ms")
@@ -150,7 +162,7 @@ def _model(text: str) -> "Model | str":
     return Model.from_fits(text) if names_a_file else text
 
 
-def _options(**given: float | None) -> RunOptions:
+def _options(**given: float | str | None) -> RunOptions:
     return RunOptions.model_validate({k: value for k, value in given.items() if value is not None})
 
 

@@ -2,7 +2,6 @@
 
 import sys
 from collections.abc import Callable
-from datetime import datetime
 from typing import Annotated
 
 import typer
@@ -43,17 +42,30 @@ def nodes(json: Json = False) -> None:
     )
 
 
-def runs(json: Json = False) -> None:
-    """List the runs, oldest first."""
+def runs(
+    json: Json = False,
+    all: Annotated[bool, typer.Option("--all", help="Also those that ended long ago.")] = False,
+) -> None:
+    """List the queue and the last 100 runs to end, oldest first."""
     with connect() as client:
-        found = client.runs()
+        found = client.runs(recent=not all)
     if json:
         display.print_json(found)
         return
     display.print_table(
-        ["run", "owner", "kind", "observation", "state", "saved", "submitted"],
+        ["run", "owner", "kind", "observation", "state", "priority", "place", "saved", "submitted"],
         (
-            [run.id, run.owner, run.kind, run.observation, run.state, _saved(run), _submitted(run)]
+            [
+                run.id,
+                run.owner,
+                run.kind,
+                run.observation,
+                display.state(run),
+                run.priority,
+                run.place or "",
+                _saved(run),
+                display.time_text(run.submitted),
+            ]
             for run in found
         ),
     )
@@ -68,8 +80,10 @@ def status(run: RunId, json: Json = False) -> None:
         return
     figures = {
         "run": f"{found.id}: {found.kind} of {found.observation}, for {found.owner}",
-        "submitted": _submitted(found),
-        "state": found.state,
+        "submitted": display.time_text(found.submitted),
+        "state": display.state(found),
+        "priority": found.priority,
+        "place": found.place,
         "saved": _saved(found),
         "steps": _steps(found) if len(found.steps) > 1 else None,
         "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
@@ -155,7 +169,3 @@ def _saved(run: RunStatus | StepInfo) -> str:
 
 def _steps(run: RunStatus) -> str:
     return ", ".join(f"{step.name} {_saved(step)}" for step in run.steps)
-
-
-def _submitted(run: RunStatus) -> str:
-    return datetime.fromtimestamp(run.submitted).isoformat(" ", "seconds")

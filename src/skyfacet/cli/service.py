@@ -70,14 +70,19 @@ def _own_api(home: Path) -> Iterator[Address]:
     from skyfacet.service.app import create_app
     from skyfacet.service.server import serving
     from skyfacet.storage.backends import establish_store, open_catalog, open_store
+    from skyfacet.storage.deletion import Deletion
 
     home.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
     token = secrets.token_urlsafe()
     store = str(home / "store")
     establish_store(store, catalog)
-    with serving(create_app(catalog, open_store(store, create=False), token)) as url:
+    objects = open_store(store, create=False)
+    with serving(create_app(catalog, objects, token)) as url:
         yield Address((url,), token)
+    deletion = Deletion(catalog, objects)
+    for place in deletion.trash():  # no coordinator may ever come to do it
+        deletion.empty(place)
 
 
 class _Workers(ExitStack):

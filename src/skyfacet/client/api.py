@@ -5,17 +5,17 @@ import time
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any
-from urllib.parse import quote
 
 from pydantic import TypeAdapter
 
-from skyfacet.client.connection import BULK, LABORIOUS, Connection, Manner
+from skyfacet.client.connection import BULK, LABORIOUS, Connection, Manner, escape
+from skyfacet.client.users import Users
 from skyfacet.contents import Contents
-from skyfacet.errors import BadInputError
 from skyfacet.schemas import (
     AbsentError,
     ImageInfo,
     ManifestInfo,
+    ModelInfo,
     NewInvert,
     NewModel,
     NewObservation,
@@ -25,6 +25,7 @@ from skyfacet.schemas import (
     ObservationInfo,
     PixelType,
     PlanRequest,
+    Priority,
     RunStatus,
     Verdict,
 )
@@ -49,6 +50,7 @@ class Api:
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self._request = connection.request
+        self.users = Users(connection)
 
     def nodes(self) -> list[NodeInfo]:
         """The live nodes. From now on, requests may go to any of them."""
@@ -111,12 +113,22 @@ class Api:
     def abandon(self, name: str) -> None:
         self._request("DELETE", _observation(name), LABORIOUS)
 
+    def delete_observation(self, observation: ObservationInfo) -> None:
+        path = f"{_observation(observation.name)}/sealed?id={observation.id}"
+        self._request("DELETE", path, LABORIOUS)
+
+    def models(self) -> list[ModelInfo]:
+        return [ModelInfo(**each) for each in self._request("GET", "/models", LABORIOUS).json()]
+
+    def delete_model(self, model: str) -> None:
+        self._request("DELETE", f"/models/{escape(model)}")
+
     def add_tile(self, model: str, tile: int, dtype: PixelType, parts: Sequence[Bytes]) -> None:
-        path = f"/models/{_escape(model)}/tiles?tile={tile}&dtype={dtype}"
+        path = f"/models/{escape(model)}/tiles?tile={tile}&dtype={dtype}"
         self._request("POST", path, BULK, body=parts)
 
     def commit_model(self, model: str, new: NewModel) -> ImageInfo:
-        answer = self._request("PUT", f"/models/{_escape(model)}", LABORIOUS, json=new.model_dump())
+        answer = self._request("PUT", f"/models/{escape(model)}", LABORIOUS, json=new.model_dump())
         return ImageInfo(**answer.json())
 
     def estimate(self, request: PlanRequest, chunks: int = 0) -> dict[str, float]:
@@ -128,8 +140,9 @@ class Api:
         manner = _planning(chunks)
         return RunStatus(**self._request("PUT", _run(id), manner, json=new.model_dump()).json())
 
-    def runs(self) -> list[RunStatus]:
-        return [RunStatus(**each) for each in self._get("/runs")]
+    def runs(self, recent: bool = False) -> list[RunStatus]:
+        """All, oldest first. With `recent`, only the queue and the last 100 to end."""
+        return [RunStatus(**each) for each in self._get(f"/runs?recent={recent}")]
 
     def status(self, run: str) -> RunStatus:
         return RunStatus(**self._get(_run(run)))
@@ -137,8 +150,22 @@ class Api:
     def cancel(self, run: str) -> RunStatus:
         return RunStatus(**self._request("POST", f"{_run(run)}/cancel").json())
 
+    def pause(self, run: str) -> RunStatus:
+        """Returns at once. The run then saves its work, and frees its workers."""
+        return RunStatus(**self._request("POST", f"{_run(run)}/pause").json())
+
+    def resume(self, run: str) -> RunStatus:
+        return RunStatus(**self._request("POST", f"{_run(run)}/resume").json())
+
+    def prioritise(self, run: str, priority: Priority) -> RunStatus:
+        path = f"{_run(run)}/prioritise?priority={priority}"
+        return RunStatus(**self._request("POST", path).json())
+
+    def delete_run(self, run: str) -> None:
+        self._request("DELETE", _run(run))
+
     def manifest(self, run: str, product: str = "image") -> ManifestInfo:
-        path = f"{_run(run)}/manifest?product={_escape(product)}"
+        path = f"{_run(run)}/manifest?product={escape(product)}"
         return ManifestInfo(**self._request("GET", path, LABORIOUS).json())
 
     def verify(self, run: str) -> list[str]:
@@ -148,7 +175,7 @@ class Api:
         ).problems
 
     def tile(self, run: str, index: int, product: str = "image") -> bytes:
-        path = f"{_run(run)}/tiles/{index}?product={_escape(product)}"
+        path = f"{_run(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
     def predicted(self, run: str) -> list[int]:
@@ -178,15 +205,8 @@ def _planning(chunks: int) -> Manner:
 
 
 def _observation(name: str) -> str:
-    return f"/observations/{_escape(name)}"
+    return f"/observations/{escape(name)}"
 
 
 def _run(id: str) -> str:
-    return f"/runs/{_escape(id)}"
-
-
-def _escape(name: str) -> str:
-    """Servers and proxies take slashes and dots for parts of the path, however they are written."""
-    if "/" in name or not name.strip("."):
-        raise BadInputError(f"{name!r} cannot be a name: use letters and digits, and no slash.")
-    return quote(name, errors="replace")
+    return f"/runs/{escape(id)}"

@@ -1,13 +1,16 @@
 """Requests that outlast faults: any node will do, and every request is safe to repeat."""
 
 import itertools
+import os
 import random
+import ssl
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import quote
 
 import httpx
 import tenacity
@@ -68,7 +71,10 @@ class Connection:
             client.close()
 
     def learn(self, urls: Iterable[str]) -> None:
-        self._learnt = list(urls)
+        """A token that was given for TLS is never sent without it."""
+        given = self._choose(spread=False)[0].urls
+        secure = all(url.startswith("https://") for url in given)
+        self._learnt = [url for url in urls if url.startswith("https://") or not secure]
 
     def request(
         self,
@@ -103,6 +109,11 @@ class Connection:
             except _MALFORMED:
                 raise BadInputError(f"Check SKYFACET_URL ({url}) and SKYFACET_TOKEN.") from None
             except httpx.RequestError as error:
+                if "CERTIFICATE_VERIFY_FAILED" in str(error) and url in address.urls:
+                    raise UnauthorisedError(
+                        f"The certificate of {url} is not trusted, or not for that name: "
+                        "set SKYFACET_CA_FILE to that of the authority that signed it."
+                    ) from error
                 if isinstance(error, httpx.ReadTimeout | httpx.WriteTimeout):
                     timeout *= 2
                 self._note_failure(url)
@@ -125,7 +136,8 @@ class Connection:
         secure = not url.startswith("http://")
         with self._lock:
             if secure not in self._clients:
-                client = httpx.Client(transport=self._transport, verify=secure, trust_env=False)
+                verify = secure and _trust()
+                client = httpx.Client(transport=self._transport, verify=verify, trust_env=False)
                 self._clients[secure] = client
             return self._clients[secure]
 
@@ -152,6 +164,22 @@ class Connection:
         if isinstance(error, UnavailableError) and not isinstance(error, NoAnswerError):
             return error.retry_after + tenacity.wait_random_exponential(0.1, max=2)(state)
         return tenacity.wait_random_exponential(0.02, max=1)(state)
+
+
+def escape(name: str) -> str:
+    """Servers and proxies take slashes and dots for parts of the path, however they are written."""
+    if "/" in name or not name.strip("."):
+        raise BadInputError(f"{name!r} cannot be a name: use letters and digits, and no slash.")
+    return quote(name, errors="replace")
+
+
+def _trust() -> ssl.SSLContext:
+    """The authorities in SKYFACET_CA_FILE, or else the system's."""
+    path = os.environ.get("SKYFACET_CA_FILE") or None
+    try:
+        return ssl.create_default_context(cafile=path)
+    except OSError:
+        raise BadInputError(f"Set SKYFACET_CA_FILE to a PEM certificate, not {path}.") from None
 
 
 def _worth_retrying(state: tenacity.RetryCallState) -> bool:

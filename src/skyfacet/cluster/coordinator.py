@@ -23,14 +23,15 @@ import ray
 from skyfacet.cluster.decisions.deaths import Deaths, Tenant
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.overflows import Overflows
-from skyfacet.cluster.decisions.placement import Demand, Homes, admit
+from skyfacet.cluster.decisions.placement import Demand, Homes, is_small
 from skyfacet.cluster.decisions.schedule import Fail
+from skyfacet.cluster.decisions.sharing import Sharing
 from skyfacet.cluster.fleet import Clock, Fleet
 from skyfacet.cluster.logs import log_to_stderr
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.kinds import new_pass
-from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.errors import NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.commits import (
@@ -39,11 +40,14 @@ from skyfacet.storage.commits import (
     RunEndedError,
     StepEndedError,
     check_fence,
+    publish_standing,
 )
+from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.models import Models
 from skyfacet.storage.nodes import live_nodes
-from skyfacet.storage.records import Live, Run
+from skyfacet.storage.records import Live, Run, Standing
 from skyfacet.storage.runs import Runs
+from skyfacet.storage.users import Users
 
 log = logging.getLogger("skyfacet.cluster.coordinator")
 
@@ -55,6 +59,9 @@ SWEEP_SECONDS = 5.0
 
 IDLE_UPLOAD_SECONDS = 3600.0
 """An upload of a model that sends no tile for so long, or up to twice that, is given up."""
+
+USE_SECONDS = 10.0
+"""Between commits of what each owner has used, which is all of it that a new leader can lose."""
 
 OVERDUE_SECONDS = 30.0
 IO_THREADS = 64
@@ -69,6 +76,7 @@ class _Entry:
     task: asyncio.Task[None] = field(init=False)
     since: float  # when it last had all the memory that it wants, or none
     wants: Demand | None = None  # until it is admitted, and once its plan has been read
+    cost: float = math.inf  # estimated core-seconds, of all its steps
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
     active: Pass[Any] | None = None
     active_since: float = 0.0
@@ -96,6 +104,7 @@ class Coordinator:
             store_url, self._clock, self._spawn, self._worker_lost, self._overflowed
         )
         self._overflows, self._deaths = Overflows(), Deaths()
+        self._sharing = Sharing(Standing(), self._clock.now())
         self._queue: dict[str, _Entry] = {}
         self._passes: list[Pass[Any]] = []
         self._released: dict[Worker, Released] = {}
@@ -106,10 +115,12 @@ class Coordinator:
     async def run(self) -> None:
         """Ends only by an exception, such as `DeposedError`."""
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
+        self._sharing = Sharing(await persist(self._runs.standing), self._clock.now())
         async with self._tasks:
             for loop in (self._follow_nodes, self._follow_queue, self._tick, self._sweep):
                 self._spawn(loop())
-            self._spawn(self._collect_uploads())
+            for loop in (self._collect_uploads, self._empty_trash, self._keep_standing):
+                self._spawn(loop())
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         return self._tasks.create_task(work)
@@ -126,7 +137,7 @@ class Coordinator:
 
     async def _follow_queue(self) -> None:
         while True:
-            waiting = await persist(self._runs.waiting)
+            waiting = self._sharing.tickets = await persist(self._runs.tickets)
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
                 self._overflows.forget(id)
@@ -141,6 +152,7 @@ class Coordinator:
             if self._heartbeat:
                 self._heartbeat.touch()
             self._fleet.enforce_deadlines()
+            self._share()
             self._admit()
             self._move_facets()
             for each in self._passes:
@@ -157,6 +169,31 @@ class Coordinator:
                     await persist(self._runs.sweep, id)
                 except (SkyfacetError, OSError):
                     log.exception("Run %s was not swept", id)
+            if ended:
+                await persist(self._runs.trim_recent)
+
+    async def _empty_trash(self) -> None:
+        """Also after a delay, in which those who were reading a thing can finish."""
+        deletion = Deletion(self._runs.catalog, self._runs.store)
+        while True:
+            trash = await persist(deletion.trash)
+            await asyncio.sleep(SWEEP_SECONDS)
+            for place in trash:
+                try:
+                    await persist(deletion.empty, place)
+                except (SkyfacetError, OSError):
+                    log.exception("%s was not emptied", place)
+
+    async def _keep_standing(self) -> None:
+        catalog, told, due = self._runs.catalog, Standing(), 0.0
+        while True:
+            users = await persist(Users(catalog).all)
+            self._sharing.shares.entitled = {user.name: user.share for user in users}
+            standing, now = self._sharing.standing(self._admitted()), self._clock.now()
+            if standing.waiting != told.waiting or (now >= due and standing != told):
+                await persist(publish_standing, catalog, self._fence, standing)
+                told, due = standing, now + USE_SECONDS
+            await asyncio.sleep(1.0)
 
     async def _collect_uploads(self) -> None:
         models, seen = Models(self._runs.catalog, self._runs.store), dict[str, int]()
@@ -175,8 +212,8 @@ class Coordinator:
 
     async def _conduct(self, id: str, entry: _Entry) -> None:
         """Take the run through a step. For the next it asks for memory afresh, in its old place."""
-        fenced = FencedRun(self._runs, await persist(self._runs.get, id), self._fence)
-        with suppress(RunEndedError):
+        with suppress(RunEndedError, NotFoundError):  # it may even have been deleted by now
+            fenced = FencedRun(self._runs, await persist(self._runs.get, id), self._fence)
             with suppress(StepEndedError):
                 await self._succeed_or_fail(fenced, entry)
             if not fenced.run.finished:
@@ -195,7 +232,7 @@ class Coordinator:
             await persist(fenced.fail, explain(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
-        demand, gridder_bytes = await persist(self._needs_of, fenced.run)
+        demand, gridder_bytes, entry.cost = await persist(self._needs_of, fenced.run)
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
         entry.wants = demand
@@ -217,11 +254,12 @@ class Coordinator:
             self._passes.remove(active)
             self._admit()
 
-    def _needs_of(self, run: Run) -> tuple[Demand, int]:
+    def _needs_of(self, run: Run) -> tuple[Demand, int, float]:
         """The plan is read again on admission, because a long queue's plans would fill memory."""
         plan = self._runs.plan(run)
         facets = range(plan.layout.facet_count)
-        return Demand(plan.facet_bytes, plan.overhead_bytes, facets, {}), plan.gridder_bytes
+        demand = Demand(plan.facet_bytes, plan.overhead_bytes, facets, {})
+        return demand, plan.gridder_bytes, float(plan.costs.sum()) / run.step.share
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
         """A run that was planned for larger gridders than any here holds nothing while it waits."""
@@ -244,9 +282,13 @@ class Coordinator:
 
     async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
         self._admit()
-        if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
-            await self._say_waiting(fenced, "memory on the facet workers")
-        return await asyncio.shield(entry.admitted)
+        told = None
+        while not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
+            paused = self._sharing.tickets[fenced.run.id].paused
+            reason = "its owner to resume it" if paused else "memory on the facet workers"
+            if reason != told:
+                await self._say_waiting(fenced, told := reason)
+        return entry.admitted.result()
 
     # Sharing the workers
 
@@ -256,8 +298,19 @@ class Coordinator:
             if demand := entry.demand(now):
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._deaths.is_suspect(id, entry.reach)
-                demands[id] = replace(demand, shunned={*demand.shunned, *sluggish}, alone=alone)
+                shunned = {*demand.shunned, *sluggish}
+                small = is_small(entry.cost, len(self._fleet.gridders))
+                demands[id] = replace(demand, shunned=shunned, alone=alone, small=small)
         return demands
+
+    def _admitted(self) -> set[str]:
+        return {id for id, entry in self._queue.items() if entry.admitted.done()}
+
+    def _share(self) -> None:
+        passes = {id: entry.active for id, entry in self._queue.items() if entry.active}
+        schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
+        for id in self._sharing.tick(schedules, self._fleet.gridders, self._clock.now()):
+            self._suspend(id, "with all its work saved")
 
     def _admit(self) -> None:
         now = self._clock.now()
@@ -272,7 +325,9 @@ class Coordinator:
             for id, entry in self._queue.items()
             if entry.active and now > entry.since + OVERDUE_SECONDS
         ]
-        admission = admit(demands, self._fleet.facet_workers, overdue)
+        admission = self._sharing.admit(
+            demands, self._admitted(), self._fleet.facet_workers, overdue, now
+        )
         for id, homes in admission.homes.items():
             entry = self._queue[id]
             if entry.active:
@@ -311,7 +366,8 @@ class Coordinator:
 
     def _feed_one(self, gridder: Worker) -> bool:
         passes = {each.schedule: each for each in self._passes if each.streaming}
-        choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now())
+        barred = self._sharing.lending.barred(gridder)
+        choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now(), barred)
         if choice:
             passes[choice[0]].begin(choice[1], gridder)
         return choice is not None

@@ -44,9 +44,10 @@ from skyfacet.cluster.processes import (
     python_module,
     sole_use,
 )
-from skyfacet.cluster.pulses import HTTP_GREETING, Reply
+from skyfacet.cluster.pulses import Reply
 from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
 from skyfacet.cluster.tether import tethered
+from skyfacet.cluster.tls import Tls
 from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.planning.memory import SLACK
 from skyfacet.storage.backends import establish_store, open_catalog, open_store
@@ -73,6 +74,7 @@ class LocalSettings:
     facet_memory: int | None = None
     store: str | None = None
     catalog: str | None = None
+    tls: Tls | None = None
 
 
 def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]], None]) -> None:
@@ -171,7 +173,7 @@ class _Supervisors:
 
 def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bool:
     """Wait for every API and raylet, and a little longer for the workers. False if stopped."""
-    silent = [Reply(node.host, node.api_port or 0, HTTP_GREETING) for node in cluster.nodes]
+    silent = [Reply(node.host, node.api_port or 0, node.greeting) for node in cluster.nodes]
     give_up = time.monotonic() + _START_SECONDS
     cold_is_enough = float("inf")
     while not stopping.wait(0.05):
@@ -243,6 +245,7 @@ def _lay_out(
             cores=cores,
             gridder_memory=gridder_memory,
             facet_memory=facet_memory,
+            tls=settings.tls,
         )
         for index, api_port in enumerate(api_ports)
     ]

@@ -6,6 +6,8 @@ import re
 import socket
 from dataclasses import dataclass
 
+from skyfacet.cluster.pulses import HTTP_GREETING
+from skyfacet.cluster.tls import Tls, client_hello
 from skyfacet.errors import BadInputError
 
 API_TOKEN = "SKYFACET_TOKEN"
@@ -51,6 +53,7 @@ class NodeSettings:
     gridder_memory: int
     facet_memory: int
     may_lead: bool = True
+    tls: Tls | None = None
 
     def __post_init__(self) -> None:
         if not _NAME.fullmatch(self.name):
@@ -60,7 +63,13 @@ class NodeSettings:
 
     @property
     def url(self) -> str | None:
-        return None if self.api_port is None else f"http://{self.host}:{self.api_port}"
+        place = f"https://{self.tls.name or self.host}" if self.tls else f"http://{self.host}"
+        return None if self.api_port is None else f"{place}:{self.api_port}"
+
+    @property
+    def greeting(self) -> bytes:
+        """What the API answers for as long as it is well."""
+        return client_hello() if self.tls else HTTP_GREETING
 
     @property
     def engine(self) -> str:

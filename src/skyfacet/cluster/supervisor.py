@@ -31,7 +31,7 @@ from skyfacet.cluster.processes import (
     python_module,
     sole_use,
 )
-from skyfacet.cluster.pulses import GRPC_GREETING, HTTP_GREETING, Reply, Touched
+from skyfacet.cluster.pulses import GRPC_GREETING, Reply, Touched
 from skyfacet.cluster.settings import ENGINE_SECRET, NodeSettings, engine_token, reserve_port
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.records import decode
@@ -56,7 +56,7 @@ class Supervisor:
         host, ports, logs = settings.host, settings.ports, folders.logs
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
         for_ray = engine.environment(host)
-        api_pulse = partial(Reply, host, settings.api_port or 0, HTTP_GREETING)
+        api_pulse = partial(Reply, host, settings.api_port or 0, settings.greeting)
         head_pulse = partial(Reply, host, ports.head, GRPC_GREETING)
         raylet_pulse = partial(Reply, host, ports.raylet, GRPC_GREETING)
         self._api = Keeper("api", logs, for_api, api_pulse, patience=20.0)
@@ -95,7 +95,9 @@ class Supervisor:
         if self._settings.api_port is None:
             return None
         port, processes = self._settings.api_port, api_processes(self._settings.cores)
-        return Launch(self._command("skyfacet.service", port=port, processes=processes))
+        tls = self._settings.tls
+        files = {"certificate": tls.certificate, "key": tls.key} if tls else {}
+        return Launch(self._command("skyfacet.service", port=port, processes=processes, **files))
 
     def _raylet_launch(self, term: Term) -> Launch:
         leader = term.leader

@@ -20,6 +20,8 @@ def main() -> None:
     parser.add_argument("--host", default="127.0.0.1")
     parser.add_argument("--port", type=int, required=True)
     parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--certificate", help="a PEM file, for TLS")
+    parser.add_argument("--key")
     arguments = parser.parse_args()
     token = os.environ.get("SKYFACET_TOKEN")
     if not token:
@@ -33,7 +35,8 @@ def main() -> None:
             open_catalog(arguments.catalog), store, token, limits.shared_by(arguments.processes)
         )
 
-    serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes)
+    tls = arguments.certificate, arguments.key
+    serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes, *tls)
 
 
 if __name__ == "__main__":

@@ -5,31 +5,40 @@ from contextlib import suppress
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
 from skyfacet.planning.strays import without_strays
-from skyfacet.schemas import BusyError, NewInvert, NewPredict, PlanRequest, RunOptions
+from skyfacet.schemas import NewInvert, NewPredict, PlanRequest, Priority, RunOptions
 from skyfacet.service.context import Context
 from skyfacet.service.steps import duties_of, imaging_steps, provenance
+from skyfacet.service.quotas import require_place
+from skyfacet.storage.users import User
 from skyfacet.sky import ImageGeometry, separation
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
 from skyfacet.storage.steps import Draft
 
-QUEUE_RETRY_SECONDS = 5.0
 LARGEST_OFFSET = 1e-3
 """Pixels between a model's centre and an observation's that still count as the same centre."""
 
 
-def submit(context: Context, id: str, new: NewInvert | NewPredict) -> Run:
+def submit(context: Context, id: str, new: NewInvert | NewPredict, caller: User) -> Run:
     """Queue the run, unless an earlier try of the same request already has."""
+    new = new.model_copy(update={"owner": caller.owner(new.owner)})
+    require_entitled(caller, new.options.priority)
     observation = context.observations.get(new.observation)
     with suppress(NotFoundError):
         return _same_run(context.runs.get(id), new)
-    # Several nodes may pass this check at once, so the queue can overshoot by a few runs.
-    if len(context.runs.waiting()) >= context.limits.queued_runs:
-        raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
+    require_place(context.runs.tickets().values(), context.limits.queued_runs, caller)
     drafts = _drafts(context, observation, new)
+    context.holdings.require_room(caller, sum(draft.result_bytes for draft in drafts))
     seconds, origin = new.options.checkpoint_seconds, provenance(new, observation, drafts)
-    run = context.runs.submit(id, new.owner, new.kind, observation, drafts, seconds, origin)
+    run = context.runs.submit(
+        id, new.owner, new.kind, observation, drafts, seconds, origin, new.options.priority
+    )
     return _same_run(run, new)
+
+
+def require_entitled(caller: User, priority: Priority) -> None:
+    if priority == "urgent":
+        caller.require_admin("make a run urgent")
 
 
 def forecast(context: Context, request: PlanRequest) -> dict[str, float]:

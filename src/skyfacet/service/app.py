@@ -4,7 +4,8 @@ from fastapi import APIRouter, FastAPI
 
 from skyfacet import __version__
 from skyfacet.schemas import NodeInfo, Problem
-from skyfacet.service import models, observations, results, runs
+from skyfacet.service import deletion, models, observations, results, runs, users
+from skyfacet.service.callers import Callers
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.gatekeeper import Gatekeeper
 from skyfacet.service.limits import Limits
@@ -13,6 +14,7 @@ from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.nodes import live_nodes
 from skyfacet.storage.records import Leader, decode
 from skyfacet.storage.store import Store
+from skyfacet.storage.users import Users
 
 _PROBLEM = {"model": Problem, "description": "A refusal. Retry if it carries Retry-After."}
 
@@ -48,8 +50,10 @@ def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None
     app.state.context = Context(catalog, store, limits)
     for router in (cluster, observations.router, models.router, runs.router, results.router):
         app.include_router(router)
+    app.include_router(users.router)
+    app.include_router(deletion.router)
     answer_errors_with_problems(app)
-    app.add_middleware(Gatekeeper, token=token, limits=limits)
+    app.add_middleware(Gatekeeper, callers=Callers(Users(catalog), token), limits=limits)
     _document_token(app)
     return app
 

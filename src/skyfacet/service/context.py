@@ -5,13 +5,16 @@ from typing import Annotated
 from fastapi import Depends, Request
 
 from skyfacet.service.limits import Budget, Limits
+from skyfacet.service.quotas import Holdings
 from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
 from skyfacet.storage.records import Observation
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.sources import WholeSource, whole_source
 from skyfacet.storage.store import Store
+from skyfacet.storage.users import Users
 
 KEPT_SOURCES = 4
 
@@ -24,6 +27,9 @@ class Context:
         self.observations = Observations(catalog, store)
         self.models = Models(catalog, store)
         self.runs = Runs(catalog, store)
+        self.users = Users(catalog)
+        self.holdings = Holdings(catalog, store)
+        self.deletion = Deletion(catalog, store)
         self.uploads = Budget("uploads", limits.upload_bytes, limits.wait_seconds)
         self.downloads = Budget("downloads", limits.download_bytes, limits.wait_seconds)
         self.planning = Budget("planning", limits.plans, limits.wait_seconds)

@@ -1,7 +1,6 @@
 """What every request must pass before a byte of its body is read."""
 
 import asyncio
-import hmac
 import re
 
 from starlette.datastructures import Headers
@@ -9,7 +8,8 @@ from starlette.exceptions import HTTPException
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from skyfacet.errors import BadInputError, UnauthorisedError
+from skyfacet.errors import BadInputError, SkyfacetError
+from skyfacet.service.callers import Callers
 from skyfacet.service.limits import MIB, Limits
 from skyfacet.service.problems import problem
 from skyfacet.storage.chunk_format import LARGEST_ENCODED
@@ -24,23 +24,21 @@ _OPENING_PATH = re.compile(r"/observations/[^/]+")
 class Gatekeeper:
     """Middleware, so that no route can forget it: the token, the body's size, the sender's pace."""
 
-    def __init__(self, app: ASGIApp, token: str, limits: Limits) -> None:
+    def __init__(self, app: ASGIApp, callers: Callers, limits: Limits) -> None:
         self._app = app
-        self._token = token.encode()
+        self._callers = callers
         self._limits = limits
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        answer = self._refusal(scope) or self._app
+        answer = await self._refusal(scope) or self._app
         await answer(scope, self._paced(receive), send)
 
-    def _refusal(self, scope: Scope) -> Response | None:
+    async def _refusal(self, scope: Scope) -> Response | None:
         headers = Headers(scope=scope)
-        scheme, _, token = headers.get("authorization", "").partition(" ")
-        if scheme.lower() != "bearer" or not hmac.compare_digest(
-            token.encode("latin-1"), self._token
-        ):
-            sentence = "The token is missing or wrong: set SKYFACET_TOKEN to the cluster's token."
-            return problem(UnauthorisedError(sentence))
+        try:
+            scope["user"] = await self._callers.identify(headers.get("authorization", ""))
+        except SkyfacetError as error:
+            return problem(error)
         if "transfer-encoding" in headers:
             return problem(BadInputError("Give the body's size in Content-Length."), 411)
         most = _largest_body(scope["path"])

@@ -5,7 +5,8 @@ from typing import Annotated
 
 from fastapi import APIRouter, Query, Request
 
-from skyfacet.schemas import LARGEST_TILE, Identifier, ImageInfo, NewModel, PixelType
+from skyfacet.schemas import LARGEST_TILE, Identifier, ImageInfo, ModelInfo, NewModel, PixelType
+from skyfacet.service.callers import Caller
 from skyfacet.service.context import Shared
 from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
 from skyfacet.service.views import image_info
@@ -13,9 +14,15 @@ from skyfacet.service.views import image_info
 router = APIRouter(prefix="/models", tags=["models"])
 
 
+@router.get("")
+def list_models(context: Shared) -> list[ModelInfo]:
+    return [ModelInfo(id=id, **vars(claim)) for id, (claim, _) in context.models.all().items()]
+
+
 @router.post("/{model}/tiles", status_code=204, openapi_extra=BINARY_REQUEST)
 async def add_tile(
     context: Shared,
+    caller: Caller,
     request: Request,
     model: Identifier,
     tile: Annotated[int, Query(ge=1, le=LARGEST_TILE)],
@@ -23,14 +30,19 @@ async def add_tile(
     checksum: ChecksumHeader,
 ) -> None:
     """A bare little-endian [y, x] array in Jy/pixel, padded with zeros to `tile` pixels a side."""
-    keep = partial(context.models.accept, model, tile, dtype)
+
+    def keep(body: memoryview) -> None:
+        context.holdings.require_room_for_upload(caller, len(body))
+        context.models.accept(model, tile, dtype, body, caller)
+
     await upload(request, context.uploads, checksum, keep)
 
 
 @router.put("/{model}")
-async def commit_model(context: Shared, model: Identifier, new: NewModel) -> ImageInfo:
+async def commit_model(
+    context: Shared, caller: Caller, model: Identifier, new: NewModel
+) -> ImageInfo:
     """Make the model exist, under an id of the client's choice. It can never change."""
-    commit = partial(
-        context.models.commit, model, new.geometry, new.pointing, new.tile, new.dtype, new.tiles
-    )
+    parts = new.geometry, new.pointing, new.tile, new.dtype, new.tiles
+    commit = partial(context.models.commit, model, *parts, caller)
     return image_info(await context.planning.run(commit))

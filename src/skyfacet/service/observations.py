@@ -17,6 +17,7 @@ from skyfacet.schemas import (
     ObservationInfo,
     Seal,
 )
+from skyfacet.service.callers import Caller
 from skyfacet.service.context import Shared
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
@@ -49,11 +50,14 @@ def get_observation(context: Shared, name: str) -> ObservationInfo:
 
 
 @router.put("/{name}")
-def open_observation(context: Shared, name: str, new: NewObservation) -> ObservationInfo:
+def open_observation(
+    context: Shared, caller: Caller, name: str, new: NewObservation
+) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
     recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
+    context.holdings.require_room(caller)
     opened = context.observations.open(
-        name, new.owner, new.pointing, new.fingerprint, recipe, new.contents
+        name, caller.owner(new.owner), new.pointing, new.fingerprint, recipe, new.contents
     )
     return observation_info(opened)
 
@@ -68,18 +72,18 @@ async def get_contents(context: Shared, name: str) -> Contents:
 
 @router.put("/{name}/streamed")
 async def add_streamed_observation(
-    context: Shared, name: str, new: NewStreamedObservation
+    context: Shared, caller: Caller, name: str, new: NewStreamedObservation
 ) -> ObservationInfo:
     """Add a simulation that is generated whenever a run wants it, and is never stored."""
-    add = partial(
-        context.observations.add_streamed, name, new.owner, Recipe(**new.recipe.model_dump())
-    )
+    recipe = Recipe(**new.recipe.model_dump())
+    add = partial(context.observations.add_streamed, name, caller.owner(new.owner), recipe)
     return observation_info(await context.planning.run(add))
 
 
 @router.put("/{name}/chunks/{index}", status_code=204, openapi_extra=BINARY_REQUEST)
 async def put_chunk(
     context: Shared,
+    caller: Caller,
     request: Request,
     name: str,
     index: Index,
@@ -87,13 +91,18 @@ async def put_chunk(
     id: ObservationId = None,
 ) -> None:
     """Acknowledged only once durable. Sending the same chunk again is harmless."""
-    keep = partial(context.observations.accept, name, index, observation_id=id)
+
+    def keep(body: memoryview) -> None:
+        context.holdings.require_room_for_upload(caller, len(body))
+        context.observations.accept(name, index, body, id, caller)
+
     await upload(request, context.uploads, checksum, keep)
 
 
 @router.put("/{name}/chunks", status_code=204, openapi_extra=BINARY_REQUEST)
 async def put_chunks(
     context: Shared,
+    caller: Caller,
     request: Request,
     name: str,
     index: Annotated[list[Index], Query(min_length=1, max_length=MOST_CHUNKS_AT_ONCE)],
@@ -106,7 +115,8 @@ async def put_chunks(
         chunks = dict(zip(index, split_chunks(body, len(index)), strict=True))
         if len(chunks) < len(index):
             raise BadInputError("Give each chunk an index of its own.")
-        context.observations.accept_several(name, chunks, id)
+        context.holdings.require_room_for_upload(caller, len(body))
+        context.observations.accept_several(name, chunks, id, caller)
 
     await upload(request, context.uploads, checksum, keep)
 
@@ -141,14 +151,14 @@ def list_received_chunks(context: Shared, name: str) -> list[int]:
 
 @router.post("/{name}/seal")
 async def seal_observation(
-    context: Shared, name: str, seal: Seal, id: ObservationId = None
+    context: Shared, caller: Caller, name: str, seal: Seal, id: ObservationId = None
 ) -> ObservationInfo:
     """End the ingest. From now on the observation can be imaged, and can never change."""
-    close = partial(context.observations.seal, name, seal.chunks, id)
+    close = partial(context.observations.seal, name, seal.chunks, id, caller)
     return observation_info(await context.planning.run(close))
 
 
 @router.delete("/{name}", status_code=204)
-async def abandon_observation(context: Shared, name: str) -> None:
+async def abandon_observation(context: Shared, caller: Caller, name: str) -> None:
     """Give up an ingest that was not sealed, and free its name."""
-    await context.planning.run(partial(context.observations.abandon, name))
+    await context.planning.run(partial(context.observations.abandon, name, caller))

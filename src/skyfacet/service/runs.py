@@ -1,15 +1,17 @@
-"""The queue: plan, submit, watch, cancel."""
+"""The queue: plan, submit, watch, pause, cancel."""
 
 from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Body
 
-from skyfacet.schemas import Identifier, NewInvert, NewPredict, PlanRequest, RunStatus
+from skyfacet.schemas import Identifier, NewInvert, NewPredict, PlanRequest, Priority, RunStatus
 from skyfacet.service import admission
-from skyfacet.service.context import Shared
+from skyfacet.service.callers import Caller
+from skyfacet.service.context import Context, Shared
 from skyfacet.service.views import run_status
 from skyfacet.storage.runs import ACTIVE
+from skyfacet.storage.users import User
 
 router = APIRouter(tags=["runs"])
 
@@ -23,25 +25,69 @@ async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
 @router.put("/runs/{id}")
 async def submit_run(
     context: Shared,
+    caller: Caller,
     id: Identifier,
     new: Annotated[NewInvert | NewPredict, Body(discriminator="kind")],
 ) -> RunStatus:
     """The client chooses the id, so that repeating a request whose answer was lost is harmless."""
-    return run_status(await context.planning.run(partial(admission.submit, context, id, new)))
+    submit = partial(admission.submit, context, id, new, caller)
+    return run_status(await context.planning.run(submit))
 
 
 @router.get("/runs")
-def list_runs(context: Shared) -> list[RunStatus]:
-    return [run_status(run) for run in context.runs.all()]
+def list_runs(context: Shared, recent: bool = False) -> list[RunStatus]:
+    """Oldest first. With `recent`, only the queue and the last 100 to end, which stays quick."""
+    runs = context.runs.recent() if recent else context.runs.all()
+    waiting = context.runs.standing().waiting
+    return [_placed(run_status(run), waiting) for run in runs]
 
 
 @router.get("/runs/{id}")
 def get_run(context: Shared, id: Identifier) -> RunStatus:
     """Answered from the catalog alone, whatever ails the store."""
     run = context.runs.get(id)
-    return run_status(run, context.runs.live(id) if run.state in ACTIVE else None)
+    if run.state not in ACTIVE:
+        return run_status(run)
+    status = run_status(run, context.runs.live(id))
+    if status.live and status.live.placement:  # it has workers, so it does not wait
+        return status
+    return _placed(status, context.runs.standing().waiting)
 
 
 @router.post("/runs/{id}/cancel")
-def cancel_run(context: Shared, id: Identifier) -> RunStatus:
+def cancel_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
+    _require_owner(context, caller, id)
     return run_status(context.runs.cancel(id))
+
+
+@router.post("/runs/{id}/pause")
+def pause_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
+    """The run ends the units that it has begun, saves all its work, and frees its workers."""
+    _require_owner(context, caller, id)
+    return run_status(context.runs.amend(id, paused=True))
+
+
+@router.post("/runs/{id}/resume")
+def resume_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
+    _require_owner(context, caller, id)
+    return run_status(context.runs.amend(id, paused=False))
+
+
+@router.post("/runs/{id}/prioritise")
+def prioritise_run(
+    context: Shared, caller: Caller, id: Identifier, priority: Priority
+) -> RunStatus:
+    _require_owner(context, caller, id)
+    admission.require_entitled(caller, priority)
+    return run_status(context.runs.amend(id, priority=priority))
+
+
+def _require_owner(context: Context, caller: User, id: str) -> None:
+    """An id never passes to another owner, so this needs no place in the commit that follows."""
+    caller.require(context.runs.get(id).owner, f"Run {id}")
+
+
+def _placed(status: RunStatus, waiting: tuple[str, ...]) -> RunStatus:
+    if status.ended or status.paused or status.id not in waiting:
+        return status
+    return status.model_copy(update={"place": waiting.index(status.id) + 1})

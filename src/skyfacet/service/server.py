@@ -19,10 +19,14 @@ MOST_CONNECTIONS = 2000
 _PR_SET_PDEATHSIG = 1
 
 
-def _make_server(app: FastAPI) -> uvicorn.Server:
+def _make_server(
+    app: FastAPI, certificate: str | None = None, key: str | None = None
+) -> uvicorn.Server:
     return uvicorn.Server(
         uvicorn.Config(
             app,
+            ssl_certfile=certificate,
+            ssl_keyfile=key,
             ws="none",
             lifespan="off",
             log_config=None,
@@ -40,7 +44,14 @@ def _listen(host: str, port: int) -> socket.socket:
     return listener
 
 
-def serve_in_processes(make_app: Callable[[], FastAPI], host: str, port: int, count: int) -> None:
+def serve_in_processes(
+    make_app: Callable[[], FastAPI],
+    host: str,
+    port: int,
+    count: int,
+    certificate: str | None,
+    key: str | None,
+) -> None:
     """Serve from this process and from forks of it, since one GIL cannot take in enough bytes.
 
     They accept from one socket, so one that hangs takes no new connection. If any ends, all do,
@@ -51,7 +62,7 @@ def serve_in_processes(make_app: Callable[[], FastAPI], host: str, port: int, co
     def serve_in_fork() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # works even if it is paused
         if os.getppid() == parent:
-            _make_server(make_app()).run([listener])
+            _make_server(make_app(), certificate, key).run([listener])
 
     def end_with_any_fork() -> None:
         wait([fork.sentinel for fork in forks])
@@ -63,7 +74,7 @@ def serve_in_processes(make_app: Callable[[], FastAPI], host: str, port: int, co
         for fork in forks:
             fork.start()
         threading.Thread(target=end_with_any_fork, daemon=True).start()
-        _make_server(make_app()).run([listener])
+        _make_server(make_app(), certificate, key).run([listener])
 
 
 @contextmanager

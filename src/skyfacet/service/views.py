@@ -50,6 +50,7 @@ def run_status(run: Run, live: Live | None = None) -> RunStatus:
         "live": live,
         "steps": step_infos(run),
         "products": run.products,
+        "state": "queued" if run.paused else run.state,
     }
     # The two times come from two nodes' clocks, which may disagree.
     if run.state == "complete" and run.finished is not None and run.finished > run.submitted:

@@ -1,6 +1,6 @@
 """The catalog's contract: a small, linearisable key-value map with compare-and-swap."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -14,6 +14,10 @@ MOST_KEYS = 100
 
 LARGEST_COMMIT = 8 * 2**20
 """Bytes in all the values of one commit."""
+
+
+Change = tuple[dict[str, int], dict[str, bytes], list[str]]
+"""What a commit is to expect, put and delete."""
 
 
 @dataclass(frozen=True)
@@ -53,6 +57,12 @@ def check_commit(
         raise ValueError("A commit may not both put and delete a key.")
     if sum(map(len, put.values())) > LARGEST_COMMIT:
         raise BadInputError("This is too large for the catalog: use fewer tiles or facets.")
+
+
+def delete_all(catalog: Catalog, keys: Sequence[str]) -> None:
+    """In order, and in as many commits as it takes."""
+    for start in range(0, len(keys), MOST_KEYS):
+        catalog.commit({}, {}, keys[start : start + MOST_KEYS])
 
 
 def key_range(prefix: str) -> tuple[bytes, bytes]:

@@ -18,9 +18,9 @@ import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 
-from skyfacet.errors import ConflictError
+from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
-from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, decode, encode
+from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, Standing, decode, encode
 from skyfacet.storage.runs import ACTIVE, Runs, changes, ended, miscounts, receipt_key
 from skyfacet.storage.store import Ref, read
 
@@ -47,6 +47,10 @@ def check_fence(catalog: Catalog, fence: int) -> None:
     leader = catalog.get("leader")
     if leader is None or leader.version != fence:
         raise DeposedError
+
+
+def publish_standing(catalog: Catalog, fence: int, standing: Standing) -> None:
+    catalog.commit({"leader": fence}, {"standing": encode(standing)})
 
 
 class FencedRun:
@@ -148,13 +152,18 @@ class FencedRun:
         """Apply `change` to the record, and create those keys of `new` that do not exist."""
         catalog, new = self._runs.catalog, dict(new or {})
         while True:
-            run, version = self._runs.versioned(self.run.id)
+            try:
+                run, version = self._runs.versioned(self.run.id)
+            except NotFoundError:  # it was cancelled, and then deleted
+                raise RunEndedError from None
             if run.state not in ACTIVE:
                 raise RunEndedError
             if run.steps_done != self._step:
                 raise StepEndedError
+            starting = [f"unstarted/{run.id}"] if run.state == "queued" else []
             run = change(run)
             put, delete = changes(run)
+            delete += [key for key in starting if key not in put]
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
             if catalog.commit(expect, put | new, delete) is not None:
                 self.run = run

@@ -6,20 +6,23 @@ deleted only after that, so none is ever lost that a model names, or could come 
 """
 
 import math
+import time
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import numpy as np
 
-from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.sky import ImageGeometry, Pointing
-from skyfacet.storage.catalog import ABSENT, Catalog
-from skyfacet.storage.records import StoredImage, decode, encode
+from skyfacet.storage.catalog import ABSENT, Catalog, Change, Entry
+from skyfacet.storage.records import Claim, StoredImage, decode, encode
 from skyfacet.storage.store import Bytes, Ref, Store, checksum
+from skyfacet.storage.users import CLUSTER, User
 
 PixelType = Literal["float32", "float64"]
 
 _GIVEN_UP = b""
+_UNCLAIMED = Claim(CLUSTER.name)  # models from before there were users
 
 
 class Models:
@@ -27,13 +30,16 @@ class Models:
         self._catalog = catalog
         self._store = store
 
-    def accept(self, model: str, tile: int, dtype: PixelType, data: Bytes) -> None:
+    def accept(
+        self, model: str, tile: int, dtype: PixelType, data: Bytes, by: User = CLUSTER
+    ) -> None:
         """Check one tile and keep it durably. Sending it again changes nothing."""
         ref = _tile_ref(model, tile, dtype, checksum(data))
         if memoryview(data).nbytes != ref.size:
             raise BadInputError(f"Send {tile} x {tile} {dtype} pixels, which is {ref.size} bytes.")
         if not np.isfinite(np.frombuffer(data, np.dtype(dtype).newbyteorder("<"))).all():
             raise BadInputError("The model has pixels that are not finite: set them to 0.")
+        self._claim(model, by)
         self._catalog.commit({}, {f"uploads/{model}": b""})
         self._store.put(ref.key, data)
 
@@ -45,6 +51,7 @@ class Models:
         tile: int,
         dtype: PixelType,
         checksums: Sequence[str | None],
+        by: User = CLUSTER,
     ) -> StoredImage:
         """Make the model exist, from tiles that were accepted; None stands for a tile of zeros."""
         wanted = math.ceil(geometry.size / tile) ** 2
@@ -56,6 +63,7 @@ class Models:
             if ref and ref.key not in kept and self._catalog.get(key) is None:
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
         image = StoredImage(geometry, pointing, tile, dtype, refs)
+        self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})
         if made is None and (found := self.find(model)) != image:
             fate = "is already another model" if found else "was too long a pause in the upload of"
@@ -65,6 +73,33 @@ class Models:
     def find(self, model: str) -> StoredImage | None:
         entry = self._catalog.get(f"models/{model}")
         return decode(StoredImage, entry.value) if entry and entry.value != _GIVEN_UP else None
+
+    def all(self) -> dict[str, tuple[Claim, StoredImage]]:
+        images, claims = self._catalog.scan("models/"), self._catalog.scan("claims/")
+        found = {}
+        for key, entry in images.items():
+            if entry.value != _GIVEN_UP:
+                model = key.removeprefix("models/")
+                claim = _claim_in(claims.get(f"claims/{model}"))
+                found[model] = claim, decode(StoredImage, entry.value)
+        return found
+
+    def removal(self, model: str, by: User) -> Change:
+        """The change that hides a model, and keeps its id from being used again."""
+        if self.find(model) is None:
+            raise NotFoundError(f"There is no model {model}.")
+        self._claim(model, by)
+        return {}, {f"models/{model}": _GIVEN_UP}, []
+
+    def _claim(self, model: str, by: User) -> None:
+        """Raise, unless the id is this user's or free. A run's id names a model too."""
+        key, run = f"claims/{model}", f"runs/{model}"
+        if (entry := self._catalog.get(key)) is None:
+            free = dict.fromkeys([key, run, f"models/{model}"], ABSENT)
+            self._catalog.commit(free, {key: encode(Claim(by.name, time.time()))})
+            if (entry := self._catalog.get(key)) is None and self._catalog.get(run):
+                raise ConflictError(f"{model} is the id of a run: send the model under a new id.")
+        by.require(_claim_in(entry).owner, f"The model {model}")
 
     def uploads(self) -> dict[str, int]:
         """The models that may have tiles to spare, each with the version of its last upload."""
@@ -88,6 +123,10 @@ class Models:
         for spare in set(self._store.keys(f"{key}/")) - named:
             self._store.delete(spare)
         self._catalog.commit({upload: version}, {}, [upload])
+
+
+def _claim_in(entry: Entry | None) -> Claim:
+    return decode(Claim, entry.value) if entry else _UNCLAIMED
 
 
 def _tile_ref(model: str, tile: int, dtype: PixelType, digest: str) -> Ref:

@@ -8,6 +8,7 @@ Rows are kept by pages of the chunk table, and only one page is ever in memory.
 
 import re
 import threading
+import time
 import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -28,7 +29,8 @@ from skyfacet.errors import (
 )
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
-from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog, Entry
+from skyfacet.storage.catalog import ABSENT, Catalog, Entry, delete_all
+from skyfacet.storage.users import CLUSTER, User
 from skyfacet.storage.chunk_table import ChunkTable, chunk_ref, rows_of
 from skyfacet.storage.records import Observation, Recipe, decode, encode
 from skyfacet.storage.sources import simulation_of
@@ -62,7 +64,7 @@ class Observations:
         self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
 
     def get(self, name: str) -> Observation:
-        return self._load(name)[0]
+        return self.versioned(name)[0]
 
     def all(self) -> list[Observation]:
         entries = self._catalog.scan("observations/")
@@ -105,11 +107,22 @@ class Observations:
             )
         )
 
-    def accept(self, name: str, index: int, data: Bytes, observation_id: str | None = None) -> None:
-        self.accept_several(name, {index: data}, observation_id)
+    def accept(
+        self,
+        name: str,
+        index: int,
+        data: Bytes,
+        observation_id: str | None = None,
+        by: User = CLUSTER,
+    ) -> None:
+        self.accept_several(name, {index: data}, observation_id, by)
 
     def accept_several(
-        self, name: str, chunks: Mapping[int, Bytes], observation_id: str | None = None
+        self,
+        name: str,
+        chunks: Mapping[int, Bytes],
+        observation_id: str | None = None,
+        by: User = CLUSTER,
     ) -> None:
         """Keep encoded chunks for good. Sending one again is harmless, and mends a damaged copy.
 
@@ -117,7 +130,7 @@ class Observations:
         """
         if not all(0 <= index < MOST_CHUNKS for index in chunks):
             raise BadInputError(f"Number the chunks from 0 to at most {MOST_CHUNKS - 1}.")
-        observation, version = self._load(name, observation_id)
+        observation, version = self.versioned(name, observation_id, by)
         contents = self._contents(observation.contents) if observation.contents else None
         with self._describing:
             rows = {index: chunk_table.describe(data, contents) for index, data in chunks.items()}
@@ -147,14 +160,14 @@ class Observations:
             raise refusal
 
     def chunk_checksum(self, name: str, index: int, observation_id: str | None = None) -> str:
-        ref = self._accepted(self._load(name, observation_id)[0], index)
+        ref = self._accepted(self.versioned(name, observation_id)[0], index)
         if ref is None:
             raise NotFoundError(f"{name} has no chunk {index}: send it.")
         return ref.checksum
 
     def received(self, name: str) -> list[int]:
         """The indices of the chunks accepted so far, in order."""
-        observation, version = self._load(name)
+        observation, version = self.versioned(name)
         if observation.state == "sealed":
             return list(range(observation.accepted.chunks))
         try:
@@ -162,14 +175,24 @@ class Observations:
         except _NoLongerOpenError:
             return self.received(name)
 
-    def seal(self, name: str, chunk_count: int, observation_id: str | None = None) -> Observation:
+    def visibilities(self, observation: Observation) -> int:
+        """How many have been accepted so far."""
+        if observation.state == "open":
+            with suppress(_NoLongerOpenError, ConflictError, NotFoundError):
+                pages = self._pages(*self.versioned(observation.name, observation.id))
+                return sum(tally_of(rows).visibilities for _, rows in pages)
+        return observation.accepted.visibilities
+
+    def seal(
+        self, name: str, chunk_count: int, observation_id: str | None = None, by: User = CLUSTER
+    ) -> Observation:
         """End the ingest, which must have delivered exactly the chunks 0 to `chunk_count` - 1."""
-        observation, version = self._load(name, observation_id)
+        observation, version = self.versioned(name, observation_id, by)
         while observation.state == "open":
             # If another sealer, an abandonment or one chunk too many comes first, look again.
             with suppress(_NoLongerOpenError):
                 self._try_to_close(observation, version, chunk_count)
-            observation, version = self._load(name, observation.id)
+            observation, version = self.versioned(name, observation.id)
         if observation.accepted.chunks != chunk_count:
             raise ConflictError(
                 f"{name} was sealed with {observation.accepted.chunks} chunks, not {chunk_count}: "
@@ -178,14 +201,14 @@ class Observations:
         self._clear_rows(observation.id)
         return observation
 
-    def abandon(self, name: str) -> None:
+    def abandon(self, name: str, by: User = CLUSTER) -> None:
         """Discard an unfinished ingest, and free its name."""
-        observation, version = self._load(name)
+        observation, version = self.versioned(name, by=by)
         if observation.state == "sealed" or not self._discard(observation, {_key(name): version}):
             raise ConflictError(f"{name} is no longer being ingested, so it cannot be abandoned.")
 
     def _create(self, wanted: Observation) -> Observation:
-        key = _key(wanted.name)
+        key, wanted = _key(wanted.name), replace(wanted, created=time.time())
         while (entry := self._catalog.get(key)) is None:
             if self._catalog.commit({key: ABSENT}, {key: encode(wanted)}) is not None:
                 return wanted
@@ -194,11 +217,15 @@ class Observations:
             raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
         return found
 
-    def _load(self, name: str, observation_id: str | None = None) -> tuple[Observation, int]:
+    def versioned(
+        self, name: str, observation_id: str | None = None, by: User = CLUSTER
+    ) -> tuple[Observation, int]:
+        """Raises unless it has this id, and that user may change it."""
         entry = self._catalog.get(_key(name))
         if entry is None:
             raise NotFoundError(f"There is no observation named {name}: ingest or simulate it.")
         observation = decode(Observation, entry.value)
+        by.require(observation.owner, f"The observation {name}")
         if observation_id not in (None, observation.id):
             raise ConflictError(f"This ingest of {name} was abandoned: begin it again.")
         return observation, entry.version
@@ -230,7 +257,7 @@ class Observations:
     def _accepted(self, observation: Observation, index: int) -> Ref | None:
         if entry := self._catalog.get(_row_key(observation.id, index)):
             return chunk_ref(observation.id, index, rows_of([entry.value])[0])
-        observation, _ = self._load(observation.name, observation.id)  # it may have been sealed
+        observation, _ = self.versioned(observation.name, observation.id)  # it may have been sealed
         if observation.table is None or index >= observation.accepted.chunks:
             return None
         return chunk_ref(observation.id, index, ChunkTable(self._store, observation.table)[index])
@@ -279,9 +306,7 @@ class Observations:
         with suppress(UnavailableError):  # what is left costs only space
             for mark in self._catalog.scan(_marks_prefix(observation_id)):
                 rows = self._catalog.scan(_page_prefix(observation_id, _last_number(mark)))
-                keys = [*rows, _latest_key(observation_id), mark]
-                for start in range(0, len(keys), MOST_KEYS):
-                    self._catalog.commit({}, {}, keys[start : start + MOST_KEYS])
+                delete_all(self._catalog, [*rows, _latest_key(observation_id), mark])
 
 
 def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]:

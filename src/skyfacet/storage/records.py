@@ -9,11 +9,17 @@ chunks/ID/PAGE/INDEX    (a row of the chunk table) until the observation is seal
 chunks/ID/pages/PAGE    (empty)      the page has rows
 chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
 models/ID               StoredImage
+claims/ID               Claim        whose the model is, from its first tile on
 runs/ID                 Run
-queue/ID                (empty)      exists exactly while the run is queued or running
+queue/ID                Ticket       exists exactly while the run is queued or running
 live/ID                 Live         how a pass is going; not durable work, and no promise
 predicted/ID/UNIT       Receipt
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
+unstarted/ID            Run          a copy, so that one scan lists most of the queue
+recent/ID               Run          a copy, for as long as it is among the last to have ended
+standing                Standing     how the cluster has been shared of late
+users/NAME              User         see `users`
+used/, deleted/, trash/ (empty)      see `deletion`
 """
 
 from dataclasses import dataclass, field, replace
@@ -31,6 +37,10 @@ from skyfacet.storage.store import Bytes, Ref
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
 StepKind = Literal["density", "psf", "image", "predict"]
+Priority = Literal["low", "normal", "high", "urgent"]
+
+VISIBILITY_BYTES = 8
+"""What a stored visibility counts for against a quota."""
 
 
 @dataclass(frozen=True)
@@ -89,6 +99,7 @@ class Observation:
     contents: Ref | None = None  # the encoded Contents, which may be too large for the catalog
     members: tuple["Observation", ...] = ()  # if it is a run's view of these: see `views`
     selection: Selection = EVERYTHING  # of a view, whose `table` says which chunks it touches
+    created: float | None = field(default=None, compare=False)  # Unix time
 
 
 @dataclass(frozen=True)
@@ -111,6 +122,12 @@ class StoredDensity:
     shards_per_axis: int
     mean: float  # sum D^2 / sum D
     tiles: tuple[Ref | None, ...]
+
+
+@dataclass(frozen=True)
+class Claim:
+    owner: str
+    created: float | None = None
 
 
 @dataclass(frozen=True)
@@ -183,6 +200,9 @@ class Run:
     steps: tuple[Step, ...] = ()  # done one after another
     provenance: Provenance = field(default_factory=Provenance)
     state: RunState = "queued"
+    priority: Priority = "normal"
+    paused: bool = False
+    stored_bytes: int = 0  # what its results count for against a quota, from submission on
     progress: float = 0.0  # committed work only; 1 only when complete
     checkpoints: dict[int, Checkpoint] = field(default_factory=dict)  # of `step`, by facet
     started: float | None = None
@@ -231,6 +251,23 @@ class _OnePass:
     plan: Ref
     model: Ref | None = None
     manifest: Ref | None = None
+
+
+@dataclass(frozen=True)
+class Ticket:
+    """A run's place in the queue: what is asked of all runs at once, so that one scan tells it."""
+
+    owner: str = ""
+    priority: Priority = "normal"
+    paused: bool = False
+    needs: tuple[str, ...] | None = None  # store folders; None if an old version queued it
+    accepted: int = 0  # the version that the ticket first had, once it has been rewritten
+
+
+@dataclass(frozen=True)
+class Standing:
+    use: dict[str, float] = field(default_factory=dict)  # by owner: core-seconds, which fade
+    waiting: tuple[str, ...] = ()  # runs, in the order that they would start
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ What the coordinator writes while a run goes on is in `commits`.
 
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import lru_cache
 from typing import Any, Literal
@@ -15,18 +16,23 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.planning import Plan
-from skyfacet.storage.catalog import ABSENT, Catalog
+from skyfacet.storage import chunk_table
+from skyfacet.storage.catalog import ABSENT, Catalog, Entry, delete_all
 from skyfacet.storage.records import (
+    VISIBILITY_BYTES,
     Live,
     Manifest,
     Observation,
+    Priority,
     Provenance,
     Receipt,
     Run,
     RunState,
+    Standing,
     Step,
     StepKind,
     StoredImage,
+    Ticket,
     decode,
     decode_run,
     encode,
@@ -37,10 +43,20 @@ from skyfacet.storage.store import Ref, Store, checksum, read, write
 ACTIVE: tuple[RunState, ...] = ("queued", "running")
 """Every other state is final: the run's record and receipts never change again."""
 
+RECENT = 100
+"""Ended runs that are listed without reading all. Twice as many are kept, as some are deleted."""
+
 
 def folder(run_id: str) -> str:
     """Where the store keeps everything that a run writes."""
     return f"runs/{run_id}/"
+
+
+def inputs(observation: Observation, model: StoredImage | None = None) -> tuple[str, ...]:
+    """The folders that a run reads. A model's tiles are in that of an upload or of a run."""
+    tiles = filter(None, model.tiles if model else ())
+    models = {"/".join([*tile.key.split("/")[:2], ""]) for tile in tiles}
+    return (*(chunk_table.folder(each.id) for each in observation.members or [observation]), *models)
 
 
 def receipt_key(run_id: str, unit: int) -> str:
@@ -49,15 +65,22 @@ def receipt_key(run_id: str, unit: int) -> str:
 
 def ended(run: Run, state: RunState) -> Run:
     """The record in a final state, which has no more use for checkpoints."""
-    return replace(run, state=state, finished=time.time(), checkpoints={})
+    run = replace(run, state=state, finished=time.time(), checkpoints={}, paused=False)
+    if state == "complete":
+        return run
+    kept = run.progress if run.kind == "predict" else run.steps_done / len(run.steps)
+    return replace(run, stored_bytes=round(kept * run.stored_bytes))
 
 
 def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
     """The keys to put and to delete, in one commit, to make `run` the record."""
     put = {f"runs/{run.id}": encode(run)}
+    if run.state == "queued":
+        put[f"unstarted/{run.id}"] = put[f"runs/{run.id}"]
     if run.state in ACTIVE:
         return put, []
-    return put | {f"sweep/{run.id}": b""}, [f"queue/{run.id}", f"live/{run.id}"]
+    put |= {f"sweep/{run.id}": b"", f"recent/{run.id}": put[f"runs/{run.id}"]}
+    return put, [f"queue/{run.id}", f"live/{run.id}", f"unstarted/{run.id}"]
 
 
 def miscounts(kind: StepKind, manifest: Manifest) -> list[str]:
@@ -75,6 +98,19 @@ def miscounts(kind: StepKind, manifest: Manifest) -> list[str]:
     ]
 
 
+def _ticket(entry: Entry) -> Ticket:
+    ticket = decode(Ticket, entry.value or b"{}")
+    return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
+
+
+def _obstacles(id: str, needs: tuple[str, ...]) -> dict[str, str]:
+    """The keys that must be absent for a run to be queued, and what each one means."""
+    taken = f"The id {id} is a model's or a deleted run's: submit the run under a new id."
+    gone = "The run's observation or model has been deleted: name another."
+    obstacles = {f"deleted/{place}": gone for place in needs}
+    return obstacles | dict.fromkeys([f"deleted/{folder(id)}", f"claims/{id}"], taken)
+
+
 class Runs:
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self.catalog = catalog
@@ -90,22 +126,54 @@ class Runs:
         drafts: Sequence[Draft],
         checkpoint_seconds: float,
         provenance: Provenance = Provenance(),  # noqa: B008 (frozen)
+        priority: Priority = "normal",
     ) -> Run:
         """Queue a run, durably. Submitting the same id again returns the run as it now stands."""
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
+            needs = tuple({place for each in drafts for place in inputs(each.observation, each.model)})
+            self._require_free(id, needs)
             steps = self._write_steps(id, drafts)
             run = Run(
                 id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
             )
-            put = {f"runs/{id}": encode(run), f"queue/{id}": b""}
-            if self.catalog.commit({f"runs/{id}": ABSENT}, put) is not None:
+            size = sum(draft.result_bytes for draft in drafts)
+            run = replace(run, priority=priority, stored_bytes=size)
+            if self._enqueue(run, needs):
                 return run
         run = self.get(id)
         if (run.owner, run.kind, run.observation.id) != (owner, kind, observation.id):
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")
         return run
+
+    def _enqueue(self, run: Run, needs: tuple[str, ...]) -> bool:
+        """False if the id has a run already. `deletion` explains the other keys."""
+        key, ticket = f"runs/{run.id}", Ticket(run.owner, run.priority, needs=needs)
+        put = changes(run)[0] | {f"queue/{run.id}": encode(ticket)}
+        put |= {f"used/{place}": b"" for place in needs}
+        expect = dict.fromkeys([key, *_obstacles(run.id, needs)], ABSENT)
+        if self.catalog.commit(expect, put) is not None:
+            return True
+        self._require_free(run.id, needs)
+        return False
+
+    def _require_free(self, id: str, needs: tuple[str, ...]) -> None:
+        for key, sentence in _obstacles(id, needs).items():
+            if self.catalog.get(key):
+                raise ConflictError(sentence)
+
+    def amend(self, id: str, **wishes: Any) -> Run:
+        """Set `paused` or `priority`, in the record and the ticket. The run keeps its place."""
+        while True:
+            run, version = self.versioned(id)
+            if run.state not in ACTIVE:
+                raise ConflictError(f"Run {id} can no longer be changed: it is {run.state}.")
+            if entry := self.catalog.get(f"queue/{id}"):
+                run, ticket = replace(run, **wishes), replace(_ticket(entry), **wishes)
+                put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
+                if self.catalog.commit({f"runs/{id}": version}, put) is not None:
+                    return run
 
     def cancel(self, id: str) -> Run:
         """End a run. This changes the record's version, so no commit under way can follow it."""
@@ -135,8 +203,37 @@ class Runs:
 
     def waiting(self) -> list[str]:
         """The ids of queued and running runs, in the order that they were accepted."""
-        queue = self.catalog.scan("queue/")
-        return [key.removeprefix("queue/") for key in sorted(queue, key=lambda k: queue[k].version)]
+        return list(self.tickets())
+
+    def tickets(self) -> dict[str, Ticket]:
+        """Those of the same runs, in the same order."""
+        entries = self.catalog.scan("queue/").items()
+        tickets = [(key.removeprefix("queue/"), _ticket(entry)) for key, entry in entries]
+        return dict(sorted(tickets, key=lambda each: each[1].accepted))
+
+    def recent(self) -> list[Run]:
+        """The queue and the last runs to end, oldest first, however many went before."""
+        runs, waiting, unstarted = {}, self.waiting(), self.catalog.scan("unstarted/")
+        for id in waiting:  # first, so that a run which ends meanwhile is not missed
+            with suppress(NotFoundError):
+                copy = unstarted.get(f"unstarted/{id}")
+                runs[id] = decode_run(copy.value) if copy else self.get(id)
+        copies = sorted(self.catalog.scan("recent/").values(), key=lambda entry: entry.version)
+        if len(copies) >= RECENT:
+            latest = [decode_run(entry.value) for entry in copies[-RECENT:]]
+        else:  # the history is short, or is older than the copies
+            latest = [run for run in self.all() if run.state not in ACTIVE][-RECENT:]
+        runs |= {run.id: run for run in latest}
+        return sorted(runs.values(), key=lambda run: run.submitted)
+
+    def trim_recent(self) -> None:
+        copies = self.catalog.scan("recent/")
+        surplus = sorted(copies, key=lambda key: copies[key].version)[: -2 * RECENT]
+        delete_all(self.catalog, surplus)
+
+    def standing(self) -> Standing:
+        entry = self.catalog.get("standing")
+        return decode(Standing, entry.value) if entry else Standing()
 
     def live(self, id: str) -> Live | None:
         entry = self.catalog.get(f"live/{id}")
@@ -182,7 +279,8 @@ class Runs:
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
-        problems = (problem for step in run.steps for problem in self._verify(run, step))
+        problems = [problem for step in run.steps for problem in self._verify(run, step)]
+        self.get(run.id)  # what was deleted meanwhile is not damaged
         return list(dict.fromkeys(problems))
 
     def _verify(self, run: Run, step: Step) -> Iterator[str]:

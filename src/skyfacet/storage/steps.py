@@ -5,8 +5,9 @@ from dataclasses import dataclass
 
 from skyfacet.planning import Plan
 from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.storage.records import Observation, StepKind, StoredImage
+from skyfacet.storage.records import VISIBILITY_BYTES, Observation, StepKind, StoredImage
 
+_PIXEL_BYTES = 4
 _DENSITY_EFFORT = 0.5  # of an invert's, roughly
 
 
@@ -30,6 +31,13 @@ class Draft:
         if self.kind == "density":
             return seconds * _DENSITY_EFFORT
         return seconds * (2 if self.kind == "image" and self.model else 1)
+
+    @property
+    def result_bytes(self) -> int:
+        """What it counts for against a quota."""
+        if self.kind == "predict":
+            return VISIBILITY_BYTES * self.plan.visibilities
+        return _PIXEL_BYTES * self.plan.layout.image.size**2
 
 
 def shares(drafts: Sequence[Draft]) -> list[float]:

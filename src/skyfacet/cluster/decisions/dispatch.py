@@ -1,5 +1,6 @@
 """Sharing the gridders between the runs that are active."""
 
+from collections import Counter
 from collections.abc import Collection
 
 from skyfacet.cluster.decisions.schedule import Schedule
@@ -10,10 +11,15 @@ DEPTH = 2
 
 
 def choose(
-    gridder: Worker, schedules: Collection[Schedule], gridders: int, now: float
+    gridder: Worker,
+    schedules: Collection[Schedule],
+    gridders: int,
+    now: float,
+    barred: Collection[Schedule] = (),
 ) -> tuple[Schedule, int] | None:
-    """The run and unit that a gridder should take next. The run with least under way goes first.
+    """The run and unit that a gridder should take next.
 
+    The owner with least under way for their weight goes first, and likewise among their runs.
     If that run's unit must wait for the gridder to drain, nothing is chosen: giving the turn to
     another run could keep it waiting for ever.
     """
@@ -22,8 +28,8 @@ def choose(
         return None
     # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
     sharing_the_tail = gridders if len(schedules) == 1 else 0
-    for schedule in sorted(schedules, key=lambda each: (len(each.running), each.last_served)):
-        if schedule.plan.gridder_bytes > gridder.memory:
+    for schedule in _in_turn(schedules):
+        if schedule in barred or schedule.plan.gridder_bytes > gridder.memory:
             continue
         unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)
         if unit is None:
@@ -33,6 +39,22 @@ def choose(
             return None
         return schedule, unit
     return None
+
+
+def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
+    """Whoever has nothing under way comes first whatever their weight, so nobody is stopped."""
+    units, served = Counter[str | None](), dict[str | None, float]()
+    for each in schedules:
+        owner = each.portion.owner
+        units[owner] += len(each.running)
+        served[owner] = max(served.get(owner, each.last_served), each.last_served)
+
+    def turn(schedule: Schedule) -> tuple[float, ...]:
+        owner, of_owner, of_run = schedule.portion
+        own_turn = len(schedule.running) / of_run, schedule.last_served
+        return units[owner] / of_owner, served[owner], *own_turn
+
+    return sorted(schedules, key=turn)
 
 
 def peak_bytes(gridder: Worker, taker: Schedule, schedules: Collection[Schedule]) -> int:

@@ -92,6 +92,16 @@ class InvertSchedule(Schedule):
     def done(self) -> bool:
         return len(self.tiles) == self.plan.layout.facet_count
 
+    @property
+    def at_rest(self) -> bool:
+        """A facet that has every unit is not saved, but is about to be finished."""
+        serving = self.facets.current.keys() - self.facets.away - self.tiles.keys()
+        busy = self._saving or any(self._is_unsaved(f) or self._is_whole(f) for f in serving)
+        return self._is_drained() and not busy and not self.done
+
+    def _is_drained(self) -> bool:
+        return not self.running and not any(each.awaited for each in self._griddings.values())
+
     def _needs(self, unit: int) -> bool:
         return self._lacking[unit] > 0 and unit not in self._griddings
 
@@ -256,6 +266,9 @@ class InvertSchedule(Schedule):
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
             del self._leaving[incarnation]
             self.evict(incarnation)
+        if self.winding_down and self._is_drained():
+            self._resting.clear()
+            self._save_due = [min(due, now) for due in self._save_due]
         self._resting = {host: until for host, until in self._resting.items() if now < until}
         occupied = {incarnation.host for incarnation in self._saving} | self._resting.keys()
         for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):

@@ -9,7 +9,10 @@ from skyfacet.cluster.messages import Worker
 from skyfacet.planning.memory import PROCESS_BYTES
 
 MOST_RUNS = 8
-"""Active at once. More would only share the same gridders more thinly."""
+"""Large ones active at once, and small ones too. More would only share the gridders more thinly."""
+
+SMALL_SECONDS = 20.0
+"""A run is small if all the gridders together would do it in this time."""
 
 Homes = dict[Worker, Sequence[int]]
 
@@ -24,6 +27,7 @@ class Demand:
     held: Mapping[Worker, int]  # how many of its facets each worker has already
     shunned: Collection[Worker] = ()  # found slow or cut off
     alone: bool = False  # it is suspected of using more memory than it states
+    small: bool = False
 
     def housed(self, homes: Homes) -> "Demand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
@@ -32,6 +36,10 @@ class Demand:
     def bytes_on(self, worker: Worker) -> int:
         count = self.held.get(worker, 0)
         return count * self.facet_bytes + self.overhead_bytes if count else 0
+
+
+def is_small(core_seconds: float, gridders: int) -> bool:
+    return core_seconds <= SMALL_SECONDS * gridders
 
 
 def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:
@@ -63,10 +71,20 @@ def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker])
     return blocks
 
 
+def fits(demand: Demand, active: Collection[Demand], workers: Collection[Worker]) -> bool:
+    """Whether a new run would find both a place and memory beside these."""
+    return _has_place(demand, active) and place(demand, active, workers) is not None
+
+
+def _has_place(demand: Demand, active: Collection[Demand]) -> bool:
+    return sum(each.small == demand.small for each in active) < MOST_RUNS
+
+
 @dataclass(frozen=True)
 class Admission:
     homes: dict[str, Homes]  # by run
     suspend: str | None = None  # a run that must give up its memory, and queue again
+    blocked: Sequence[str] = ()  # runs that are next, and wait for others to end
 
 
 def admit(
@@ -74,25 +92,33 @@ def admit(
 ) -> Admission:
     """Find homes for the runs that have lost a worker, and then for new ones, each in queue order.
 
-    No new run overtakes a run that waits for others to end. A run that would not fit even alone
-    waits for more nodes, and nothing waits behind it.
+    No new run overtakes a run that waits for others to end, except that small runs overtake a
+    large one which would have to wait without them too. A run that would not fit even alone waits
+    for more nodes, and nothing waits behind it.
     """
     demands, homes = dict(queue), {}
-    waiting = False
+    blocked: list[str] = []
+    barred: set[bool] = set()  # values of `small`
     for run in sorted(queue, key=lambda name: not queue[name].held):
         demand = queue[run]
-        if not demand.homeless:
+        if not demand.homeless or (not demand.held and demand.small in barred):
             continue
         others = [other for name, other in demands.items() if name != run and other.held]
         exclusive = others and any(each.alone for each in (demand, *others))
-        if not demand.held and (waiting or exclusive or len(others) >= MOST_RUNS):
+        if not demand.held and exclusive:
             break
-        if found := place(demand, others, workers):
+        if not demand.held and not _has_place(demand, others):
+            blocked.append(run)
+            barred.add(demand.small)
+        elif found := place(demand, others, workers):
             homes[run] = found
             demands[run] = demand.housed(found)
         elif place(demand, (), workers):
-            waiting = True
-    return Admission(homes, _who_yields(demands, workers, overdue))
+            blocked.append(run)
+            large = [other for other in others if not other.small]
+            waits_for_large = not (demand.held or demand.small or place(demand, large, workers))
+            barred |= {False} if waits_for_large else {False, True}
+    return Admission(homes, _who_yields(demands, workers, overdue), blocked)
 
 
 def _who_yields(

@@ -47,6 +47,10 @@ class PredictSchedule(Schedule):
     def done(self) -> bool:
         return self.all_written and not self.uncommitted
 
+    @property
+    def at_rest(self) -> bool:
+        return not (self.running or self.uncommitted or self.all_written)
+
     def _needs(self, unit: int) -> bool:
         return not self._written[unit]
 

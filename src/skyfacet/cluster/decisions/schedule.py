@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.cluster.decisions.placement import Demand, Homes, place
 from skyfacet.cluster.decisions.residency import Residency
+from skyfacet.cluster.decisions.shares import Portion
 from skyfacet.cluster.decisions.stragglers import Cuts, Pace
 from skyfacet.cluster.decisions.suspicion import Suspicion
 from skyfacet.cluster.messages import Incarnation, Spent, Worker
@@ -86,6 +87,10 @@ class Schedule(ABC):
         self.last_succeeded: float | None = None
         self.last_served = now
         self.paused_until = -math.inf
+        self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
+        self.portion = Portion()
+        self.winding_down = False
+        """If so, it begins no more units, and makes all its work durable."""
         self._ids = count()
         # The plan numbers units plane by plane, which matters only if some are not resident.
         any_order = plan.slots >= plan.layout.plane_count
@@ -116,6 +121,11 @@ class Schedule(ABC):
     def done(self) -> bool:
         """Whether every result is durable."""
 
+    @property
+    @abstractmethod
+    def at_rest(self) -> bool:
+        """Whether the pass could be suspended now, and lose nothing."""
+
     @abstractmethod
     def _needs(self, unit: int) -> bool:
         """Whether the unit must be computed (again), were no attempt under way."""
@@ -135,7 +145,7 @@ class Schedule(ABC):
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         """The unit that this gridder should be given, if any, with `gridders` to share the tail."""
-        if now < self.paused_until or self.cuts.benched(gridder, now):
+        if self.winding_down or now < self.paused_until or self.cuts.benched(gridder, now):
             return None
         if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
             return None

@@ -13,6 +13,7 @@ RATE_SAMPLES = 5
 COUNTS = (
     "units_replayed",
     "units_speculated",
+    "units_called_off",
     "facets_moved",
     "facets_restored",
     "checkpoints",

@@ -1,0 +1,116 @@
+"""Commands that change a run's turn, and that clear old work away."""
+
+import re
+import sys
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Annotated
+
+import typer
+
+from skyfacet.cli.runs import RunId
+from skyfacet.cli.service import connect
+from skyfacet.client import Client
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.schemas import Priority
+
+_SECONDS_IN = {"s": 1, "min": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
+
+Target = tuple[str, Callable[[], None]]
+"""What something is called, and how to delete it."""
+
+
+def pause(run: RunId) -> None:
+    """Save a run's work and free its workers, until it is resumed."""
+    with connect() as client:
+        client.pause(run)
+    print(f"Run {run} is paused.")
+
+
+def resume(run: RunId) -> None:
+    """Let a paused run go on."""
+    with connect() as client:
+        client.resume(run)
+    print(f"Run {run} is resumed.")
+
+
+def prioritise(run: RunId, priority: Annotated[Priority, typer.Argument()]) -> None:
+    """Change a run's priority among its owner's runs. Admins may put one before all: urgent."""
+    with connect() as client:
+        client.prioritise(run, priority)
+    print(f"Run {run} has {priority} priority.")
+
+
+def delete(
+    runs: Annotated[list[str] | None, typer.Argument(metavar="[RUN]...")] = None,
+    observation: Annotated[list[str] | None, typer.Option(metavar="NAME")] = None,
+    model: Annotated[list[str] | None, typer.Option(metavar="ID")] = None,
+    older_than: Annotated[
+        str | None,
+        typer.Option(metavar="AGE", help="All your ended runs and models older than this: 30d."),
+    ] = None,
+    with_observations: Annotated[
+        bool, typer.Option("--with-observations", help="Let --older-than take observations too.")
+    ] = False,
+    owner: Annotated[str | None, typer.Option(help="For admins: whose old work.")] = None,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,
+) -> None:
+    """Delete runs with their results, observations or models, for good."""
+    if bool(runs or observation or model) == bool(older_than):
+        raise BadInputError("Either name what to delete, or give --older-than.")
+    with connect() as client:
+        if older_than:
+            before = time.time() - _seconds(older_than)
+            targets = list(_old(client, before, owner, with_observations))
+        else:
+            targets = list(_named(client, runs or [], observation or [], model or []))
+        for name, remove in targets:
+            try:
+                if not dry_run:
+                    remove()
+                print(f"{'Would delete' if dry_run else 'Deleted'} {name}.")
+            except ConflictError as error:
+                if not older_than:
+                    raise
+                print(f"Kept {name}. {error}", file=sys.stderr)
+
+
+def _named(
+    client: Client, runs: list[str], observations: list[str], models: list[str]
+) -> Iterator[Target]:
+    for run in map(client.status, runs):
+        yield f"run {run.id}", partial(client.delete_run, run.id)
+    for each in map(client.observation, observations):
+        yield f"observation {each.name}", partial(client.delete_observation, each)
+    for model in models:
+        yield f"model {model}", partial(client.delete_model, model)
+
+
+def _old(client: Client, before: float, owner: str | None, observations: bool) -> Iterator[Target]:
+    """An observation is as young as the last run that is kept of it."""
+    me = client.users.me().name
+    owners = {owner} if owner else {me, client.owner} if me == "cluster" else {me}
+
+    def is_old(whose: str, when: float | None) -> bool:
+        return whose in owners and when is not None and when < before
+
+    in_use = set()
+    for run in client.runs():
+        if is_old(run.owner, run.finished):
+            yield f"run {run.id}", partial(client.delete_run, run.id)
+        else:
+            in_use.add(run.observation)
+    for model in client.models():
+        if is_old(model.owner, model.created):
+            yield f"model {model.id}", partial(client.delete_model, model.id)
+    for each in client.observations() if observations else ():
+        if is_old(each.owner, each.created) and each.name not in in_use:
+            yield f"observation {each.name}", partial(client.delete_observation, each)
+
+
+def _seconds(age: str) -> float:
+    match = re.fullmatch(rf"(\d+\.?\d*)({'|'.join(_SECONDS_IN)})", age)
+    if not match:
+        raise BadInputError(f"{age!r} is not an age: write it like 12h, 30d or 8w.")
+    return float(match[1]) * _SECONDS_IN[match[2]]

@@ -1,0 +1,156 @@
+"""Commands for users and their tokens."""
+
+from typing import Annotated, Any
+
+import typer
+from pydantic import ByteSize, TypeAdapter, ValidationError
+
+from skyfacet.cli import display
+from skyfacet.cli.runs import Json
+from skyfacet.cli.service import connect
+from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.user_schemas import UserSettings
+
+users = typer.Typer(help="Add, list, change and remove users.")
+tokens = typer.Typer(help="Make, list and revoke tokens.")
+
+Name = Annotated[str, typer.Argument(metavar="NAME", help="The user.")]
+Admin = Annotated[bool | None, typer.Option(help="May change anyone's work, and manage users.")]
+Share = Annotated[float | None, typer.Option(help="Of the cluster, against others'. At first 1.")]
+MostRuns = Annotated[
+    str | None, typer.Option(metavar="N", help="Queued at once, or none. At first 20.")
+]
+MostBytes = Annotated[
+    str | None, typer.Option(metavar="SIZE", help="Stored, such as 50TB, or none. At first none.")
+]
+Holder = Annotated[str | None, typer.Option(help="For admins: whose. Default: your own.")]
+
+
+def whoami(json: Json = False) -> None:
+    """Show whose token is in use."""
+    with connect() as client:
+        me = client.users.me()
+    if json:
+        display.print_json(me)
+    else:
+        print(f"{me.name} (admin)" if me.admin else me.name)
+
+
+@users.command("add")
+def add_user(
+    name: Name,
+    admin: Admin = None,
+    share: Share = None,
+    most_runs: MostRuns = None,
+    most_bytes: MostBytes = None,
+) -> None:
+    """Add a user, and print their first token."""
+    settings = _settings(admin, share, most_runs, most_bytes)
+    with connect() as client:
+        client.users.add(name, settings)
+        _hand_over(client.users.issue(name, "first").token)
+
+
+@users.command("list")
+def list_users(json: Json = False) -> None:
+    """List the users, with their quotas and what they store."""
+    with connect() as client:
+        found = client.users.all()
+        if json:
+            display.print_json(found)
+            return
+        stored = client.users.holdings()
+    display.print_table(
+        ["name", "role", "share", "most runs", "stored", "most bytes"],
+        (
+            [
+                user.name,
+                "admin" if user.admin else "",
+                f"{user.share:g}",
+                "" if user.most_runs is None else user.most_runs,
+                display.size_text(stored.get(user.name, 0)),
+                "" if user.most_bytes is None else display.size_text(user.most_bytes),
+            ]
+            for user in found
+        ),
+    )
+
+
+@users.command("set")
+def change_user(
+    name: Name,
+    admin: Admin = None,
+    share: Share = None,
+    most_runs: MostRuns = None,
+    most_bytes: MostBytes = None,
+) -> None:
+    """Change a user's role, share or quotas."""
+    settings = _settings(admin, share, most_runs, most_bytes)
+    with connect() as client:
+        client.users.change(name, settings)
+    print(f"{name} is changed.")
+
+
+@users.command("remove")
+def remove_user(name: Name) -> None:
+    """Remove a user and their tokens. Their runs and observations stay."""
+    with connect() as client:
+        if name not in [user.name for user in client.users.all()]:
+            raise NotFoundError(f"There is no user {name}: `skyfacet users list` lists them.")
+        client.users.remove(name)
+    print(f"{name} is removed.")
+
+
+@tokens.command("add")
+def add_token(
+    label: Annotated[str, typer.Option(help="Says where it is used.")] = "", user: Holder = None
+) -> None:
+    """Print a new token."""
+    with connect() as client:
+        _hand_over(client.users.issue(user or client.users.me().name, label).token)
+
+
+@tokens.command("list")
+def list_tokens(user: Holder = None, json: Json = False) -> None:
+    """List the tokens' ids. The tokens themselves are not kept."""
+    with connect() as client:
+        found = client.users.tokens(user or client.users.me().name)
+    if json:
+        display.print_json(found)
+        return
+    rows = ([token.id, token.label, display.time_text(token.created)] for token in found)
+    display.print_table(["id", "label", "created"], rows)
+
+
+@tokens.command("revoke")
+def revoke_token(id: Annotated[str, typer.Argument(metavar="ID")], user: Holder = None) -> None:
+    """Make a token useless, within two seconds."""
+    with connect() as client:
+        user = user or client.users.me().name
+        if id not in [token.id for token in client.users.tokens(user)]:
+            raise NotFoundError(f"{user} has no token {id}: `skyfacet tokens list` lists them.")
+        client.users.revoke(user, id)
+    print(f"Token {id} is revoked.")
+
+
+def _hand_over(token: str) -> None:
+    print(token)
+    display.aside("Keep this token as SKYFACET_TOKEN: it cannot be shown again.")
+
+
+def _settings(
+    admin: bool | None, share: float | None, most_runs: str | None, most_bytes: str | None
+) -> UserSettings:
+    given: dict[str, Any] = {"admin": admin, "share": share}
+    given = {name: value for name, value in given.items() if value is not None}
+    for name, text, kind in (("most_runs", most_runs, int), ("most_bytes", most_bytes, ByteSize)):
+        if text is not None:
+            given[name] = None if text == "none" else _number(text, kind)
+    return UserSettings(**given)
+
+
+def _number(text: str, kind: type[int]) -> int:
+    try:
+        return int(TypeAdapter(kind).validate_python(text))
+    except ValidationError:
+        raise BadInputError(f"Give a quota such as 20, 50TB or none, not {text!r}.") from None

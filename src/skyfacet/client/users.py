@@ -1,0 +1,45 @@
+"""The routes for users and their tokens, as `client.users`."""
+
+from skyfacet.client.connection import LABORIOUS, Connection, escape
+from skyfacet.user_schemas import IssuedToken, TokenInfo, UserInfo, UserSettings
+
+
+class Users:
+    def __init__(self, connection: Connection) -> None:
+        self._request = connection.request
+
+    def me(self) -> UserInfo:
+        """The holder of this client's token. For the cluster's own, that is `cluster`."""
+        return UserInfo(**self._request("GET", "/whoami").json())
+
+    def all(self) -> list[UserInfo]:
+        return [UserInfo(**each) for each in self._request("GET", "/users").json()]
+
+    def holdings(self) -> dict[str, int]:
+        """The bytes that count against each owner's quota."""
+        return self._request("GET", "/holdings", LABORIOUS).json()
+
+    def add(self, name: str, settings: UserSettings | None = None) -> UserInfo:
+        given = settings.given() if settings else {}
+        return UserInfo(**self._request("PUT", _user(name), json=given).json())
+
+    def change(self, name: str, settings: UserSettings) -> UserInfo:
+        return UserInfo(**self._request("PATCH", _user(name), json=settings.given()).json())
+
+    def remove(self, name: str) -> None:
+        self._request("DELETE", _user(name))
+
+    def tokens(self, name: str) -> list[TokenInfo]:
+        return [TokenInfo(**each) for each in self._request("GET", f"{_user(name)}/tokens").json()]
+
+    def issue(self, name: str, label: str = "") -> IssuedToken:
+        """If an answer is lost, the repeat leaves behind a token that nobody holds."""
+        answer = self._request("POST", f"{_user(name)}/tokens", json={"label": label})
+        return IssuedToken(**answer.json())
+
+    def revoke(self, name: str, id: str) -> None:
+        self._request("DELETE", f"{_user(name)}/tokens/{escape(id)}")
+
+
+def _user(name: str) -> str:
+    return f"/users/{escape(name)}"

@@ -1,0 +1,56 @@
+"""Who is asking: a user with one of their tokens, or the holder of the cluster's."""
+
+import hmac
+import time
+from typing import Annotated
+
+import anyio
+from fastapi import Depends, Request
+
+from skyfacet.errors import UnauthorisedError
+from skyfacet.storage.users import CLUSTER, User, Users, name_in
+
+TRUST_SECONDS = 2.0
+"""No request is let in on a record that was asked for longer ago than this.
+
+So a revocation holds everywhere within this time, and a stream of chunks seldom costs a read.
+"""
+
+_LOOKUPS = 4  # at once, which is all that strangers can ask of the catalog
+
+
+class Callers:
+    """Used only from the event loop."""
+
+    def __init__(self, users: Users, cluster_token: str) -> None:
+        self._users = users
+        self._cluster_token = cluster_token.encode()
+        self._known: dict[str, tuple[User, float]] = {}  # with when it was asked for
+        self._threads = anyio.CapacityLimiter(_LOOKUPS)
+
+    async def identify(self, authorization: str) -> User:
+        scheme, _, token = authorization.partition(" ")
+        if scheme.lower() == "bearer":
+            if hmac.compare_digest(token.encode("latin-1"), self._cluster_token):
+                return CLUSTER
+            if (name := name_in(token)) and (user := await self._holder(name, token)):
+                return user
+        raise UnauthorisedError("The token is missing, wrong or revoked: set SKYFACET_TOKEN.")
+
+    async def _holder(self, name: str, token: str) -> User | None:
+        now = time.monotonic()
+        user, asked = self._known.get(name, (None, now))
+        if user and now - asked < TRUST_SECONDS and user.holds(token):
+            return user
+        user = await anyio.to_thread.run_sync(self._users.find, name, limiter=self._threads)
+        if user is None:
+            return None
+        self._known[name] = user, now
+        return user if user.holds(token) else None
+
+
+async def _caller(request: Request) -> User:
+    return request.scope["user"]  # from the gatekeeper
+
+
+Caller = Annotated[User, Depends(_caller)]

@@ -1,0 +1,82 @@
+"""Deleting runs, observations and models: one commit hides a thing, and its objects go later.
+
+Each thing is known here by its folder in the store. A submission expects no `deleted/FOLDER` for
+anything that it needs, and rewrites `used/FOLDER`. A deletion reads that version, sees that no
+run in the queue needs the folder, and expects the version still. So one of the two always loses.
+The deletion also writes `trash/FOLDER`, which stays until the last object has gone.
+"""
+
+from collections.abc import Callable
+
+from skyfacet.errors import ConflictError
+from skyfacet.storage import chunk_table
+from skyfacet.storage.catalog import ABSENT, Catalog, Change, delete_all
+from skyfacet.storage.models import Models
+from skyfacet.storage.observations import Observations
+from skyfacet.storage.runs import ACTIVE, Runs, folder, inputs
+from skyfacet.storage.store import Store
+from skyfacet.storage.users import User
+
+
+class Deletion:
+    """Every step may be repeated, by any process."""
+
+    def __init__(self, catalog: Catalog, store: Store) -> None:
+        self._catalog = catalog
+        self._store = store
+        self._runs = Runs(catalog, store)
+
+    def delete_run(self, id: str, by: User) -> None:
+        def attempt() -> Change:
+            run, version = self._runs.versioned(id)
+            by.require(run.owner, f"Run {id}")
+            if run.state in ACTIVE:
+                raise ConflictError(f"Run {id} has not ended: cancel it first.")
+            return {f"runs/{id}": version}, {}, [f"runs/{id}", f"recent/{id}", f"sweep/{id}"]
+
+        self._delete(folder(id), f"run {id}", attempt)
+
+    def delete_observation(self, name: str, id: str, by: User) -> None:
+        """The id keeps a late repeat away from a new observation of the same name."""
+        place, key = chunk_table.folder(id), f"observations/{name}"
+
+        def attempt() -> Change:
+            observation, version = Observations(self._catalog, self._store).versioned(name, id, by)
+            if observation.state == "open":
+                raise ConflictError(f"{name} is still being ingested: abandon it instead.")
+            for run in self._runs.all():  # predicted chunks are read with the sampling from here
+                if run.kind == "predict" and place in inputs(run.observation):
+                    raise ConflictError(f"Run {run.id} predicts for {name}: delete that run first.")
+            return {key: version}, {}, [key]
+
+        self._delete(place, name, attempt)
+
+    def delete_model(self, id: str, by: User) -> None:
+        models = Models(self._catalog, self._store)
+        self._delete(f"models/{id}/", f"the model {id}", lambda: models.removal(id, by))
+
+    def trash(self) -> list[str]:
+        """The folders of deleted things that may still hold objects."""
+        return [key.removeprefix("trash/") for key in self._catalog.scan("trash/")]
+
+    def empty(self, place: str) -> None:
+        for key in list(self._store.keys(place)):
+            self._store.delete(key)
+        if place.startswith("runs/"):
+            receipts = self._catalog.scan(place.replace("runs/", "predicted/", 1))
+            delete_all(self._catalog, list(receipts))
+        self._catalog.commit({}, {}, [f"trash/{place}"])
+
+    def _delete(self, place: str, what: str, attempt: Callable[[], Change]) -> None:
+        """`attempt` checks the thing itself, and gives the change that hides it."""
+        while self._catalog.get(f"deleted/{place}") is None:
+            used = self._catalog.get(f"used/{place}")
+            expect, put, delete = attempt()
+            for id, ticket in self._runs.tickets().items():
+                if ticket.needs is None or place in ticket.needs:
+                    raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
+            self._catalog.commit(
+                {**expect, f"used/{place}": used.version if used else ABSENT},
+                {**put, f"deleted/{place}": b"", f"trash/{place}": b""},
+                [*delete, f"used/{place}"],
+            )

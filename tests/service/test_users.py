@@ -1,0 +1,169 @@
+import re
+import time
+
+import numpy as np
+import pytest
+
+from skyfacet.client import Client, RunOptions
+from skyfacet.client.models import Model, upload_model
+from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError
+from skyfacet.schemas import BusyError, NewInvert, NewModel
+from skyfacet.service import callers
+from skyfacet.service.app import create_app
+from skyfacet.service.limits import Limits
+from skyfacet.service.server import serving
+from skyfacet.storage.store import checksum
+from skyfacet.user_schemas import UserSettings
+from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
+
+IMAGE = SIMULATION.image
+HARMLESS = {"/plans", "/runs/{id}/verify"}
+
+
+def test_a_user_owns_what_they_make_whatever_name_they_give(service):
+    service.add_node()
+    ann = service.user("ann")
+    ann.owner = "bob"
+    assert ann.simulate("standin", "obs", options=SMALL).owner == "ann"
+    assert ann.invert("obs", IMAGE).owner == ann.users.me().name == "ann"
+    assert service.client.invert("obs", IMAGE).owner == "tester"
+
+
+def test_nobody_but_an_admin_changes_what_is_anothers(service):
+    service.add_node()
+    ann, bob = service.user("ann"), service.user("bob")
+    sealed, opened = ann.simulate("standin", "obs", options=SMALL), ann.open("open", NEW)
+    ann.put_chunk(opened, 0, SIMULATION.chunk(0))
+    run, ended = ann.invert("obs", IMAGE).id, ann.cancel(ann.invert("obs", IMAGE).id).id
+    model = upload_model(ann, Model(IMAGE, SIMULATION.model), SIMULATION.pointing, None)
+    pixels = np.ones((IMAGE.size, IMAGE.size), "<f4").data
+    ann.add_tile("begun", IMAGE.size, "float32", [pixels])
+    tiles = {"tile": IMAGE.size, "dtype": "float32", "tiles": [checksum(pixels)]}
+    new_model = NewModel(geometry=IMAGE, pointing=SIMULATION.pointing, **tiles)
+    token = ann.users.tokens("ann")[0].id
+    before = service.contents()
+    attacks = {
+        "POST /runs/{id}/cancel": lambda: bob.cancel(run),
+        "POST /runs/{id}/pause": lambda: bob.pause(run),
+        "POST /runs/{id}/resume": lambda: bob.resume(run),
+        "POST /runs/{id}/prioritise": lambda: bob.prioritise(run, "low"),
+        "DELETE /runs/{id}": lambda: bob.delete_run(ended),
+        "PUT /runs/{id}": lambda: bob.submit(
+            run, NewInvert(owner="ann", observation="obs", image=IMAGE)
+        ),
+        "PUT /observations/{name}": lambda: bob.open("open", NEW),
+        "PUT /observations/{name}/streamed": lambda: bob.simulate(
+            "standin", "open", options=SMALL, streamed=True
+        ),
+        "PUT /observations/{name}/chunks/{index}": lambda: bob.put_chunk(
+            opened, 1, SIMULATION.chunk(1)
+        ),
+        "PUT /observations/{name}/chunks": lambda: bob.put_chunks(opened, {1: SIMULATION.chunk(1)}),
+        "POST /observations/{name}/seal": lambda: bob.seal(opened, 1),
+        "DELETE /observations/{name}": lambda: bob.abandon("open"),
+        "DELETE /observations/{name}/sealed": lambda: bob.delete_observation(sealed),
+        "POST /models/{model}/tiles": lambda: bob.add_tile(
+            "begun", IMAGE.size, "float32", [pixels]
+        ),
+        "PUT /models/{model}": lambda: bob.commit_model("begun", new_model),
+        "DELETE /models/{model}": lambda: bob.delete_model(model),
+        "PUT /users/{name}": lambda: bob.users.add("eve"),
+        "PATCH /users/{name}": lambda: bob.users.change("bob", UserSettings(admin=True)),
+        "DELETE /users/{name}": lambda: bob.users.remove("ann"),
+        "POST /users/{name}/tokens": lambda: bob.users.issue("ann"),
+        "DELETE /users/{name}/tokens/{id}": lambda: bob.users.revoke("ann", token),
+    }
+    paths = service.http.get("/openapi.json").json()["paths"]
+    changing = {
+        f"{method.upper()} {path}"
+        for path in paths.keys() - HARMLESS
+        for method in paths[path].keys() - {"get"}
+    }
+    assert changing == attacks.keys()
+    others = [
+        lambda: bob.add_tile(run, IMAGE.size, "float32", [pixels]),  # to pass for its image
+        lambda: bob.invert("obs", IMAGE, RunOptions(priority="urgent")),
+        lambda: ann.prioritise(run, "urgent"),
+    ]
+    for attack in [*attacks.values(), *others]:
+        with pytest.raises((ForbiddenError, ConflictError), match=r"belongs|admin|new id|name"):
+            attack()
+    assert service.contents() == before
+    assert bob.status(run).owner == "ann"
+    assert service.user("root", admin=True).cancel(run).state == "cancelled"
+
+
+def test_no_token_is_stored_or_listed(service):
+    service.user("ann")
+    secret = service.client.users.issue("ann", "laptop").token.partition("~")[2]
+    assert not any(secret.encode() in entry.value for entry in service.catalog.scan("").values())
+    listed = service.http.get("/users/ann/tokens").text + service.http.get("/users").text
+    assert "laptop" in listed
+    assert not re.search(f"{secret}|[0-9a-f]{{64}}", listed)
+
+
+def test_a_revocation_reaches_every_api_within_the_bound(service, monkeypatch):
+    monkeypatch.setattr(callers, "TRUST_SECONDS", 0.3)
+    service.user("ann")
+    lost, kept = (service.client.users.issue("ann") for _ in range(2))
+    with serving(create_app(service.catalog, service.store, TOKEN)) as other:
+        thief, ann = Client(other, lost.token), Client(other, kept.token)
+        assert thief.users.me().name == "ann"
+        service.client.users.revoke("ann", lost.id)
+        with pytest.raises(UnauthorisedError):  # even in the time that is left
+            thief.users.issue("ann")
+        time.sleep(callers.TRUST_SECONDS)
+        with pytest.raises(UnauthorisedError):
+            thief.runs()
+        assert ann.runs() == []
+        service.client.users.remove("ann")
+        time.sleep(callers.TRUST_SECONDS)
+        with pytest.raises(UnauthorisedError):
+            ann.runs()
+
+
+def test_a_users_chunk_costs_no_more_catalog_calls_than_the_clusters(service, monkeypatch):
+    monkeypatch.setattr(callers, "TRUST_SECONDS", 600)
+    counts, get = [], service.catalog.get
+    for name, client in {"a": service.client, "b": service.user("ann")}.items():
+        opened, keys = client.open(name, NEW), []
+        with monkeypatch.context() as patch:
+            patch.setattr(service.catalog, "get", lambda key, to=keys: to.append(key) or get(key))
+            client.put_chunk(opened, 0, SIMULATION.chunk(0))
+        counts.append(len(keys))
+    assert counts == [1, 1]
+
+
+def test_neither_one_user_nor_a_few_can_fill_the_queue_for_the_rest(tmp_path):
+    with running_service(tmp_path, Limits(queued_runs=3)) as service:
+        service.add_node()
+        service.simulate()
+        users = service.user("ann", most_runs=2), service.user("bob"), service.user("cyd")
+        for client, allowed in zip(users, (2, 1, 1), strict=True):
+            client.connection.patience = 0
+            for _ in range(allowed):
+                client.invert("obs", IMAGE)
+            with pytest.raises(BusyError):
+                client.invert("obs", IMAGE)
+
+
+def test_a_quota_stops_an_ingest_but_keeps_it_and_deleting_makes_room(service):
+    service.add_node()
+    size, image_size = 8 * SIMULATION.visibilities, 4 * IMAGE.size**2
+    ann = service.user("ann", most_bytes=size // 2)
+    opened = ann.open("obs", NEW)
+    with pytest.raises(ForbiddenError):
+        for index in range(SIMULATION.chunk_count):
+            ann.put_chunk(opened, index, SIMULATION.chunk(index))
+    assert 0 < ann.users.holdings()["ann"] <= size // 2
+    assert ann.received("obs") == list(range(index))
+    ann.abandon("obs")
+
+    service.simulate()
+    bob = service.user("bob", most_bytes=image_size)
+    first = bob.invert("obs", IMAGE)
+    with pytest.raises(ForbiddenError):
+        bob.invert("obs", IMAGE)
+    bob.cancel(first.id)
+    bob.invert("obs", IMAGE)
+    assert bob.users.holdings() == {"bob": image_size, "tester": size}

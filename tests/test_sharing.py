@@ -1,0 +1,15 @@
+"""A small version of the benchmark in which forty users share a cluster."""
+
+from pathlib import Path
+
+from benchmarks.sharing import Load, share
+from skyfacet.schemas import SimulationRecipe
+from tests.support.clusters import local_cluster
+
+LARGE = {"antennas": 30, "channels": 320, "dumps": 24, "size": 512}
+
+
+def test_forty_users_with_uneven_demand_all_get_right_answers(tmp_path: Path) -> None:
+    large = SimulationRecipe(preset="standin", seed=1, options=LARGE)
+    with local_cluster(tmp_path) as cluster:
+        assert list(share(cluster, large, Load(users=40, seconds=2, old_runs=300))) == []
