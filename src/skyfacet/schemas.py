@@ -68,7 +68,9 @@ def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
 
 
 class Question(BaseModel):
-    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True)
+    """A limit on text also keeps out half surrogate pairs, which JSON has and UTF-8 has not."""
+
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, str_max_length=4096)
 
 
 class Answer(BaseModel):

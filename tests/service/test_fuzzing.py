@@ -1,6 +1,8 @@
 """Every route, with valid and invalid requests drawn from its own schema."""
 
+import json
 import os
+from dataclasses import asdict
 
 import pytest
 import schemathesis
@@ -11,15 +13,16 @@ from schemathesis import GenerationMode
 from skyfacet.client.models import Model, upload_model
 from skyfacet.schemas import CHECKSUM_HEADER, NewInvert
 from skyfacet.storage.store import checksum
-from tests.support.service import NEW, SIMULATION, TOKEN, running_service
+from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 EXAMPLES = int(os.environ.get("SKYFACET_FUZZ_EXAMPLES", "15"))
 REAL = {
     "name": ["obs", "open", "ann"],
     "observation": ["obs"],
     "id": ["queued", "cancelled"],
-    "preset": ["standin", "demo"],
     "index": [0],
+    "image": [asdict(SIMULATION.image)],
+    "recipe": [{"preset": "standin", "seed": 1, "options": SMALL}],
 }
 """Names that exist, without which few requests would get past a 404."""
 
@@ -87,3 +90,10 @@ def test_no_request_is_answered_with_5xx(service):
         for mode in GenerationMode:
             fuzz(operation, mode, names, failures)
     assert not failures, "\n".join(failures)
+
+
+def test_text_that_cannot_be_stored_is_refused(service):
+    new = NEW.model_dump() | {"pointing": asdict(NEW.pointing) | {"telescope": "\ud800"}}
+    headers = {"Content-Type": "application/json"}
+    answer = service.http.put("/observations/odd", content=json.dumps(new), headers=headers)
+    assert answer.status_code == 400
