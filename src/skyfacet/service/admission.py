@@ -7,13 +7,13 @@ from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_p
 from skyfacet.planning.strays import without_strays
 from skyfacet.schemas import NewInvert, NewPredict, PlanRequest, Priority, RunOptions
 from skyfacet.service.context import Context
-from skyfacet.service.steps import duties_of, imaging_steps, provenance
 from skyfacet.service.quotas import require_place
-from skyfacet.storage.users import User
+from skyfacet.service.steps import duties_of, imaging_steps, provenance
 from skyfacet.sky import ImageGeometry, separation
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
 from skyfacet.storage.steps import Draft
+from skyfacet.storage.users import User
 
 LARGEST_OFFSET = 1e-3
 """Pixels between a model's centre and an observation's that still count as the same centre."""

@@ -20,7 +20,16 @@ from dataclasses import replace
 
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
-from skyfacet.storage.records import Checkpoint, Live, Manifest, Receipt, Run, Standing, decode, encode
+from skyfacet.storage.records import (
+    Checkpoint,
+    Live,
+    Manifest,
+    Receipt,
+    Run,
+    Standing,
+    decode,
+    encode,
+)
 from skyfacet.storage.runs import ACTIVE, Runs, changes, ended, miscounts, receipt_key
 from skyfacet.storage.store import Ref, read
 

@@ -30,11 +30,11 @@ from skyfacet.errors import (
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, Catalog, Entry, delete_all
-from skyfacet.storage.users import CLUSTER, User
 from skyfacet.storage.chunk_table import ChunkTable, chunk_ref, rows_of
 from skyfacet.storage.records import Observation, Recipe, decode, encode
 from skyfacet.storage.sources import simulation_of
 from skyfacet.storage.store import Bytes, Ref, Store, checksum, read, write
+from skyfacet.storage.users import CLUSTER, User
 
 MOST_CHUNKS = 10**9
 

@@ -19,7 +19,6 @@ from skyfacet.planning import Plan
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, Catalog, Entry, delete_all
 from skyfacet.storage.records import (
-    VISIBILITY_BYTES,
     Live,
     Manifest,
     Observation,
@@ -56,7 +55,10 @@ def inputs(observation: Observation, model: StoredImage | None = None) -> tuple[
     """The folders that a run reads. A model's tiles are in that of an upload or of a run."""
     tiles = filter(None, model.tiles if model else ())
     models = {"/".join([*tile.key.split("/")[:2], ""]) for tile in tiles}
-    return (*(chunk_table.folder(each.id) for each in observation.members or [observation]), *models)
+    return (
+        *(chunk_table.folder(each.id) for each in observation.members or [observation]),
+        *models,
+    )
 
 
 def receipt_key(run_id: str, unit: int) -> str:
@@ -132,7 +134,9 @@ class Runs:
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
-            needs = tuple({place for each in drafts for place in inputs(each.observation, each.model)})
+            needs = tuple(
+                {place for each in drafts for place in inputs(each.observation, each.model)}
+            )
             self._require_free(id, needs)
             steps = self._write_steps(id, drafts)
             run = Run(
