@@ -31,6 +31,12 @@ class Preset:
     noise: float = 1.0  # Jy, in each of the real and imaginary parts of a sample of weight 1
     flagged: float = 0.0  # the share of samples
     uneven_weights: bool = False
+    gain_phase: float = 0.0  # rms degrees, of each antenna's gain as it drifts in time
+    gain_amplitude: float = 0.0  # rms of its logarithm, so 0.1 is about 10%
+    gain_seconds: float = 600.0  # over which it changes
+    bandpass_phase: float = 0.0  # likewise across the band, in a factor that does not drift
+    bandpass_amplitude: float = 0.0
+    bandpass_scale: float = 0.5  # the share of the band over which it changes
     streams: bool = False  # a worker must be able to make one chunk without sorting every row
 
 
@@ -100,6 +106,12 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "extended": (int, 0, 1000),
     "noise": (float, 0, 1e6),
     "flagged": (float, 0, 1),
+    "gain_phase": (float, 0, 360),
+    "gain_amplitude": (float, 0, 1),
+    "gain_seconds": (float, 1e-3, 1e9),
+    "bandpass_phase": (float, 0, 360),
+    "bandpass_amplitude": (float, 0, 1),
+    "bandpass_scale": (float, 1e-6, 1e3),
 }
 """The fields of a preset that a user may set: each one's type, least and greatest value."""
 

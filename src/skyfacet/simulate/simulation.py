@@ -23,6 +23,7 @@ from skyfacet.chunks import (
 from skyfacet.contents import Contents, Window
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
+from skyfacet.simulate.gains import GainErrors
 from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups, SquareGroups
 from skyfacet.simulate.presets import configure
 from skyfacet.simulate.receivers import Receivers
@@ -61,7 +62,7 @@ class Simulation:
         if seed < 0:
             raise BadInputError("Give a seed that is a whole number, 0 or more.")
         self.preset = figures = configure(preset, options)
-        array_rng, sky_rng, receiver_rng = np.random.default_rng(seed).spawn(3)
+        array_rng, sky_rng, receiver_rng, gain_rng = np.random.default_rng(seed).spawn(4)
 
         duration, bandwidth = figures.hours * 3600, figures.bandwidth * figures.frequency
         seconds = duration * _centres(figures.dumps)
@@ -81,6 +82,7 @@ class Simulation:
         self.sky = Sky(self.image, scenes.populate(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
         self._receivers = Receivers(figures, self.tracks, receiver_rng)
+        self._gains = GainErrors(figures, _TRANSIT, gain_rng)
         self._bands = channel_blocks(self.frequencies)
         self._most_channels = max(band.stop - band.start for band in self._bands)
         self._most_rows = rows_per_chunk(self._most_channels, self.visibilities)
@@ -157,6 +159,10 @@ class Simulation:
         """A region of the true sky, in Jy/pixel."""
         return self.sky.model(y, x)
 
+    def gains(self) -> NDArray[np.complex128]:
+        """The true gains, as [dump, channel, antenna]."""
+        return self._gains.at(self._times, self.frequencies)
+
     def dumps(self) -> Iterator[Dump]:
         """The same data as the chunks, in time order."""
         count, step = self.tracks.baselines, _DUMP_VISIBILITIES // len(self.frequencies)
@@ -220,6 +226,7 @@ class Simulation:
     def _observe(self, sampling: Sampling) -> Chunk:
         band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
         visibilities = self.sky.visibilities(sampling.uvw, sampling.frequencies)
+        self._gains.corrupt(visibilities, sampling)  # before the noise, which is not the sky's
         weights = self._receivers.weights(sampling.rows, band)
         self._receivers.corrupt(visibilities, weights, sampling.rows, band)
         return Chunk(sampling, visibilities, weights)

@@ -1,0 +1,145 @@
+"""All that a solve needs of the data: two sums for each interval and baseline.
+
+    X_pq = sum W V conj(M)        Y_pq = sum W |M|^2
+
+over the samples of antennas p < q, for data V, weights W and the model M. A gridder reduces each
+row to a term for each band, and the shard that owns the interval adds the terms up.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.chunks import Chunk, Sampling
+from skyfacet.science.calibration import Intervals, Solving
+from skyfacet.sky import SPEED_OF_LIGHT
+
+TERM = np.dtype([("cross", "<c16"), ("power", "<f8"), ("interval", "<u4"), ("baseline", "<u4")])
+BLOCK_SAMPLES = 2**15
+
+Terms = NDArray[np.void]
+
+
+class Sums(NamedTuple):
+    """One interval's, as BLAS packs an upper triangle: p <= q is at p + q (q + 1) / 2."""
+
+    cross: NDArray[np.complex128]  # X
+    power: NDArray[np.float64]  # Y
+
+
+def triangle(antennas: int) -> int:
+    return antennas * (antennas + 1) // 2
+
+
+class Locator:
+    """Finds the intervals that samples fall in. It gives -1 for those that are in none."""
+
+    def __init__(self, intervals: Intervals) -> None:
+        self._times, self._bands = np.transpose(intervals.times), np.transpose(intervals.bands)
+
+    def times(self, sampling: Sampling) -> NDArray[np.intp]:
+        assert sampling.times is not None, "admission refuses data that have no times"
+        return _find(self._times, sampling.times)
+
+    def bands(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
+        """Each run of channels that shares a band."""
+        bands = _find(self._bands, sampling.frequencies)
+        for start, stop in pairwise([0, *np.flatnonzero(np.diff(bands)) + 1, len(bands)]):
+            yield int(bands[start]), slice(start, stop)
+
+
+def _find(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np.intp]:
+    found = spans[0].searchsorted(values, side="right") - 1
+    return np.where(values <= spans[1].take(found), found, -1)
+
+
+class UnitSums:
+    """The terms of a unit's chunks, sorted by shard."""
+
+    def __init__(self, solving: Solving, shards: int) -> None:
+        self._solving, self._locator = solving, Locator(solving.intervals)
+        self._each = len(solving.intervals.dealt(shards)[0])
+        self._terms: list[list[Terms]] = [[] for _ in range(shards)]
+
+    @property
+    def cut_bytes(self) -> list[int]:
+        return [sum(part.nbytes for part in parts) for parts in self._terms]
+
+    def cut(self, shard: int) -> Terms:
+        return np.concatenate([np.empty(0, TERM), *self._terms[shard]])
+
+    def add(self, chunk: Chunk, model: NDArray[np.complex64]) -> None:
+        sampling = chunk.sampling
+        assert sampling.antennas is not None
+        times = self._locator.times(sampling)
+        first, second = sampling.antennas.T.astype(np.int64)
+        high = np.maximum(first, second)
+        baselines = np.minimum(first, second) + high * (high + 1) // 2
+        wanted = (times >= 0) & (first != second)
+        by_band: dict[int, Terms] = {}
+        for band, channels in self._locator.bands(sampling):
+            if band >= 0:
+                terms = by_band.setdefault(band, np.zeros(len(times), TERM))
+                self._sum(terms, chunk, model, channels)
+        for band, terms in by_band.items():
+            np.conjugate(terms["cross"], out=terms["cross"], where=first > second)
+            terms["interval"] = band * len(self._solving.intervals.times) + times
+            terms["baseline"] = baselines
+            self._deal(terms[wanted & (terms["power"] > 0)])
+
+    def _sum(
+        self, terms: Terms, chunk: Chunk, model: NDArray[np.complex64], channels: slice
+    ) -> None:
+        """A few rows at a time, in double precision."""
+        sampling, least = chunk.sampling, self._solving.calibration.min_uv
+        all_weights = np.broadcast_to(chunk.weights, sampling.shape)
+        waves = sampling.frequencies[channels] / SPEED_OF_LIGHT
+        step = max(1, BLOCK_SAMPLES // len(waves))
+        for rows in (slice(start, start + step) for start in range(0, len(terms), step)):
+            weights, data = all_weights[rows, channels], chunk.visibilities[rows, channels]
+            if least:
+                weights = weights * (np.outer(np.hypot(*sampling.uvw[rows, :2].T), waves) >= least)
+            if not weights.all():
+                data = np.where(weights > 0, data, 0)  # a flagged sample need not be finite
+            expected = model[rows, channels].astype(np.complex128)
+            weighted = expected * weights
+            terms["cross"][rows] += np.vecdot(weighted, data)
+            terms["power"][rows] += np.vecdot(weighted, expected).real
+
+    def _deal(self, terms: Terms) -> None:
+        shards = terms["interval"] // self._each
+        terms["interval"] %= self._each
+        terms = terms.take(np.argsort(shards, kind="stable"))
+        ends = np.bincount(shards).cumsum()
+        for parts, part in zip(self._terms, np.split(terms, ends[:-1]), strict=False):
+            if len(part):
+                parts.append(part)
+
+
+class GainShard:
+    """The sums of a run of intervals. `sums` is the result of an earlier `fold`, in any shape."""
+
+    def __init__(
+        self, intervals: int, antennas: int, sums: NDArray[np.float64] | None = None
+    ) -> None:
+        self._baselines = triangle(antennas)
+        count = intervals * self._baselines
+        self._sums = np.zeros(3 * count) if sums is None else sums.flatten()
+        self._cross, self._power = self._sums[: 2 * count].view(complex), self._sums[2 * count :]
+
+    def add(self, contributions: Sequence[Terms]) -> None:
+        for terms in contributions:
+            places = terms["interval"] * np.intp(self._baselines) + terms["baseline"]
+            np.add.at(self._cross, places, terms["cross"])
+            np.add.at(self._power, places, terms["power"])
+
+    def fold(self) -> NDArray[np.float64]:
+        """All that was added, as one flat array. Later calls change the same array."""
+        return self._sums
+
+    def interval(self, index: int) -> Sums:
+        own = slice(index * self._baselines, (index + 1) * self._baselines)
+        return Sums(self._cross[own], self._power[own])

@@ -1,0 +1,164 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.errors import BadInputError
+from skyfacet.science import stefcal
+from skyfacet.science.calibration import Calibration, Flag, Solving
+from skyfacet.science.gain_table import GainTable
+from skyfacet.science.stefcal import Fit, solve
+from skyfacet.selection import Selection
+from skyfacet.simulate import Simulation
+from tests.support.gains import ERRORS, chunks_and_models, deviations, referred, sums_of
+
+SMALL = {"antennas": 30, "channels": 64, "dumps": 8, "size": 128, "extended": 0}
+AMPLITUDE = Calibration("amplitude")
+
+
+def solved(simulation, calibration, change=lambda chunk, model: (chunk, model)):
+    """Solutions as [interval, antenna], and their summary."""
+    solving = Solving.of(calibration, [simulation.contents])
+    pairs = (change(*pair) for pair in chunks_and_models(simulation))
+    found = [solve(sums, calibration, solving.reference) for sums in sums_of(pairs, solving)]
+    solutions, fits = zip(*found, strict=True)
+    return np.array(solutions), Fit.total(fits).summary()
+
+
+def with_antenna(antenna, change):
+    """Changes the rows of one antenna, given their visibilities, weights and other antennas."""
+
+    def changed(chunk, model):
+        pairs, data = chunk.sampling.antennas, chunk.visibilities.copy()
+        weights = np.broadcast_to(chunk.weights, data.shape).copy()
+        rows = (pairs == antenna).any(axis=1)
+        others = pairs[rows].sum(axis=1, keepdims=True) - antenna
+        data[rows], weights[rows] = change(data[rows], weights[rows], others)
+        return replace(chunk, visibilities=data, weights=weights), model
+
+    return changed
+
+
+@pytest.mark.parametrize("degrees", [30, 180])
+def test_without_noise_the_gains_are_exact(degrees):
+    simulation = Simulation("cored", 1, **SMALL, noise=0, gain_phase=degrees, gain_amplitude=0.1)
+    solutions, summary = solved(simulation, replace(AMPLITUDE, reference="A0007"))
+    assert not solutions["flag"].any()
+    np.testing.assert_allclose(solutions["gain"], referred(simulation.gains()[:, 0], 7), atol=1e-6)
+    assert summary.misfit_after < 1e-12 < 0.3 < summary.misfit_before
+    assert summary.amplitude_rms == pytest.approx(0.1, rel=0.2)
+
+
+@pytest.mark.parametrize("mode", ["phase", "amplitude"])
+def test_the_stated_signal_to_noise_is_the_true_one(mode):
+    errors = ERRORS if mode == "amplitude" else {"gain_phase": 30}
+    simulation = Simulation("cored", 2, **SMALL, **errors, noise=3)
+    solutions, summary = solved(simulation, Calibration(mode))
+    found = deviations(solutions["gain"], simulation.gains()[:, 0], solutions["snr"])
+    assert found.imag.std() == pytest.approx(1, rel=0.15)
+    assert summary.phase_rms == pytest.approx(30, rel=0.15)
+    assert mode == "amplitude" or np.allclose(abs(solutions["gain"]), 1)
+
+
+def test_rows_may_name_their_antennas_in_either_order_and_flagged_ones_hold_anything():
+    def turned(chunk, model):
+        sampling, odd = chunk.sampling, chunk.sampling.rows[:, None] % 2 == 1
+        pairs = np.where(odd, sampling.antennas[:, ::-1], sampling.antennas)
+        data = np.where(odd, chunk.visibilities.conj(), chunk.visibilities)
+        data[chunk.weights == 0] = np.nan
+        chunk = replace(chunk, sampling=replace(sampling, antennas=pairs), visibilities=data)
+        return chunk, np.where(odd, model.conj(), model)
+
+    simulation = Simulation("cored", 3, **SMALL, **ERRORS)
+    one, other = solved(simulation, AMPLITUDE)[0], solved(simulation, AMPLITUDE, turned)[0]
+    np.testing.assert_allclose(one["gain"], other["gain"], atol=1e-6)
+
+
+def test_short_baselines_can_be_left_out():
+    simulation = Simulation("standin", 4, **SMALL, **ERRORS, noise=0)
+    least = 0.01 / simulation.image.pixel
+
+    def with_a_large_source(chunk, model):
+        lengths = np.outer(np.hypot(*chunk.sampling.uvw[:, :2].T), chunk.sampling.frequencies)
+        extra = np.float32(20) * (lengths / 299792458 < 0.999 * least)
+        return replace(chunk, visibilities=chunk.visibilities + extra), model
+
+    assert solved(simulation, AMPLITUDE, with_a_large_source)[1].misfit_after > 0.01
+    assert (
+        solved(simulation, replace(AMPLITUDE, min_uv=least), with_a_large_source)[1].misfit_after
+        < 1e-12
+    )
+
+
+@pytest.mark.parametrize(
+    ("flag", "change"),
+    [
+        (Flag.NO_DATA, lambda data, weights, others: (data, 0)),
+        (Flag.FEW_BASELINES, lambda data, weights, others: (data, weights * (others < 4))),
+        (Flag.LOW_SNR, lambda data, weights, others: (data, weights * 1e-6)),
+        (Flag.WEAK, lambda data, weights, others: (data * 0.2, weights)),
+    ],
+)
+def test_a_failed_reference_is_flagged_and_the_next_antenna_stands_in(flag, change):
+    simulation = Simulation("standin", 5, **SMALL, **ERRORS)
+    solutions, summary = solved(simulation, AMPLITUDE, with_antenna(0, change))
+    assert (solutions["flag"] == [flag, *[Flag.GOOD] * 29]).all()
+    assert (summary.solutions, summary.flagged) == ((232, 0) if flag == Flag.NO_DATA else (240, 8))
+    true = referred(simulation.gains()[:, 0], 1)
+    np.testing.assert_allclose(solutions["gain"][:, 1:], true[:, 1:], atol=0.1)
+
+
+def test_gains_that_are_still_moving_are_flagged(monkeypatch):
+    monkeypatch.setattr(stefcal, "MOST_ITERATIONS", 2)
+    solutions, _ = solved(Simulation("standin", 6, **SMALL, **ERRORS), AMPLITUDE)
+    assert (solutions["flag"] == Flag.NOT_CONVERGED).all()
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("mode", ["phase", "amplitude"])
+@pytest.mark.parametrize("empty", ["data", "model"])
+def test_with_nothing_to_fit_everything_is_flagged(mode, empty):
+    def emptied(chunk, model):
+        if empty == "model":
+            return chunk, 0 * model
+        return replace(chunk, visibilities=0 * model), model
+
+    solutions, summary = solved(Simulation("standin", 7, **SMALL), Calibration(mode), emptied)
+    assert solutions["flag"].all() and (solutions["gain"] == 1).all()
+    assert summary.flagged == summary.solutions
+
+
+def test_correcting_restores_the_sky_in_each_band_and_drops_what_has_no_solution():
+    options = SMALL | {"channels": 4, "noise": 0, "bandpass_phase": 20}
+    simulation = Simulation("standin", 8, **options, **ERRORS)
+    calibration = replace(AMPLITUDE, bands=4)
+    solutions = solved(simulation, calibration)[0].reshape(4, 8, 30)[:3, :7].copy()
+    solutions["flag"][1, 2, 5] = Flag.LOW_SNR
+    selection = Selection(channels=(0, 3), dumps=(0, 7))
+    intervals = Solving.of(
+        replace(calibration, bands=3), [simulation.contents], selection
+    ).intervals
+    table = GainTable(intervals, solutions.reshape(-1, 30).__getitem__)
+    for chunk, model in chunks_and_models(simulation):
+        corrected, dumps = table.correct(chunk), chunk.sampling.rows // 435
+        kept = np.outer(dumps < 7, [True, True, True, False])
+        kept[(dumps == 2) & (chunk.sampling.antennas == 5).any(axis=1), 1] = False
+        assert np.array_equal(corrected.weights, kept)
+        np.testing.assert_allclose(corrected.visibilities[kept], model[kept], atol=1e-5)
+        assert corrected.tally == chunk.tally
+
+
+def test_intervals_begin_at_dumps_and_skip_gaps():
+    contents = Simulation("standin", 9, **SMALL).contents
+    dumps = (0.0, 8.0, 15.999, 24.0, 32.0, 1000.0, 1008.0)
+    contents = replace(contents, times=(0.0, 1008.0), dumps=dumps)
+    times = Solving.of(Calibration(seconds=16), [contents]).intervals.times
+    assert times == ((0, 8), (15.999, 24), (32, 32), (1000, 1008))
+
+    unlisted = replace(contents, dumps=())
+    times = Solving.of(Calibration(seconds=600), [unlisted]).intervals.times
+    assert times == ((0, 600), (600, 1200))
+    with pytest.raises(BadInputError, match="make them longer"):
+        Solving.of(Calibration(), [unlisted])
+    with pytest.raises(BadInputError, match="no antenna m000"):
+        Solving.of(Calibration(reference="m000"), [contents])
