@@ -31,6 +31,22 @@ def narrow(
 ) -> None:
     """out[rows] = values[row, (real, imaginary), channel]."""
 
+def add_bins(
+    spectrum: NDArray[np.complex128],
+    period: int,
+    contributions: list[NDArray[np.complex128]],
+    firsts: list[tuple[int, int]],
+) -> None:
+    """spectrum[(first + bin) % period] += contribution[bin] along y and x, if it exists."""
+
+def copy_bins(
+    spectrum: NDArray[np.complex128],
+    period: int,
+    contributions: list[NDArray[np.complex128]],
+    firsts: list[tuple[int, int]],
+) -> None:
+    """The adjoint of `add_bins`: sets the contributions."""
+
 def scratch_bytes(
     along_u: tuple[int, int, int],
     along_v: tuple[int, int, int],

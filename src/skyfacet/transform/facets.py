@@ -5,14 +5,14 @@ window and multiplied by the plane's w-screen. A facet keeps at most `slots` spe
 room by giving up the one that it used longest ago.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform.layout import MARGIN_QUANTA, Band, Layout, Subgrid
+from skyfacet.transform.layout import MARGIN_QUANTA, Layout, Subgrid
 
 Array = NDArray[np.complex128]
 
@@ -30,24 +30,13 @@ class _Axis:
     def __init__(self, layout: Layout, pixels: slice, bins: range) -> None:
         self.pixels = np.arange(pixels.start, pixels.stop)
         self.bins = bins
-        self._period = layout.padded_size
+        period = layout.padded_size
         margin = MARGIN_QUANTA * layout.quantum
         kept = slice(margin, margin + len(self.pixels))
-        first_bin = bins.start * np.arange(kept.start, kept.stop) % self._period / self._period
-        unwindow = _native.phasors(first_bin) / layout.window(self._period)[kept]
-        self.transform = _native.PrunedTransform(self._period, margin, unwindow)
+        first_bin = bins.start * np.arange(kept.start, kept.stop) % period / period
+        unwindow = _native.phasors(first_bin) / layout.window(period)[kept]
+        self.transform = _native.PrunedTransform(period, margin, unwindow)
         self.correction = layout.kernel.correction((self.pixels - layout.middle) / layout.cells)
-
-    def overlaps(self, band: Band) -> Iterator[tuple[slice, slice]]:
-        """Pairs of (bins of a contribution, bins of the spectrum). Bins wrap around the period.
-
-        A band is rounded up to a fast size, so it can overhang the spectrum by some empty bins.
-        """
-        offset = band.first_bin - self.bins.start
-        for start in range(-(offset % self._period), band.bins, self._period):
-            first, stop = max(start, 0), min(start + len(self.bins), band.bins)
-            if first < stop:
-                yield slice(first, stop), slice(first - start, stop - start)
 
 
 class _Facet:
@@ -60,15 +49,24 @@ class _Facet:
         self.shape = len(self._y.pixels), len(self._x.pixels)
         self._spectra: dict[int, Array] = {}  # by plane, the most recently used last
 
-    def _overlaps(self, subgrid: Subgrid) -> Iterator[tuple[tuple[slice, slice], ...]]:
-        for from_y, to_y in self._y.overlaps(subgrid.y):
-            for from_x, to_x in self._x.overlaps(subgrid.x):
-                yield (from_y, from_x), (to_y, to_x)
-
-    def _by_plane(self, subgrids: Sequence[Subgrid]) -> list[int]:
-        """An order that visits each plane once, those already here first."""
-        planes = [(subgrid.plane not in self._spectra, subgrid.plane) for subgrid in subgrids]
-        return sorted(range(len(subgrids)), key=planes.__getitem__)
+    def _trade(
+        self,
+        step: Callable[..., None],
+        spectrum_of: Callable[[int], Array],
+        subgrids: Sequence[Subgrid],
+        contributions: Sequence[Array],
+    ) -> None:
+        """Plane by plane, those already here first, in one call each: many short calls would leave
+        threads queueing for the GIL. A band is rounded up, and so may overhang the spectrum."""
+        planes = {subgrid.plane for subgrid in subgrids}
+        y, x = self._y.bins, self._x.bins
+        for plane in sorted(planes, key=lambda plane: (plane not in self._spectra, plane)):
+            own = [
+                pair for pair in zip(subgrids, contributions, strict=True) if pair[0].plane == plane
+            ]
+            firsts = [(s.y.first_bin - y.start, s.x.first_bin - x.start) for s, _ in own]
+            arrays = [contribution for _, contribution in own]
+            step(spectrum_of(plane)[:, : len(x)], self._layout.padded_size, arrays, firsts)
 
     def _in_blocks(self, lines: int, step: Callable[[slice], None], coarser: int = 4) -> None:
         """Take a step on all the lines. One that needs no scratch can take more at a time."""
@@ -117,10 +115,7 @@ class FacetAccumulator(_Facet):
             self._pixels[:] = self._checked(pixels)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
-        for index in self._by_plane(subgrids):
-            spectrum = self._spectrum(subgrids[index].plane)
-            for source, target in self._overlaps(subgrids[index]):
-                spectrum[target] += contributions[index][source]
+        self._trade(_native.add_bins, self._spectrum, subgrids, contributions)
 
     def fold(self) -> NDArray[np.float64]:
         """All that was added, as uncorrected [y, x] pixels. Later calls change the same array."""
@@ -179,20 +174,10 @@ class FacetModel(_Facet):
     ) -> Sequence[Array]:
         """Each subgrid's contribution, in `out` if that is given."""
         out = out or [np.empty((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
-        for index in self._by_plane(subgrids):
-            self.prepare(subgrids[index].plane)
-            self._copy(subgrids[index], out[index])
+        self._trade(_native.copy_bins, self.prepare, subgrids, out)
         return out
 
-    def _copy(self, subgrid: Subgrid, out: Array) -> None:
-        spectrum = self._spectra[subgrid.plane]
-        pieces = [(target, spectrum[source]) for target, source in self._overlaps(subgrid)]
-        if sum(piece.size for _, piece in pieces) < out.size:
-            out.fill(0)
-        for target, piece in pieces:
-            out[target] = piece
-
-    def prepare(self, plane: int) -> None:
+    def prepare(self, plane: int) -> Array:
         """Have the plane's spectrum ready, so that `extract` need not wait for it."""
         spectrum = self._spectra.pop(plane, None)
         if spectrum is None:
@@ -200,6 +185,7 @@ class FacetModel(_Facet):
                 del self._spectra[next(iter(self._spectra))]
             spectrum = self._unfold(plane)
         self._spectra[plane] = spectrum
+        return spectrum
 
     def _unfold(self, plane: int) -> Array:
         spectrum = np.empty(self._layout.spectrum_shape, np.complex128)

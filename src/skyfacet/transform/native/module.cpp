@@ -267,6 +267,30 @@ void narrow(Packed<double> values, Packed<int64_t> rows, Strided<std::complex<fl
     loops->narrow(values.data() + 2 * i * channels, channels, samples[rows.data()[i]]);
 }
 
+// Bin j of a contribution is bin (first + j) % period of the spectrum, which may stop short of that.
+template <bool Add>
+void trade_bins(Strided<Complex> spectrum, int period, std::vector<Packed<Complex>> contributions,
+                std::vector<std::array<int64_t, 2>> firsts) {
+  const Rows whole(spectrum);
+  require(firsts.size() == contributions.size() && period > 0, "one first bin for each contribution");
+  for (const auto& each : contributions) require(each.ndim() == 2, "a contribution is [y, x]");
+  const auto wrap = [=](int64_t bin) { return (bin % period + period) % period; };
+  py::gil_scoped_release release;
+  for (size_t i = 0; i < firsts.size(); ++i) {
+    const int64_t height = contributions[i].shape(0), width = contributions[i].shape(1);
+    for (int64_t y = 0; y < height; ++y) {
+      Complex* const ours = const_cast<Complex*>(contributions[i].data()) + y * width;
+      const int64_t row = wrap(firsts[i][0] + y);
+      if (!Add) std::fill_n(ours, width, 0);
+      if (row >= whole.count) continue;
+      Complex* const theirs = (Complex*)whole[row];
+      for (int64_t start = -wrap(firsts[i][1]); start < width; start += period)
+        for (int64_t x = std::max<int64_t>(start, 0); x < std::min(start + whole.channels, width); ++x)
+          Add ? theirs[x - start] += ours[x] : ours[x] = theirs[x - start];
+    }
+  }
+}
+
 Packed<Complex> phasors(Packed<double> turns, double scale) {
   Packed<Complex> out(std::vector<py::ssize_t>(turns.shape(), turns.shape() + turns.ndim()));
   {
@@ -368,6 +392,8 @@ PYBIND11_MODULE(_native, module) {
       .def("to_grid", &PrunedTransform::to_grid, "image"_a, "grid"_a.noconvert())
       .def("fold", &PrunedTransform::fold, "grid"_a, "screen"_a, "pixels"_a.noconvert())
       .def("unfold", &PrunedTransform::unfold, "pixels"_a, "screen"_a, "grid"_a.noconvert());
+  module.def("add_bins", trade_bins<true>, "spectrum"_a.noconvert(), "period"_a, "contributions"_a, "firsts"_a);
+  module.def("copy_bins", trade_bins<false>, "spectrum"_a, "period"_a, "contributions"_a.noconvert(), "firsts"_a);
   py::class_<Tracks>(module, "Tracks")
       .def(py::init<Packed<double>, Packed<double>, Triple, Triple>())
       .def_readonly("low", &Tracks::low)
