@@ -4,7 +4,7 @@ from pybind11.setup_helpers import Pybind11Extension
 from setuptools import setup
 
 NATIVE = "src/skyfacet/transform/native"
-HEADERS = ("data", "lanes", "lines", "loops", "spreader", "tower")
+HEADERS = ("cells", "data", "lanes", "lines", "loops", "spreader", "tower")
 
 setup(
     ext_modules=[

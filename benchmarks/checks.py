@@ -83,7 +83,7 @@ class WholeCheck:
         simulation, cores = simulation_of(recipe), usable_cores()
         image = simulation.image
         batch = psutil.virtual_memory().available // _REFERENCE_BYTES_PER_SAMPLE
-        blocks = _whole_rows(generated(simulation))
+        blocks = whole_rows(generated(simulation))
         self._truth = reference.invert_blocks(blocks, image.size, image.pixel, cores, batch)
 
     def error(self, pieces: Pieces) -> float:
@@ -150,7 +150,7 @@ def _block(chunk: Chunk) -> reference.Block:
     return chunk.sampling.uvw, chunk.sampling.frequencies, chunk.visibilities, chunk.weights
 
 
-def _whole_rows(chunks: Iterable[Chunk]) -> Iterator[reference.Block]:
+def whole_rows(chunks: Iterable[Chunk]) -> Iterator[reference.Block]:
     """Join the bands of each set of rows, or ducc0 would repeat all its FFTs for every band."""
     for _, bands in groupby(chunks, lambda chunk: chunk.sampling.rows[0]):
         uvw, frequencies, visibilities, weights = zip(*map(_block, bands), strict=True)

@@ -189,7 +189,8 @@ class PlanRequest(Question):
     weighting: Weighting = NATURAL
     psf: bool = Field(default=False, description="Make the product `psf` too, and fit its beam.")
     subtract: Identifier | None = Field(
-        default=None, description="Image the data minus this model, or this complete invert run."
+        default=None,
+        description="A model or invert run to take from the data. A plan needs no real one.",
     )
 
 

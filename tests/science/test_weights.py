@@ -1,13 +1,12 @@
 """Density summed in units and shards, and the weights from it, against one whole grid."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from skyfacet import reference
 from skyfacet.science.density import DensityShard, DensityUnit
-from skyfacet.science.weight_grid import Density, WeightGrid, imaging_weights
+from skyfacet.science.factors import Density, Factors
+from skyfacet.science.weight_grid import WeightGrid
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
 from skyfacet.sky import ImageGeometry
@@ -24,7 +23,7 @@ def summed(grid: WeightGrid, weighting: Weighting, chunks: list) -> Density:
         for index, shard in enumerate(shards):
             shard.add([], [unit.cut(index)])
     tiles = np.concatenate([shard.fold() for shard in shards])
-    return Density(grid, (tiles**2).sum() / tiles.sum(), tiles.astype(np.float32).__getitem__)
+    return Density((tiles**2).sum() / tiles.sum(), tiles.astype(np.float32).__getitem__)
 
 
 @pytest.mark.parametrize(
@@ -42,7 +41,8 @@ def test_weights_are_those_of_a_whole_grid(size, coarser, shards, weighting) -> 
     grid = WeightGrid(ImageGeometry(size, coarser * PIXEL), shards)
     density = summed(grid, weighting, CHUNKS) if weighting.needs_density else None
     wanted = reference.weighted(blocks_of(SIMULATION), size, grid.image.pixel, **vars(weighting))
-    out = np.concatenate([imaging_weights(weighting, grid, density, c).ravel() for c in CHUNKS])
+    factors = Factors(weighting, grid, density, cache_bytes=3 * 4 * grid.tile_cells)
+    out = np.concatenate([factors.weigh(chunk).ravel() for chunk in CHUNKS])
     assert 0 < np.count_nonzero(out) < len(out)
     true = np.concatenate([block[3].ravel() for block in wanted])
     np.testing.assert_allclose(out, true, rtol=2e-7, atol=1e-37)
@@ -51,7 +51,7 @@ def test_weights_are_those_of_a_whole_grid(size, coarser, shards, weighting) -> 
 def test_a_chunk_wants_only_the_tiles_under_it() -> None:
     grid, uniform = WeightGrid(ImageGeometry(2048, PIXEL), 4), Weighting("uniform")
     density, asked = summed(grid, uniform, CHUNKS), set()
-    watched = replace(density, tile=lambda index: asked.add(index) or density.tile(index))
+    watched = density._replace(tile=lambda index: asked.add(index) or density.tile(index))
     shortest = min(CHUNKS, key=lambda chunk: np.abs(chunk.sampling.uvw).max())
-    imaging_weights(uniform, grid, watched, shortest)
-    assert 0 < len(asked) <= 8 < 16 * grid.shard_shape[0] / 8
+    Factors(uniform, grid, watched).weigh(shortest)
+    assert 0 < len(asked) <= 8 < grid.tile_count / 8

@@ -35,6 +35,8 @@ def plan(
     name: Name,
     size: Size,
     scale: Scale,
+    weight: weights.Weight = "natural",
+    residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
     accuracy: Accuracy = None,
     facets: Facets = None,
     subgrids: Subgrids = None,
@@ -42,11 +44,12 @@ def plan(
 ) -> None:
     """Show how a run would be laid out and what an invert would need here, without running it."""
     image = ImageGeometry(size, parsing.angle(scale))
+    weighting = weights.weighting(weight, None, None, None)
     options = _options(accuracy=accuracy, facets=facets, subgrids=subgrids)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         ensure_workers()
-        summary = client.plan(name, image, options)
+        summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)
     if json:
         print(jsonlib.dumps(summary, indent=2))
     else:

@@ -146,10 +146,22 @@ class Client(Api):
         return ingest.ingest(self, {name: new}, source, processes, progress)[0]
 
     def plan(
-        self, name: str, image: ImageGeometry, options: RunOptions | None = None
+        self,
+        name: str,
+        image: ImageGeometry,
+        options: RunOptions | None = None,
+        *,
+        weighting: Weighting = NATURAL,
+        subtracting: bool = False,
     ) -> dict[str, float]:
-        """What a pass would need, without running it."""
-        request = PlanRequest(observation=name, image=image, options=options or RunOptions())
+        """What the last pass of such an invert would need, without running it."""
+        request = PlanRequest(
+            observation=name,
+            image=image,
+            options=options or RunOptions(),
+            weighting=weighting,
+            subtract="any" if subtracting else None,
+        )
         return self.estimate(request, self.observation(name).accepted.chunks)
 
     def invert(

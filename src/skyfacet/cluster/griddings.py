@@ -11,9 +11,9 @@ from skyfacet.chunks import Chunk, Tally
 from skyfacet.cluster.messages import Gridded, Job, Piece, Spent
 from skyfacet.cluster.peers import MESSAGE_BYTES
 from skyfacet.science.density import DensityUnit
-from skyfacet.science.weight_grid import Density, imaging_weights
+from skyfacet.science.factors import Density, Factors
+from skyfacet.science.weight_grid import WeightGrid
 from skyfacet.science.weighting import NATURAL
-from skyfacet.storage.densities import open_density
 from skyfacet.storage.records import Manifest, decode
 from skyfacet.storage.store import Store, read
 from skyfacet.transform import Layout, Subgrid, cut_contributions
@@ -64,24 +64,29 @@ class Preparation:
 
     def __init__(self, store: Store, job: Job) -> None:
         self._store, self._job = store, job
-        self._grid = job.weight_grid
 
     def __call__(self, chunk: Chunk) -> Chunk:
-        job = self._job
-        if job.kind == "psf":
+        if self._job.kind == "psf":
             ones = np.ones(chunk.sampling.shape[1], np.complex64)
             chunk = replace(chunk, visibilities=np.broadcast_to(ones, chunk.sampling.shape))
-        if job.weighting == NATURAL:
+        if self._job.weighting == NATURAL:
             return chunk
-        weights = imaging_weights(job.weighting, self._grid, self._density, chunk)
-        return replace(chunk, weights=weights, whole=chunk.tally)
+        return replace(chunk, weights=self._factors.weigh(chunk), whole=chunk.tally)
 
     def release(self) -> None:
-        """Give up the cached tiles."""
-        vars(self).pop("_density", None)
+        """Give up the tiles that are kept."""
+        vars(self).pop("_factors", None)
 
     @cached_property
-    def _density(self) -> Density | None:
-        job = self._job
-        stored = job.density and decode(Manifest, read(self._store, job.density)).density
-        return open_density(self._store, job.layout.image, stored) if stored else None
+    def _factors(self) -> Factors:
+        job, store = self._job, self._store
+        stored = job.density and decode(Manifest, read(store, job.density)).density
+        if not stored:
+            return Factors(job.weighting, job.weight_grid, None)
+        grid, tiles = WeightGrid(job.layout.image, stored.shards_per_axis), stored.tiles
+
+        def tile(index: int) -> NDArray[np.float32]:
+            ref = tiles[index]
+            return np.frombuffer(read(store, ref), "<f4") if ref else np.zeros(1, np.float32)
+
+        return Factors(job.weighting, grid, Density(stored.mean, tile))

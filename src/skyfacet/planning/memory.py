@@ -8,6 +8,7 @@ from skyfacet.chunks import LARGEST_CHUNK
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
+from skyfacet.science import factors
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import BLOCK_BYTES
 from skyfacet.transform.facets import BLOCK_POINTS
@@ -22,9 +23,6 @@ PROCESS_BYTES = 220 * MIB
 IO_BYTES = 128 * MIB
 """What a gridder may hold in chunks that are being read or written."""
 
-DENSITY_CACHE_BYTES = 48 * MIB
-"""The tiles of the weight grid that a gridder keeps."""
-
 FOLD_THREADS = 8
 """Of a facet worker. They share out the blocks of every fold."""
 
@@ -38,7 +36,7 @@ _SAMPLE = 18  # with its share of the unused ends of blocks
 _ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeeping
 _RUN = 8
 _SPARE = 24 * MIB  # what the allocator keeps
-_WEIGHING = 10 * MIB  # the scratch for a block of samples
+_WEIGHING = 4 * MIB  # the scratch for a tile
 _PEER = MIB // 4  # a connection to another worker
 
 
@@ -76,12 +74,12 @@ def spectrum_bytes(layout: Layout) -> int:
 
 
 def duty_bytes(image: ImageGeometry, chunks: Boxes, duties: Duties) -> int:
-    """A gridder's arrays for one chunk and the last, its tiles of density and its list of them.
+    """A gridder's arrays for one chunk and the last, its tiles of the weight grid and its lists.
 
     A unit's patches of density are no larger than its subgrid images, nor a shard than a facet.
     """
     samples = min(int(chunks.visibilities.max()), LARGEST_CHUNK)
-    tiles = min(DENSITY_CACHE_BYTES, 4 * image.size**2) + image.size**2 // 128
+    tiles = min(factors.CACHE_BYTES, 4 * image.size**2) + image.size**2 // 64
     return duties.weighting * (8 * samples + tiles + _WEIGHING) + duties.subtracting * 16 * samples
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling, Tally
+from skyfacet.chunks import Chunk, Tally
 from skyfacet.science.weight_grid import PATCH, WeightGrid, selected_weights
 from skyfacet.science.weighting import Weighting
 
@@ -24,17 +24,23 @@ class DensityUnit:
     def __init__(self, grid: WeightGrid, weighting: Weighting, chunks: Iterable[Chunk]) -> None:
         self._grid = grid
         self.tally = Tally()
-        # Each patch's row of the sums. Row 0 is never sent: it takes what has no weight.
-        rows = np.zeros(grid.shards_per_axis**2 * grid.shard_patches, np.int32)
-        self._sums, self._used = np.zeros((1, PATCH**2)), 1
+        cells, shards = grid.paged(PATCH**2), grid.shards_per_axis**2
+        slots, used = np.zeros(shards * grid.shard_patches, np.int32), 0
+        self._sums = np.zeros((0, PATCH**2))
         for chunk in chunks:
-            self._add(chunk.sampling, selected_weights(weighting, chunk), rows)
+            samples = *grid.scaled(chunk.sampling), selected_weights(weighting, chunk)
+            touched = cells.pages(*samples)
+            new = touched[slots[touched] == 0]
+            slots[new] = np.arange(used, used + len(new)) + 1
+            used += len(new)
+            if used > len(self._sums):
+                self._sums.resize((used * 5 // 4, PATCH**2), refcheck=False)
+            cells.add(*samples, slots, self._sums)
             self.tally += chunk.tally
-        self._sums.resize((self._used, PATCH**2), refcheck=False)
-        self._patches = np.flatnonzero(rows)
-        self._rows = rows[self._patches]
-        starts = np.arange(grid.shards_per_axis**2 + 1) * grid.shard_patches
-        self._edges = np.searchsorted(self._patches, starts)
+        self._sums.resize((used, PATCH**2), refcheck=False)
+        self._patches = np.flatnonzero(slots)
+        self._rows = slots[self._patches] - 1
+        self._edges = np.searchsorted(self._patches, np.arange(shards + 1) * grid.shard_patches)
 
     @property
     def nbytes(self) -> int:
@@ -42,26 +48,11 @@ class DensityUnit:
 
     @property
     def largest_cut_bytes(self) -> int:
-        return int(np.diff(self._edges).max()) * self._sums[0].nbytes
+        return int(np.diff(self._edges).max()) * PATCH**2 * self._sums.itemsize
 
     def cut(self, shard: int) -> Patches:
         own = slice(*self._edges[shard : shard + 2])
         return Patches(self._patches[own] % self._grid.shard_patches, self._sums[self._rows[own]])
-
-    def _add(
-        self, sampling: Sampling, weights: NDArray[np.float32], rows: NDArray[np.int32]
-    ) -> None:
-        for cells in self._grid.locate(sampling):
-            block = np.multiply(weights[cells.rows], cells.inside, dtype=np.float64).ravel()
-            patches, places = np.divmod(self._grid.numbers(cells).ravel(), PATCH**2)
-            found = rows.take(patches)
-            if len(new := np.unique(patches[(found == 0) & (block > 0)])):
-                rows[new] = np.arange(self._used, self._used + len(new))
-                self._used += len(new)
-                if self._used > len(self._sums):
-                    self._sums.resize((self._used * 5 // 4, PATCH**2), refcheck=False)
-                found = rows.take(patches)
-            np.add.at(self._sums.ravel(), places + found * np.intp(PATCH**2), block)
 
 
 class DensityShard:

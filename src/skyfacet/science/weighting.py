@@ -1,4 +1,4 @@
-"""How a user wants the samples weighted. `weight_grid` has the mathematics."""
+"""How a user wants the samples weighted. `weight_grid` and `factors` have the mathematics."""
 
 import math
 from dataclasses import dataclass
@@ -35,6 +35,11 @@ class Weighting:
     @property
     def needs_density(self) -> bool:
         return self.scheme != "natural"
+
+    @property
+    def needs_grid(self) -> bool:
+        """Whether a sample's weight depends on its cell."""
+        return self.needs_density or bool(self.taper) or self.uv_range != (0, math.inf)
 
     @property
     def uv_range(self) -> tuple[float, float]:

@@ -56,6 +56,41 @@ def scratch_bytes(
 ) -> int:
     """What `Tracks.grid` and `Tracks.degrid` need, for an image of this width and height."""
 
+class PagedGrid:
+    """A grid over v >= 0 whose cell [y, x] has the number by_y[y] + by_x[x], in pages of numbers.
+
+    A sample is mirrored into v >= 0, and lies at x = u per_metre + len(by_x) / 2, y = v per_metre.
+    Those outside, or of no weight, are passed over. Weights are [row, channel] or [row, 1].
+    Page p is pool[slots[p] - 1], or is absent if slots[p] is 0. For one thread at a time.
+    """
+
+    def __init__(self, by_y: NDArray[np.intp], by_x: NDArray[np.intp], page_cells: int) -> None: ...
+    def pages(
+        self, uvw: NDArray[np.float64], per_metre: NDArray[np.float64], weights: NDArray[np.float32]
+    ) -> NDArray[np.int64]:
+        """Those that hold samples, each once."""
+
+    def add(
+        self,
+        uvw: NDArray[np.float64],
+        per_metre: NDArray[np.float64],
+        weights: NDArray[np.float32],
+        slots: NDArray[np.int32],
+        pool: NDArray[np.float64],
+    ) -> None:
+        """Add each sample's weight to its cell, which must be present."""
+
+    def scale(
+        self,
+        uvw: NDArray[np.float64],
+        per_metre: NDArray[np.float64],
+        weights: NDArray[np.float32],
+        slots: NDArray[np.int32],
+        pool: NDArray[np.float32],
+        out: NDArray[np.float32],
+    ) -> None:
+        """out[row, channel] = its weight times its cell, where that is present."""
+
 class Screen:
     """z[y, x] = scale (1 - n) - offset, where n = sqrt(1 - y_squared[y] - x_squared[x])."""
 

@@ -291,6 +291,8 @@ void trade_bins(Strided<Complex> spectrum, int period, std::vector<Packed<Comple
   }
 }
 
+#include "cells.hpp"
+
 Packed<Complex> phasors(Packed<double> turns, double scale) {
   Packed<Complex> out(std::vector<py::ssize_t>(turns.shape(), turns.shape() + turns.ndim()));
   {
@@ -385,6 +387,12 @@ PYBIND11_MODULE(_native, module) {
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
+  py::class_<PagedGrid>(module, "PagedGrid")
+      .def(py::init<Packed<int64_t>, Packed<int64_t>, int>())
+      .def("pages", &PagedGrid::pages)
+      .def("add", &PagedGrid::add, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a.noconvert())
+      .def("scale", &PagedGrid::scale, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a,
+           "out"_a.noconvert());
   py::class_<Screen>(module, "Screen").def(py::init(&make_screen)).def("evaluate", evaluate);
   py::class_<PrunedTransform>(module, "PrunedTransform")
       .def(py::init<int, int, Packed<Complex>>())
