@@ -27,6 +27,7 @@ Owner = Annotated[
 ]
 Priority = Literal["low", "normal", "high", "urgent"]
 TileSide = Annotated[int, Field(ge=1, le=LARGEST_TILE)]
+NodeState = Literal["active", "draining", "drained"]
 PixelType = Literal["float32", "float64"]
 
 
@@ -93,6 +94,13 @@ class NodeInfo(Answer):
     facet_memory: int
     url: str | None
     leader: bool
+    state: NodeState = "active"
+
+
+class DrainInfo(Answer):
+    node: str
+    state: NodeState
+    warnings: list[str] = Field(default=[], description="The objections that were overruled.")
 
 
 class SimulationRecipe(Question):

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import typer
 from pydantic import ValidationError
 
-from skyfacet.cli import cluster, jobs, observations, queue, runs, users
+from skyfacet.cli import cluster, drains, jobs, observations, queue, runs, users
 from skyfacet.errors import SkyfacetError
 from skyfacet.schemas import explain
 
@@ -19,7 +19,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 _PANELS: dict[str, list[Callable[..., None]]] = {
-    "Cluster": [cluster.up, cluster.node, runs.nodes],
+    "Cluster": [cluster.up, cluster.node, runs.nodes, drains.drain, drains.undrain],
     "Observations": [
         observations.simulate,
         observations.ingest,

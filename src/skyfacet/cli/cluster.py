@@ -3,7 +3,7 @@
 import os
 import socket
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -23,6 +23,10 @@ TlsCert = Annotated[
     Path | None, typer.Option(metavar="PEM", help="Serve the API by TLS, with this certificate.")
 ]
 TlsKey = Annotated[Path | None, typer.Option(metavar="PEM", help="The certificate's key.")]
+LogFormat = Annotated[
+    Literal["text", "json"],
+    typer.Option(envvar="SKYFACET_LOG_FORMAT", help="Of every process's log."),
+]
 _STORE_HELP = "A folder that every node sees, or s3://BUCKET[/PREFIX][?endpoint=URL]."
 _CATALOG_HELP = "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE], or sqlite:///PATH on one machine."
 
@@ -41,15 +45,17 @@ def up(
     catalog: Annotated[str | None, typer.Option(help=_CATALOG_HELP)] = None,
     tls_cert: TlsCert = None,
     tls_key: TlsKey = None,
+    log_format: LogFormat = "text",
 ) -> None:
     """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
     _start_no_blas_threads()
     from skyfacet.client.address import default_home
     from skyfacet.cluster.local import LocalSettings, run_local
-    from skyfacet.cluster.logs import log_to_stderr
     from skyfacet.cluster.tls import Tls
+    from skyfacet.logs import FORMAT, log_to_stderr
 
-    log_to_stderr("WARNING")
+    os.environ[FORMAT] = log_format
+    log_to_stderr("WARNING", "up")
     caps, tls = (_bytes(gridder_memory), _bytes(facet_memory)), Tls.checked(tls_cert, tls_key)
     settings = LocalSettings(nodes, cores_per_node, port, *caps, store, catalog, tls)
     run_local(default_home(), settings, lambda urls: print(f"ready {urls[0]}", flush=True))
@@ -81,6 +87,7 @@ def node(
     lead: Annotated[bool, typer.Option(help="Stand for election as leader.")] = True,
     tls_cert: TlsCert = None,
     tls_key: TlsKey = None,
+    log_format: LogFormat = "text",
 ) -> None:
     """Run one node of a real cluster, until Ctrl-C.
 
@@ -89,12 +96,12 @@ def node(
     _start_no_blas_threads()
     from skyfacet.client.address import default_home
     from skyfacet.cluster import machine
-    from skyfacet.cluster.logs import log_to_stderr
     from skyfacet.cluster.settings import NodeSettings, Ports
     from skyfacet.cluster.supervisor import run_node
     from skyfacet.cluster.tls import Tls
+    from skyfacet.logs import FORMAT
 
-    log_to_stderr("INFO")
+    os.environ[FORMAT] = log_format
     name = name or socket.gethostname().split(".")[0]
     cores = machine.usable_cores() if cores is None else cores
     gridder_cap, facet_cap = machine.memory_caps(

@@ -26,7 +26,7 @@ def nodes(json: Json = False) -> None:
         display.print_json(found)
         return
     display.print_table(
-        ["name", "pid", "cores", "gridder cap", "facet cap", "url", "role"],
+        ["name", "pid", "cores", "gridder cap", "facet cap", "url", "state", "role"],
         (
             [
                 node.name,
@@ -35,6 +35,7 @@ def nodes(json: Json = False) -> None:
                 display.size_text(node.gridder_memory),
                 display.size_text(node.facet_memory),
                 node.url or "",
+                node.state,
                 "leader" if node.leader else "",
             ]
             for node in found

@@ -13,6 +13,7 @@ from skyfacet.client.users import Users
 from skyfacet.contents import Contents
 from skyfacet.schemas import (
     AbsentError,
+    DrainInfo,
     ImageInfo,
     ManifestInfo,
     ModelInfo,
@@ -57,6 +58,17 @@ class Api:
         nodes = [NodeInfo(**each) for each in self._get("/nodes")]
         self.connection.learn(node.url for node in nodes if node.url)
         return nodes
+
+    def drain(self, node: str, force: bool = False) -> DrainInfo:
+        """Begin to move all work off a node. `force`: even if the others cannot take over."""
+        path = f"{_drain(node)}?force={force}"
+        return DrainInfo(**self._request("PUT", path, LABORIOUS).json())
+
+    def drain_status(self, node: str) -> DrainInfo:
+        return DrainInfo(**self._get(_drain(node)))
+
+    def undrain(self, node: str) -> None:
+        self._request("DELETE", _drain(node))
 
     def observations(self) -> list[ObservationInfo]:
         return [ObservationInfo(**each) for each in self._get("/observations")]
@@ -206,6 +218,10 @@ def _planning(chunks: int) -> Manner:
 
 def _observation(name: str) -> str:
     return f"/observations/{escape(name)}"
+
+
+def _drain(node: str) -> str:
+    return f"/nodes/{_escape(node)}/drain"
 
 
 def _run(id: str) -> str:

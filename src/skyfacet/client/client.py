@@ -15,8 +15,9 @@ import httpx
 from skyfacet.client.address import Locator, locator
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.connection import Connection
-from skyfacet.errors import BadInputError, SkyfacetError, UnavailableError
+from skyfacet.errors import BadInputError, ConflictError, SkyfacetError, UnavailableError
 from skyfacet.schemas import (
+    DrainInfo,
     NewInvert,
     NewObservation,
     NewPredict,
@@ -84,6 +85,14 @@ class Client(Api):
 
     def close(self) -> None:
         self.connection.close()
+
+    def await_drain(self, node: str) -> DrainInfo:
+        """Wait until the node can be stopped at no cost."""
+        while (found := self.drain_status(node)).state == "draining":
+            time.sleep(0.25)
+        if found.state == "active":
+            raise ConflictError(f"Node {node} is not being drained: `skyfacet drain` it again.")
+        return found
 
     def ingest(
         self,

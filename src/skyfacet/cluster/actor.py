@@ -1,6 +1,7 @@
 """What gridders and facet workers have in common: they serve several jobs, and outlive them."""
 
 import gc
+import logging
 import os
 import threading
 from abc import ABC, abstractmethod
@@ -13,7 +14,10 @@ from threadpoolctl import threadpool_limits
 from skyfacet import allocator
 from skyfacet.cluster.messages import GoneError, Job
 from skyfacet.cluster.peers import forget_peers
+from skyfacet.logs import log_to_stderr
 from skyfacet.storage.backends import open_store
+
+log = logging.getLogger(__name__)
 
 State = TypeVar("State")
 
@@ -24,10 +28,12 @@ TIDY_AFTER = 1.0
 class Actor(ABC, Generic[State]):
     """Calls in the `control` group have threads of their own, so work never delays them."""
 
+    ROLE: ClassVar[str]  # in logs
     THREADS: ClassVar[int]  # for calls in no group
     GROUPS: ClassVar[tuple[tuple[str, int], ...]]
 
     def __init__(self, store_url: str, cache_puts: bool = True) -> None:
+        log_to_stderr("INFO", self.ROLE)
         allocator.reuse_buffers()
         threadpool_limits(1)
         self._store = open_store(store_url, create=False, cache_puts=cache_puts)
@@ -61,6 +67,7 @@ class Actor(ABC, Generic[State]):
                 self._jobs[job.id] = self._new_state(job)
                 if len(self._jobs) == 1:
                     allocator.reset_peak_memory()
+                log.info("Starting on run %s", job.run, extra={"run": job.run})
             return self._jobs[job.id]
 
     def _state(self, job: str) -> State:

@@ -26,12 +26,13 @@ from skyfacet.cluster.decisions.overflows import Overflows
 from skyfacet.cluster.decisions.placement import Demand, Homes, is_small
 from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.decisions.sharing import Sharing
+from skyfacet.cluster.drainer import Drainer
 from skyfacet.cluster.fleet import Clock, Fleet
-from skyfacet.cluster.logs import log_to_stderr
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.kinds import new_pass
 from skyfacet.errors import NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.commits import (
@@ -43,6 +44,7 @@ from skyfacet.storage.commits import (
     publish_standing,
 )
 from skyfacet.storage.deletion import Deletion
+from skyfacet.storage.drains import all_drains
 from skyfacet.storage.models import Models
 from skyfacet.storage.nodes import live_nodes
 from skyfacet.storage.records import Live, Run, Standing
@@ -87,6 +89,11 @@ class _Entry:
         return self.wants
 
     @property
+    def in_transit(self) -> bool:
+        """It is starting or ending, so it has work that no schedule shows."""
+        return not self.active.streaming if self.active else bool(self.wants and self.wants.held)
+
+    @property
     def reach(self) -> float:
         """The share of the pass that is known to be done, durably or not."""
         if self.active is None:
@@ -96,13 +103,16 @@ class _Entry:
 
 
 class Coordinator:
-    def __init__(self, runs: Runs, store_url: str, fence: int, heartbeat: Path | None) -> None:
+    def __init__(
+        self, runs: Runs, store_url: str, node: str, fence: int, heartbeat: Path | None
+    ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
         self._clock = Clock()
         self._tasks = asyncio.TaskGroup()
         self._fleet = Fleet(
             store_url, self._clock, self._spawn, self._worker_lost, self._overflowed
         )
+        self._drainer = Drainer(runs.catalog, node, fence)
         self._overflows, self._deaths = Overflows(), Deaths()
         self._sharing = Sharing(Standing(), self._clock.now())
         self._queue: dict[str, _Entry] = {}
@@ -128,12 +138,16 @@ class Coordinator:
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog
         nodes = await persist(live_nodes, catalog)
+        self._drainer.heed(await persist(all_drains, catalog), nodes)
         while True:
             self._fleet.reconcile(await asyncio.to_thread(ray.nodes), nodes)
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
                 await asyncio.to_thread(check_fence, catalog, self._fence)
                 nodes = await asyncio.to_thread(live_nodes, catalog)
+                self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes)
+                if not any(entry.in_transit for entry in self._queue.values()):
+                    await self._drainer.report([each.schedule for each in self._passes])
 
     async def _follow_queue(self) -> None:
         while True:
@@ -168,7 +182,7 @@ class Coordinator:
                 try:
                     await persist(self._runs.sweep, id)
                 except (SkyfacetError, OSError):
-                    log.exception("Run %s was not swept", id)
+                    log.exception("Run %s was not swept", id, extra={"run": id})
             if ended:
                 await persist(self._runs.trim_recent)
 
@@ -227,8 +241,8 @@ class Coordinator:
         except (DeposedError, RunEndedError, StepEndedError):
             raise
         except Exception as error:
-            unforeseen = not isinstance(error, SkyfacetError)
-            log.error("Run %s failed: %s", fenced.run.id, error, exc_info=unforeseen)
+            id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
+            log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
             await persist(fenced.fail, explain(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
@@ -243,8 +257,8 @@ class Coordinator:
             entry.active_since = self._clock.now()
         finally:
             entry.wants = None
-        run = fenced.run
-        log.info("Run %s starts its %s on %d facet workers", run.id, run.step.name, len(homes))
+        id, step = fenced.run.id, fenced.run.step.name
+        log.info("Run %s starts its %s on %d nodes", id, step, len(homes), extra={"run": id})
         active.schedule.place(homes)
         self._passes.append(active)
         try:
@@ -309,7 +323,8 @@ class Coordinator:
     def _share(self) -> None:
         passes = {id: entry.active for id, entry in self._queue.items() if entry.active}
         schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
-        for id in self._sharing.tick(schedules, self._fleet.gridders, self._clock.now()):
+        gridders = self._drainer.staying(self._fleet.gridders)
+        for id in self._sharing.tick(schedules, gridders, self._clock.now()):
             self._suspend(id, "with all its work saved")
 
     def _admit(self) -> None:
@@ -318,16 +333,15 @@ class Coordinator:
         for id, demand in demands.items():
             if not demand.homeless:
                 self._queue[id].since = now
-        if self._fleet.settling:
+        if self._fleet.settling or self._drainer.handing_over:
             return
         overdue = [
             id
             for id, entry in self._queue.items()
             if entry.active and now > entry.since + OVERDUE_SECONDS
         ]
-        admission = self._sharing.admit(
-            demands, self._admitted(), self._fleet.facet_workers, overdue, now
-        )
+        workers = self._drainer.staying(self._fleet.facet_workers)
+        admission = self._sharing.admit(demands, self._admitted(), workers, overdue, now)
         for id, homes in admission.homes.items():
             entry = self._queue[id]
             if entry.active:
@@ -340,16 +354,17 @@ class Coordinator:
             self._suspend(admission.suspend, "for lack of memory")
 
     def _suspend(self, id: str, why: str) -> None:
-        log.warning("Suspending run %s, %s", id, why)
+        log.warning("Suspending run %s, %s", id, why, extra={"run": id})
         self._queue[id].task.cancel()
         self._enqueue(id)
 
     def _move_facets(self) -> None:
         now, fleet = self._clock.now(), self._fleet
-        workers, sluggish = fleet.facet_workers, fleet.speeds.sluggish
+        workers, sluggish = self._drainer.staying(fleet.facet_workers), fleet.speeds.sluggish
         demands = {id: each for id, each in self._demands(now).items() if each.held}
         for each in self._passes:
             others = [demand for id, demand in demands.items() if id != each.job.run]
+            self._drainer.vacate(each.schedule, now)
             each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
             if not fleet.settling:
                 each.schedule.rebalance(others, workers - sluggish, now)
@@ -365,6 +380,8 @@ class Coordinator:
             pass
 
     def _feed_one(self, gridder: Worker) -> bool:
+        if gridder.node in self._drainer.leaving:
+            return False
         passes = {each.schedule: each for each in self._passes if each.streaming}
         barred = self._sharing.lending.barred(gridder)
         choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now(), barred)
@@ -425,12 +442,12 @@ def main() -> None:
     parser.add_argument("--fence", type=int, required=True, help="the version of `leader`")
     parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
     flags = parser.parse_args()
-    log_to_stderr("INFO")
+    log_to_stderr("INFO", "coordinator")
     gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
     try:
         runs = Runs(open_catalog(flags.catalog), open_store(flags.store, create=False))
         ray.init(address=flags.engine, _node_ip_address=flags.host, log_to_driver=False)
-        coordinator = Coordinator(runs, flags.store, flags.fence, flags.heartbeat)
+        coordinator = Coordinator(runs, flags.store, flags.node, flags.fence, flags.heartbeat)
         asyncio.new_event_loop().run_until_complete(coordinator.run())
     except* DeposedError:
         log.info("The coordinator on %s has been deposed", flags.node)

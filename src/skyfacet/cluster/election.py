@@ -44,6 +44,7 @@ class Health:
     spent_epoch: int | None = None  # its head has ended, and a head is never started twice
     spent_fence: int | None = None  # its coordinator has ended, and may have commits in flight
     unfit: bool = False
+    relieved_fence: int | None = None  # its coordinator has saved all, because it is being drained
 
 
 @dataclass(frozen=True)
@@ -102,7 +103,7 @@ class Election:
             self._unfit_for += elapsed
         else:
             self._unfit_for, self._tolerance = 0.0, GIVE_WAY_SECONDS
-        if self._unfit_for >= self._tolerance:
+        if self._unfit_for >= self._tolerance or health.relieved_fence == view.fence:
             # If no node is fit, terms must grow until one is long enough to get work done.
             self._tolerance *= 2
             self._gave_way_in = view.leader.epoch

@@ -65,6 +65,7 @@ class _State:
 
 
 class FacetWorker(Actor[_State]):
+    ROLE = "facet_worker"
     THREADS = 8  # loading, saving and finishing
     GROUPS = (("control", 2), ("collect", 8), ("serve", 8))
 
@@ -141,7 +142,7 @@ class FacetWorker(Actor[_State]):
                 delivery.unreachable = True
                 break
             except Exception as error:
-                log.exception("Pulling unit %d failed", offer.unit)
+                log.exception("Pulling unit %d failed", offer.unit, extra={"run": state.job.run})
                 delivery.broken |= dict.fromkeys(group, explain(error))
             finally:
                 state.credit.give(size)
@@ -208,7 +209,8 @@ def _apply(
             try:
                 facet.apply(delivery.offer.unit, pieces[0].tally, subgrids, contributions)
             except Exception as error:
-                log.exception("Adding unit %d failed", delivery.offer.unit)
+                about = {"run": state.job.run}
+                log.exception("Adding unit %d failed", delivery.offer.unit, extra=about)
                 delivery.broken[incarnation] = explain(error)
             else:
                 delivery.applied.append(incarnation)

@@ -85,6 +85,7 @@ class _Turn:
 
 
 class Gridder(Actor[_State]):
+    ROLE = "gridder"
     THREADS = 4  # two units, and two that were called off and are giving up
     GROUPS = (("control", 2), ("serve", 2))
 

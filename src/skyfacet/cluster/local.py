@@ -25,7 +25,7 @@ from threading import Event
 from typing import Any
 
 from skyfacet import errors
-from skyfacet.cluster.logs import log_to_stderr, trim_logs
+from skyfacet.cluster.logs import trim_logs
 from skyfacet.cluster.machine import (
     LOOPBACK,
     affordable_cores,
@@ -49,6 +49,7 @@ from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Po
 from skyfacet.cluster.tether import tethered
 from skyfacet.cluster.tls import Tls
 from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import SLACK
 from skyfacet.storage.backends import establish_store, open_catalog, open_store
 from skyfacet.storage.catalog import Catalog
@@ -301,7 +302,7 @@ def _tell_parent(**outcome: object) -> None:
 
 
 if __name__ == "__main__":
-    log_to_stderr("WARNING")
+    log_to_stderr("WARNING", "up")
     try:
         run_local(
             Path(sys.argv[1]),

@@ -1,17 +1,11 @@
 """Logs of processes that run for months, kept within bounds."""
 
-import logging
 import os
 from contextlib import suppress
 from pathlib import Path
 
 LARGEST_LOG = 4 * 2**20
 MOST_LOGS = 400
-
-
-def log_to_stderr(level: str) -> None:
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
-    logging.getLogger("skyfacet").setLevel(level)
 
 
 def trim_logs(folder: Path) -> None:
@@ -35,5 +29,5 @@ def _keep_tail(path: Path, size: int) -> None:
         file.seek(-size, os.SEEK_END)
         tail = file.read(size)
         file.seek(0)
-        file.write(tail)
+        file.write(tail[tail.find(b"\n") + 1 :])  # whole lines
         file.truncate()

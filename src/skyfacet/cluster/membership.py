@@ -22,8 +22,10 @@ from skyfacet.cluster.election import (
 )
 from skyfacet.cluster.settings import NodeSettings
 from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.logs import identify
 from skyfacet.storage.backends import establish_store
 from skyfacet.storage.catalog import ABSENT, Catalog
+from skyfacet.storage.drains import drain_of
 from skyfacet.storage.nodes import LEADER, LEASE, live_nodes, report, withdraw
 from skyfacet.storage.records import Leader, Lease, Node, decode, encode
 from skyfacet.storage.store import Store
@@ -114,9 +116,7 @@ class Membership:
     def _take_part(self) -> None:
         try:
             view = read_view(self._catalog)
-            condition = self.condition
-            unfit = self._outdone if self._election.leads(view) else not self._reaches_store()
-            health = Health(condition.spent_epoch, condition.spent_fence, unfit)
+            health = self._health(self._election.leads(view))
             proposal = self._election.step(view, time.monotonic(), health)
             self._publish(view)
             if proposal is not None:
@@ -127,6 +127,13 @@ class Membership:
             self._election.lost_contact()
             raise
 
+    def _health(self, leading: bool) -> Health:
+        node, condition = self._settings, self.condition
+        drain = drain_of(self._catalog, node.name) if node.may_lead else None
+        unfit = self._outdone if leading else drain is not None or not self._reaches_store()
+        relieved = drain.stand_down if drain else None
+        return Health(condition.spent_epoch, condition.spent_fence, unfit, relieved)
+
     def _resign(self) -> None:
         if proposal := self._election.resign(read_view(self._catalog)):
             propose(self._catalog, proposal)
@@ -136,6 +143,7 @@ class Membership:
         if view.leader is not None:
             term = Term(view.leader, view.fence, self._election.leads(view))
             if self.term is None or term.fence != self.term.fence:
+                identify(epoch=term.leader.epoch)
                 log.info(
                     "%s leads epoch %d, fence %d", term.leader.node, term.leader.epoch, term.fence
                 )

@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TextIO
 
@@ -41,6 +41,7 @@ _LONGEST_STEP = 1.0
 class Launch:
     command: list[str]
     term: int = 0  # the epoch or fence that the process serves; a new one means a new process
+    variables: Mapping[str, str] = field(default_factory=dict)  # beside the keeper's environment
 
 
 class Keeper:
@@ -120,7 +121,7 @@ class Keeper:
         with self._log_path.open("ab") as output:
             self._process = subprocess.Popen(
                 tethered(launch.command),
-                env=self._environment,
+                env={**self._environment, **launch.variables},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

@@ -18,7 +18,7 @@ from pathlib import Path
 from threading import Event
 
 from skyfacet.cluster import engine
-from skyfacet.cluster.logs import log_to_stderr, trim_logs
+from skyfacet.cluster.logs import trim_logs
 from skyfacet.cluster.machine import api_processes
 from skyfacet.cluster.membership import Condition, Membership, Term
 from skyfacet.cluster.memory_caps import MemoryCaps
@@ -33,6 +33,7 @@ from skyfacet.cluster.processes import (
 )
 from skyfacet.cluster.pulses import GRPC_GREETING, Reply, Touched
 from skyfacet.cluster.settings import ENGINE_SECRET, NodeSettings, engine_token, reserve_port
+from skyfacet.logs import EPOCH, NODE, log_to_stderr
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.records import decode
 
@@ -51,6 +52,7 @@ class Supervisor:
         self._settings = settings
         self._folders = folders
         self._heartbeat = folders.run / "heartbeat"
+        self._metrics = folders.run / "metrics"
         self._head_command = engine.head_command(settings, folders)
         self._caps = MemoryCaps(settings.gridder_memory, settings.facet_memory)
         host, ports, logs = settings.host, settings.ports, folders.logs
@@ -97,12 +99,13 @@ class Supervisor:
         port, processes = self._settings.api_port, api_processes(self._settings.cores)
         tls = self._settings.tls
         files = {"certificate": tls.certificate, "key": tls.key} if tls else {}
-        return Launch(self._command("skyfacet.service", port=port, processes=processes, **files))
+        command = self._command("skyfacet.service", port=port, processes=processes, **files)
+        return Launch(command, variables={"PROMETHEUS_MULTIPROC_DIR": str(self._metrics)})
 
     def _raylet_launch(self, term: Term) -> Launch:
         leader = term.leader
         command = engine.raylet_command(self._settings, self._folders, leader.engine, term.leading)
-        return Launch(command, leader.epoch)
+        return Launch(command, leader.epoch, {EPOCH: str(leader.epoch)})
 
     def _coordinator_launch(self, term: Term) -> Launch:
         command = self._command(
@@ -112,7 +115,7 @@ class Supervisor:
             fence=term.fence,
             heartbeat=self._heartbeat,
         )
-        return Launch(command, term.fence)
+        return Launch(command, term.fence, {EPOCH: str(term.leader.epoch)})
 
     def _command(self, module: str, **flags: object) -> list[str]:
         node = self._settings
@@ -122,6 +125,8 @@ class Supervisor:
 
 def run_node(settings: NodeSettings) -> None:
     """Be a node until Ctrl-C or SIGTERM. This takes over the process: its signals and children."""
+    os.environ[NODE] = settings.name
+    log_to_stderr("INFO", "supervisor")
     engine_token()
     for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
         reserve_port(settings.host, port).close()
@@ -174,5 +179,4 @@ def _scratch(scratch: Path) -> Iterator[engine.Folders]:
 
 
 if __name__ == "__main__":
-    log_to_stderr("INFO")
     run_node(decode(NodeSettings, sys.argv[1].encode()))

@@ -1,15 +1,16 @@
 """A node's API, as its supervisor starts it. The token comes from SKYFACET_TOKEN."""
 
 import argparse
-import logging
 import os
 
 from fastapi import FastAPI
 
 from skyfacet import allocator
+from skyfacet.logs import log_to_stderr
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
+from skyfacet.service.traffic import reset_shared_counts
 from skyfacet.storage.backends import open_catalog, open_store
 
 
@@ -26,7 +27,8 @@ def main() -> None:
     token = os.environ.get("SKYFACET_TOKEN")
     if not token:
         parser.error("set SKYFACET_TOKEN to the token that clients must show")
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    log_to_stderr("INFO", "api")
+    reset_shared_counts()
     allocator.reuse_buffers()
 
     def make_app() -> FastAPI:

@@ -10,6 +10,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.quotas import require_place
 from skyfacet.service.steps import duties_of, imaging_steps, provenance
 from skyfacet.sky import ImageGeometry, separation
+from skyfacet.storage.drains import all_drains
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
 from skyfacet.storage.steps import Draft
@@ -81,7 +82,8 @@ def _plan(
     source = context.source(observation)
     chunk = source.chunk if duties and not duties.subtracting else None
     footprints = without_strays(image, source.footprints(), source.sampling, chunk)
-    live = [node for node in live_nodes(context.catalog) if node.cores]
+    drained = all_drains(context.catalog)
+    live = [node for node in live_nodes(context.catalog) if node.cores and node.name not in drained]
     known = [node for node in all_nodes(context.catalog) if node.cores]
     if not known:
         raise UnavailableError("No node with cores has joined the cluster yet: start one.")

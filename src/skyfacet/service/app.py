@@ -4,15 +4,14 @@ from fastapi import APIRouter, FastAPI
 
 from skyfacet import __version__
 from skyfacet.schemas import NodeInfo, Problem
-from skyfacet.service import deletion, models, observations, results, runs, users
+from skyfacet.service import deletion, drains, metrics, models, observations, results, runs, users
 from skyfacet.service.callers import Callers
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.gatekeeper import Gatekeeper
 from skyfacet.service.limits import Limits
 from skyfacet.service.problems import answer_errors_with_problems
+from skyfacet.service.traffic import Meter, Traffic
 from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.nodes import live_nodes
-from skyfacet.storage.records import Leader, decode
 from skyfacet.storage.store import Store
 from skyfacet.storage.users import Users
 
@@ -29,10 +28,10 @@ async def check_health() -> None:
 @cluster.get("/nodes")
 def list_nodes(context: Shared) -> list[NodeInfo]:
     """The nodes that have reported lately. Any of their URLs serves this API."""
-    entry = context.catalog.get("leader")
-    leader = decode(Leader, entry.value).node if entry else None
+    roll = drains.Roll(context.catalog)
     return [
-        NodeInfo(**vars(node), leader=node.name == leader) for node in live_nodes(context.catalog)
+        NodeInfo(**vars(node), leader=roll.leads(node.name), state=roll.state(node.name))
+        for node in roll.live
     ]
 
 
@@ -50,10 +49,12 @@ def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None
     app.state.context = Context(catalog, store, limits)
     for router in (cluster, observations.router, models.router, runs.router, results.router):
         app.include_router(router)
-    app.include_router(users.router)
-    app.include_router(deletion.router)
+    for router in (users.router, deletion.router, drains.router, metrics.router):
+        app.include_router(router)
     answer_errors_with_problems(app)
     app.add_middleware(Gatekeeper, callers=Callers(Users(catalog), token), limits=limits)
+    app.state.traffic = Traffic()
+    app.add_middleware(Meter, traffic=app.state.traffic)
     _document_token(app)
     return app
 

@@ -28,7 +28,11 @@ def all_nodes(catalog: Catalog) -> list[Node]:
     return [decode(Node, entry.value) for entry in catalog.scan(NODES).values()]
 
 
-def live_nodes(catalog: Catalog) -> list[Node]:
+def lease_beat(catalog: Catalog) -> int:
     entry = catalog.get(LEASE)
-    lease = decode(Lease, entry.value) if entry else Lease()
-    return [node for node in all_nodes(catalog) if lease.beat - node.beat <= LIVE_BEATS]
+    return decode(Lease, entry.value).beat if entry else 0
+
+
+def live_nodes(catalog: Catalog) -> list[Node]:
+    beat = lease_beat(catalog)
+    return [node for node in all_nodes(catalog) if beat - node.beat <= LIVE_BEATS]

@@ -4,6 +4,7 @@ leader                  Leader       its version fences every commit of the coor
 lease                   Lease        rewritten by the leader's supervisor to show that it lives
 store                   (empty)      the store has been created, and must not be again
 nodes/NAME              Node
+drains/NAME             Drain        the node is to be given no work
 observations/NAME       Observation
 chunks/ID/PAGE/INDEX    (a row of the chunk table) until the observation is sealed
 chunks/ID/pages/PAGE    (empty)      the page has rows
@@ -73,6 +74,12 @@ class Node:
     overflowed: int = 0  # the process id of the last facet worker among them
     may_lead: bool = True
     reaches_store: bool = True
+
+
+@dataclass(frozen=True)
+class Drain:
+    vacated: bool = False  # the node holds no unit and no facet, and no coordinator will use it
+    stand_down: int | None = None  # the fence of a coordinator there that has saved every run
 
 
 @dataclass(frozen=True)

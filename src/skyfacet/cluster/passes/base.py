@@ -103,6 +103,7 @@ class Pass(ABC, Generic[S]):
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released = context.released
         self._store, self._fenced = context.store, fenced
+        self._log = logging.LoggerAdapter(log, {"run": run.id})
         self._committing = asyncio.Lock()
         self._report = Report(schedule, self._now())
         self._used: set[Worker] = set()
@@ -134,6 +135,7 @@ class Pass(ABC, Generic[S]):
         ref = await persist(self._fenced.write_manifest, await persist(self._manifest))
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
         await self._discard(await persist(self._fenced.complete, ref, statistics))
+        self._log.info("Run %s has finished a pass", self.job.run)
 
     async def _discard(self, garbage: Iterable[Ref]) -> None:
         with suppress(UnavailableError):  # the sweep will find them
@@ -192,7 +194,7 @@ class Pass(ABC, Generic[S]):
             self.schedule.pause(self._now())
             self.schedule.abandoned(attempt)
         except Exception as error:
-            log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
+            self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
             self.schedule.failed(attempt, explain(error), self._now())
         self.act()
         self._feed(attempt.gridder)
@@ -210,7 +212,7 @@ class Pass(ABC, Generic[S]):
             except (WorkerLostError, GoneError):
                 self.schedule.evict(incarnation)
             except FacetError as error:
-                log.warning("%s failed: %s", incarnation, error)
+                self._log.warning("%s failed: %s", incarnation, error)
                 self.schedule.broken(incarnation, str(error))
         return None
 

@@ -1,0 +1,72 @@
+"""What every process of a node logs: plain lines for people, or JSON lines for a collector.
+
+A process learns the format, its node and its epoch from its environment. A call that concerns one
+run says so with `extra={"run": id}`.
+"""
+
+import json
+import logging
+import os
+import re
+
+from pythonjsonlogger.json import JsonFormatter
+
+FORMAT = "SKYFACET_LOG_FORMAT"
+NODE = "SKYFACET_LOG_NODE"
+EPOCH = "SKYFACET_LOG_EPOCH"
+
+_SECRETS = (
+    "SKYFACET_TOKEN",
+    "SKYFACET_ENGINE_SECRET",
+    "RAY_AUTH_TOKEN",
+    "AWS_SECRET_ACCESS_KEY",
+    "AWS_SESSION_TOKEN",
+)
+_BEARER = r"(?<=[Bb]earer )[\w.~+/=-]+"
+_SHORTEST_SECRET = 8  # hiding a shorter one would spoil ordinary words, and so give it away
+
+_identity: dict[str, object] = {}
+
+
+def log_to_stderr(level: str, role: str) -> None:
+    """Set up this process's logging, once."""
+    epoch = os.environ.get(EPOCH)
+    identify(role=role, node=os.environ.get(NODE), epoch=int(epoch) if epoch else None)
+    if os.environ.get(FORMAT) == "json":
+        names = {"levelname": "level", "name": "logger", "process": "pid"}
+        style: logging.Formatter = JsonFormatter(
+            [*names, "message"], rename_fields=names, timestamp="time"
+        )
+    else:
+        style = logging.Formatter("%(asctime)s %(levelname)s %(message)s")
+    handler = logging.StreamHandler()
+    handler.addFilter(_add_identity)
+    handler.setFormatter(_Censor(style))
+    logging.basicConfig(handlers=[handler])
+    logging.getLogger("skyfacet").setLevel(level)
+
+
+def identify(**fields: object) -> None:
+    """Give all later lines these fields, except any that is None."""
+    _identity.update({name: value for name, value in fields.items() if value is not None})
+
+
+def _add_identity(record: logging.LogRecord) -> bool:
+    vars(record).update(_identity)
+    return True
+
+
+class _Censor(logging.Formatter):
+    """Skyfacet logs no secret, but another library's message or a traceback might quote one."""
+
+    def __init__(self, style: logging.Formatter) -> None:
+        super().__init__()
+        self._plain = style
+        values = [os.environ.get(name, "") for name in _SECRETS]
+        secrets = [value for value in values if len(value) >= _SHORTEST_SECRET]
+        spellings = {*secrets, *(json.dumps(secret)[1:-1] for secret in secrets)}
+        longest_first = sorted(spellings, key=len, reverse=True)
+        self._pattern = re.compile("|".join([*map(re.escape, longest_first), _BEARER]))
+
+    def format(self, record: logging.LogRecord) -> str:
+        return self._pattern.sub("[hidden]", self._plain.format(record))

@@ -1,0 +1,94 @@
+"""Counting and logging the requests that a node's API answers.
+
+An API is several processes, and a scrape reaches any one of them. So each keeps its counts in a
+file in the folder that PROMETHEUS_MULTIPROC_DIR names, and whichever is asked adds them all up.
+"""
+
+import logging
+import os
+import shutil
+import time
+from pathlib import Path
+
+from prometheus_client import CollectorRegistry, Counter, Histogram
+from prometheus_client.multiprocess import MultiProcessCollector
+from prometheus_client.registry import Collector
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+log = logging.getLogger(__name__)
+
+_SHARED_FOLDER = "PROMETHEUS_MULTIPROC_DIR"
+_BUCKETS = (0.005, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0, 10.0, 60.0)
+_INGEST_ROUTES = "/observations/{name}/chunks"
+_NO_ROUTE = "other"  # a stranger's paths and methods must not each become a time series
+_BUSY = 429
+
+
+def reset_shared_counts() -> None:
+    """Before the API forks. Prometheus expects counters to fall to zero at a restart."""
+    if folder := os.environ.get(_SHARED_FOLDER):
+        shutil.rmtree(folder, ignore_errors=True)
+        Path(folder).mkdir()
+
+
+class Traffic:
+    def __init__(self) -> None:
+        own = CollectorRegistry()
+        self.collector: Collector = (
+            MultiProcessCollector(None) if os.environ.get(_SHARED_FOLDER) else own
+        )
+        self._requests = Counter(
+            "skyfacet_api_requests", "Requests answered.", ["route", "status"], registry=own
+        )
+        self._seconds = Histogram(
+            "skyfacet_api_request_seconds",
+            "From a request's head to the end of its answer.",
+            ["route"],
+            buckets=_BUCKETS,
+            registry=own,
+        )
+        self._ingested = Counter(
+            "skyfacet_ingest_bytes", "Of chunks that were acknowledged as durable.", registry=own
+        )
+
+    def record(self, scope: Scope, status: int, seconds: float, received: int) -> None:
+        method, found = scope["method"], scope.get("route")
+        path = found.path if method in getattr(found, "methods", ()) and found else ""
+        route = f"{method} {path}" if path else _NO_ROUTE
+        self._requests.labels(route, status).inc()
+        self._seconds.labels(route).observe(seconds)
+        if path.startswith(_INGEST_ROUTES) and status < 300:
+            self._ingested.inc(received)
+        elif status >= 500 or (path and method != "GET" and status != _BUSY):
+            about = {"route": route, "status": status, "seconds": round(seconds, 3)}
+            if path.startswith("/runs/"):
+                about["run"] = scope["path_params"]["id"]
+            level = logging.WARNING if status >= 500 else logging.INFO
+            log.log(level, "%s %a answered %d", method, scope["path"], status, extra=about)
+
+
+class Meter:
+    """The outermost middleware, so that it also sees what the gatekeeper refuses."""
+
+    def __init__(self, app: ASGIApp, traffic: Traffic) -> None:
+        self._app = app
+        self._traffic = traffic
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        began, status, received = time.monotonic(), 500, 0
+
+        async def counting() -> Message:
+            nonlocal received
+            message = await receive()
+            received += len(message.get("body", b""))
+            return message
+
+        async def watching(message: Message) -> None:
+            nonlocal status
+            status = message.get("status", status)
+            await send(message)
+
+        try:
+            await self._app(scope, counting, watching)
+        finally:
+            self._traffic.record(scope, status, time.monotonic() - began, received)
