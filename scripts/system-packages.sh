@@ -28,6 +28,7 @@ need g++ g++
 if [ "$1" = test-tools ]; then
     need wsclean wsclean
     need etcd etcd-server
+    need promtool prometheus
     need nft nftables
     need ip iproute2
     need strace strace
@@ -47,7 +48,7 @@ fi
 as_root apt-get update -qq || echo "Carrying on with the package lists that there are." >&2
 has_python || missing="$missing $(python_packages)"
 
-# The tests start their own etcd, so its package must not start one, now or at the next boot.
+# The tests start their own servers, so no package may start one, now or at the next boot.
 policy=/usr/sbin/policy-rc.d
 if [ ! -e $policy ]; then
     trap 'as_root rm -f $policy' EXIT
@@ -58,7 +59,9 @@ fi
 # shellcheck disable=SC2086 # a word for each package
 as_root env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq -o DPkg::Lock::Timeout=300 --no-install-recommends $missing
-case $missing in
-*etcd-server*) as_root systemctl disable etcd.service 2>/dev/null || true ;;
-esac
+for server in etcd prometheus; do
+    case $missing in
+    *$server*) as_root systemctl disable $server.service 2>/dev/null || true ;;
+    esac
+done
 "$here/find-python.sh" >/dev/null

@@ -220,3 +220,10 @@ class AnySchedule(RuleBasedStateMachine):
 
 TestAnySchedule = AnySchedule.TestCase
 TestAnySchedule.settings = settings(deadline=None)
+
+
+def test_a_drained_leader_stands_down_only_for_its_present_coordinator(world):
+    world.run("ab", 3, a=Health(relieved_fence=world.view.fence - 1))
+    assert world.leaders() == ["a"]
+    world.run("ab", 1, a=Health(relieved_fence=world.view.fence))
+    assert world.leaders() == ["b"]

@@ -20,3 +20,10 @@ def test_only_the_oldest_worker_logs_are_deleted(tmp_path):
         os.utime(path, (modified, modified))
     trim_logs(tmp_path)
     assert [path for path in logs if not path.exists()] == logs[1:3]
+
+
+def test_a_log_is_cut_between_lines(tmp_path):
+    line = b'{"message": "whole"}\n'
+    (tmp_path / "api.log").write_bytes(line * (LARGEST_LOG // len(line) + 1))
+    trim_logs(tmp_path)
+    assert set((tmp_path / "api.log").read_bytes().splitlines(keepends=True)) == {line}

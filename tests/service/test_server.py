@@ -12,6 +12,7 @@ from skyfacet.cluster.processes import python_module
 from skyfacet.cluster.settings import reserve_port
 from skyfacet.storage.backends import open_store
 from tests.support.clusters import signal_all, tree, wait_for
+from tests.support.metrics import samples
 from tests.support.service import SMALL, TOKEN
 
 
@@ -23,7 +24,8 @@ def api(tmp_path):
         port = holder.getsockname()[1]
         places = f"--catalog=sqlite://{tmp_path}/catalog", f"--store={tmp_path}/store"
         command = python_module("skyfacet.service", *places, f"--port={port}", "--processes=3")
-        with subprocess.Popen(command, env=os.environ | {"SKYFACET_TOKEN": TOKEN}) as parent:
+        variables = {"SKYFACET_TOKEN": TOKEN, "PROMETHEUS_MULTIPROC_DIR": f"{tmp_path}/metrics"}
+        with subprocess.Popen(command, env=os.environ | variables) as parent:
             processes = [psutil.Process(parent.pid)]
             try:
                 wait_for(lambda: len(tree(processes[0])) == 3, "the forks")
@@ -65,3 +67,14 @@ def test_all_end_if_one_does_even_those_that_hang(api, victim):
     signal_all(processes[1:], signal.SIGSTOP)
     processes[victim].kill()
     wait_for(lambda: all(map(_ended, processes)), "the others to end", seconds=30)
+
+
+def test_each_reports_the_requests_that_all_have_answered(api):
+    url, processes = api
+    for number, process in enumerate(processes):
+        signal_all(set(processes) - {process}, signal.SIGSTOP)
+        with Client(url, TOKEN) as client:
+            client.runs()
+            found = samples(client.connection.request("GET", "/metrics?scope=api").text)
+        assert found["api_requests_total", "GET /runs", "200"] == number + 1
+        signal_all(processes, signal.SIGCONT)

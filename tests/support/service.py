@@ -35,8 +35,10 @@ class Service:
     http: httpx.Client  # with the token, and no retries
     client: Client
 
-    def add_node(self, name="node0", memory=2**32, url=None, beat=0):
-        node = Node(name, "127.0.0.1", 1, 2, memory, memory, url, seen=0.0, beat=beat)
+    def add_node(self, name="node0", memory=2**32, url=None, beat=0, gridder_memory=None):
+        node = Node(
+            name, "127.0.0.1", 1, 2, gridder_memory or memory, memory, url, seen=0.0, beat=beat
+        )
         report(self.catalog, node)
 
     def user(self, name, **settings):

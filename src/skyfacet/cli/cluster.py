@@ -81,6 +81,9 @@ def node(
     cores: Annotated[
         int | None, typer.Option(min=0, help="For workers; 0 for none. Default: all.")
     ] = None,
+    memory: Annotated[
+        str | None, typer.Option(metavar="SIZE", help="For the whole node. Default: all.")
+    ] = None,
     gridder_memory: GridderMemory = None,
     facet_memory: FacetMemory = None,
     api: Annotated[bool, typer.Option(help="Serve the HTTP API.")] = True,
@@ -105,7 +108,10 @@ def node(
     name = name or socket.gethostname().split(".")[0]
     cores = machine.usable_cores() if cores is None else cores
     gridder_cap, facet_cap = machine.memory_caps(
-        machine.usable_memory(), cores, _bytes(gridder_memory), _bytes(facet_memory)
+        _bytes(memory) or machine.usable_memory(),
+        cores,
+        _bytes(gridder_memory),
+        _bytes(facet_memory),
     )
     run_node(
         NodeSettings(

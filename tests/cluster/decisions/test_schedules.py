@@ -5,6 +5,7 @@ import pytest
 
 from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.dispatch import choose
+from skyfacet.cluster.decisions.draining import occupied_nodes, vacate
 from skyfacet.cluster.decisions.invert import Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.residual import ResidualSchedule
@@ -425,3 +426,29 @@ def test_a_predict_mixes_dense_units_with_costly_ones_if_all_planes_are_resident
         units.append(attempt.unit)
         write(schedule, attempt)
     assert units == wanted
+
+
+class TestDraining:
+    def test_gridders_empty_and_then_facets_move_by_a_checkpoint(self) -> None:
+        schedule, leaving = inverting(), {G1.node, B.node}
+        attempt = feed(schedule, G1)
+        for step in (lambda: finish(schedule, attempt), lambda: deliver(schedule, A, B)):
+            vacate(schedule, leaving, 10.0)
+            assert not schedule.facets.away and leaving <= occupied_nodes(schedule)
+            step()
+        vacate(schedule, leaving, 10.0)
+        vacate(schedule, leaving, 10.0)
+        saves = taken(schedule, Save)
+        assert [each.incarnation.facet for each in saves] == [2, 3]
+        for action in saves:
+            assert occupied_nodes(schedule) == {A.node, B.node}
+            schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
+            schedule.saved(action.incarnation, 11.0)
+        assert (occupied_nodes(schedule), schedule.counts["facets_moved"]) == ({A.node}, 2)
+
+    def test_an_outbox_that_is_kept_for_a_homeless_facet_holds_up_no_drain(self) -> None:
+        schedule = inverting()
+        schedule.worker_lost(B, 0.0)
+        grid(schedule, G1)
+        deliver(schedule, A)
+        assert occupied_nodes(schedule) == {A.node}

@@ -1,0 +1,73 @@
+import pytest
+
+from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.drains import advance_drain, all_drains
+from skyfacet.storage.records import Drain, Leader, encode
+from skyfacet.storage.runs import Runs
+from tests.support.service import SIMULATION
+
+
+def lead(service, node: str) -> int:
+    return service.catalog.commit({}, {"leader": encode(Leader(1, node, "engine"))})
+
+
+def states(service) -> dict[str, str]:
+    return {node.name: node.state for node in service.client.nodes()}
+
+
+def test_a_node_is_drained_once_it_is_vacated_and_no_longer_leads(service):
+    service.add_node("a"), service.add_node("b")
+    fence = lead(service, "a")
+    assert service.client.drain("a").warnings == []
+    _, version = all_drains(service.catalog)["a"]
+    assert advance_drain(service.catalog, "a", Drain(vacated=True), version, fence)
+    assert states(service) == {"a": "draining", "b": "active"}
+    lead(service, "b")
+    assert service.client.drain("a").state == "drained"
+    service.client.undrain("a")
+    assert states(service) == {"a": "active", "b": "active"}
+    with pytest.raises(ConflictError, match="not being drained"):
+        service.client.await_drain("a")
+
+
+def test_a_late_word_does_not_count_for_a_new_drain_or_from_an_old_leader(service):
+    service.add_node("a"), service.add_node("b")
+    fence = lead(service, "b")
+    service.client.drain("a")
+    _, old = all_drains(service.catalog)["a"]
+    service.client.undrain("a"), service.client.drain("a")
+    assert not advance_drain(service.catalog, "a", Drain(vacated=True), old, fence)
+    _, new = all_drains(service.catalog)["a"]
+    lead(service, "b")
+    assert not advance_drain(service.catalog, "a", Drain(vacated=True), new, fence)
+
+
+def test_the_last_node_is_drained_only_by_force(service):
+    service.add_node("a")
+    lead(service, "a")
+    with pytest.raises(NotFoundError):
+        service.client.drain("b")
+    with pytest.raises(ConflictError, match="no node may lead"):
+        service.client.drain("a")
+    assert states(service) == {"a": "active"}
+    assert service.client.drain("a", force=True).warnings == [
+        "Without a, no node may lead.",
+        "Without a, no node is left to work.",
+    ]
+
+
+def test_a_drain_is_refused_if_the_rest_cannot_hold_every_running_run(service):
+    service.add_node("a")
+    service.simulate()
+    runs, fence = Runs(service.catalog, service.store), lead(service, "b")
+    first, second = (runs.get(service.client.invert("obs", SIMULATION.image).id) for _ in "12")
+    plan = runs.plan(first)
+    one_run = PROCESS_BYTES + plan.overhead_bytes + plan.layout.facet_count * plan.facet_bytes
+    service.add_node("b", one_run, gridder_memory=2**32)
+    FencedRun(runs, first, fence).start()
+    service.client.drain("a"), service.client.undrain("a")
+    FencedRun(runs, second, fence).start()
+    with pytest.raises(ConflictError, match=f"run {second.id} has too little memory"):
+        service.client.drain("a")

@@ -1,0 +1,75 @@
+import subprocess
+
+import httpx
+
+from skyfacet.service.app import create_app
+from skyfacet.service.server import serving
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.records import Leader, Lease, Live, encode
+from skyfacet.storage.runs import Runs
+from tests.support.metrics import samples
+from tests.support.service import NEW, SIMULATION, TOKEN
+
+
+def test_only_acknowledged_bytes_count_and_strangers_make_no_new_series(service):
+    service.client.open("obs", NEW)
+    assert service.put_chunk("obs", 0).status_code == 204
+    assert service.put_chunk("obs", 1, digest="0" * 32).status_code == 400
+    service.http.get("/no/such/path"), service.http.request("PATCH", "/runs")
+    httpx.get(f"{service.url}/runs", trust_env=False)
+    found = samples(service.http.get("/metrics?scope=api").text)
+    assert found["ingest_bytes_total",] == len(b"".join(encode_chunk(SIMULATION.chunk(0))))
+    chunks = "PUT /observations/{name}/chunks/{index}"
+    assert found["api_request_seconds_count", chunks] == 2
+    assert {key[1:]: value for key, value in found.items() if key[0] == "api_requests_total"} == {
+        ("PUT /observations/{name}", "200"): 1,
+        **{(chunks, status): 1 for status in ("204", "400")},
+        **{("other", status): 1 for status in ("401", "404", "405")},
+    }
+
+
+def test_the_queue_the_runs_and_the_nodes_are_shown(service):
+    service.add_node("quiet"), service.add_node("well", beat=100)
+    put = {"leader": encode(Leader(3, "well", "engine")), "lease": encode(Lease(100))}
+    runs, fence = Runs(service.catalog, service.store), service.catalog.commit({}, put)
+    service.simulate()
+    running, queued, ended = (service.client.invert("obs", SIMULATION.image) for _ in range(3))
+    service.client.cancel(ended.id)
+    fenced = FencedRun(runs, runs.get(running.id), fence)
+    fenced.start()
+    fenced.publish(Live(0.25, 1e6, 0, "the store", 0.0))
+    text = service.http.get("/metrics").text
+    found = samples(text)
+    assert (
+        found.items()
+        >= {
+            ("catalog_up",): 1,
+            ("leader_epoch",): 3,
+            ("node_up", "quiet"): 0,
+            ("node_up", "well"): 1,
+            ("node_memory_kills_total", "well"): 0,
+            ("runs", "queued"): 1,
+            ("runs", "cancelled"): 1,
+            ("run_streamed", running.id): 0.25,
+            ("run_progress", running.id): 0,
+            ("run_visibilities_per_second", running.id): 1e6,
+            ("run_waiting", "the store", running.id): 1,
+        }.items()
+    )
+    assert abs(found["oldest_queued_timestamp_seconds",] - queued.submitted) < 1e-3
+    assert ended.id not in text
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+
+def test_an_outage_of_the_catalog_is_reported_beside_the_apis_own_counts(tmp_path):
+    gone, store = open_catalog(f"unix://{tmp_path}/nobody.sock"), open_store(tmp_path / "store")
+    headers = {"Authorization": f"Bearer {TOKEN}"}
+    with (
+        serving(create_app(gone, store, TOKEN)) as url,
+        httpx.Client(base_url=url, headers=headers, timeout=60, trust_env=False) as http,
+    ):
+        http.get("/runs")
+        found = samples(http.get("/metrics").text)
+    assert (found["catalog_up",], found["api_requests_total", "GET /runs", "503"]) == (0, 1)
