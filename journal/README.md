@@ -9,6 +9,7 @@ and what we guessed wrong.
 | **Its speed** | [the baseline](baseline.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [units](units.md) |
 | **A pass** | [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md) |
 | **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md) |
+| **Operators** | [draining, metrics, and the recipes that were run](operators.md) |
 | **Storage** | [catalogs](catalog-backends.md), [chunks](chunk-storage.md), [SeaweedFS](seaweedfs.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [writing MODEL_DATA](model-column-swap.md), [the simulator](simulator-speed.md), [`karoo`'s chunks](karoo-chunks.md) |
 | **At scale** | [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [the coordinator's load](coordinator-load.md) |

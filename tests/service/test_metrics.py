@@ -1,6 +1,8 @@
 import subprocess
+import sys
 
 import httpx
+import pytest
 
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
@@ -20,8 +22,8 @@ def test_only_acknowledged_bytes_count_and_strangers_make_no_new_series(service)
     service.http.get("/no/such/path"), service.http.request("PATCH", "/runs")
     httpx.get(f"{service.url}/runs", trust_env=False)
     found = samples(service.http.get("/metrics?scope=api").text)
-    assert found["ingest_bytes_total",] == len(b"".join(encode_chunk(SIMULATION.chunk(0))))
     chunks = "PUT /observations/{name}/chunks/{index}"
+    assert found["ingest_bytes_total", chunks] == len(b"".join(encode_chunk(SIMULATION.chunk(0))))
     assert found["api_request_seconds_count", chunks] == 2
     assert {key[1:]: value for key, value in found.items() if key[0] == "api_requests_total"} == {
         ("PUT /observations/{name}", "200"): 1,
@@ -73,3 +75,20 @@ def test_an_outage_of_the_catalog_is_reported_beside_the_apis_own_counts(tmp_pat
         http.get("/runs")
         found = samples(http.get("/metrics").text)
     assert (found["catalog_up",], found["api_requests_total", "GET /runs", "503"]) == (0, 1)
+
+
+ON_A_FULL_DISK = """
+mount -t tmpfs -o size=64k none "$1" || exit
+head -c 1M /dev/zero > "$1/filler"
+PROMETHEUS_MULTIPROC_DIR="$1/metrics" "$0" -c '
+from skyfacet.service.traffic import Traffic, reset_shared_counts
+reset_shared_counts()
+Traffic().record({"method": "GET"}, 200, 0.1, 0)'
+"""
+
+
+def test_a_full_scratch_disk_does_not_kill_the_api(tmp_path):
+    alone = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*alone, "true"]).returncode:
+        pytest.skip("This user may make no namespaces.")
+    subprocess.run([*alone, "sh", "-c", ON_A_FULL_DISK, sys.executable, tmp_path], check=True)

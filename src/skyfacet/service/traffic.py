@@ -8,15 +8,18 @@ import logging
 import os
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Histogram
 from prometheus_client.multiprocess import MultiProcessCollector
 from prometheus_client.registry import Collector
+from starlette.routing import Route
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 log = logging.getLogger(__name__)
 
+_LEAST_FREE_BYTES = 2**20
 _SHARED_FOLDER = "PROMETHEUS_MULTIPROC_DIR"
 _BUCKETS = (0.005, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0, 10.0, 60.0)
 _INGEST_ROUTES = "/observations/{name}/chunks"
@@ -28,15 +31,24 @@ def reset_shared_counts() -> None:
     """Before the API forks. Prometheus expects counters to fall to zero at a restart."""
     if folder := os.environ.get(_SHARED_FOLDER):
         shutil.rmtree(folder, ignore_errors=True)
-        Path(folder).mkdir()
+        with suppress(OSError):
+            Path(folder).mkdir()
+
+
+def _can_count() -> bool:
+    """The files are mapped, so writing to one on a full disk would kill the process."""
+    try:
+        folder = os.environ.get(_SHARED_FOLDER)
+        return not folder or shutil.disk_usage(folder).free >= _LEAST_FREE_BYTES
+    except OSError:
+        return False
 
 
 class Traffic:
     def __init__(self) -> None:
         own = CollectorRegistry()
-        self.collector: Collector = (
-            MultiProcessCollector(None) if os.environ.get(_SHARED_FOLDER) else own
-        )
+        shared = (folder := os.environ.get(_SHARED_FOLDER)) and Path(folder).is_dir()
+        self.collector: Collector = MultiProcessCollector(None) if shared else own
         self._requests = Counter(
             "skyfacet_api_requests", "Requests answered.", ["route", "status"], registry=own
         )
@@ -48,18 +60,20 @@ class Traffic:
             registry=own,
         )
         self._ingested = Counter(
-            "skyfacet_ingest_bytes", "Of chunks that were acknowledged as durable.", registry=own
+            "skyfacet_ingest_bytes", "Of chunks that were acknowledged.", ["route"], registry=own
         )
 
     def record(self, scope: Scope, status: int, seconds: float, received: int) -> None:
         method, found = scope["method"], scope.get("route")
-        path = found.path if method in getattr(found, "methods", ()) and found else ""
+        path = found.path if isinstance(found, Route) and method in (found.methods or ()) else ""
         route = f"{method} {path}" if path else _NO_ROUTE
-        self._requests.labels(route, status).inc()
-        self._seconds.labels(route).observe(seconds)
-        if path.startswith(_INGEST_ROUTES) and status < 300:
-            self._ingested.inc(received)
-        elif status >= 500 or (path and method != "GET" and status != _BUSY):
+        ingested = method == "PUT" and path.startswith(_INGEST_ROUTES) and status < 300
+        if _can_count():
+            self._requests.labels(route, status).inc()
+            self._seconds.labels(route).observe(seconds)
+            if ingested:
+                self._ingested.labels(route).inc(received)
+        if status >= 500 or (path and method != "GET" and status != _BUSY and not ingested):
             about = {"route": route, "status": status, "seconds": round(seconds, 3)}
             if path.startswith("/runs/"):
                 about["run"] = scope["path_params"]["id"]
