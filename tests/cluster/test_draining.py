@@ -9,10 +9,10 @@ import pytest
 
 from skyfacet.client import Client
 from skyfacet.logs import FORMAT
-from tests.cluster.test_passes import Service
 from tests.support.clusters import local_cluster, signal_all, wait_for
 from tests.support.commands import Shell
 from tests.support.metrics import samples
+from tests.support.passes import Service
 
 
 @pytest.fixture

@@ -37,8 +37,10 @@ def test_the_queue_the_runs_and_the_nodes_are_shown(service):
     put = {"leader": encode(Leader(3, "well", "engine")), "lease": encode(Lease(100))}
     runs, fence = Runs(service.catalog, service.store), service.catalog.commit({}, put)
     service.simulate()
-    running, queued, ended = (service.client.invert("obs", SIMULATION.image) for _ in range(3))
-    service.client.cancel(ended.id)
+    running, paused, queued, ended = (
+        service.client.invert("obs", SIMULATION.image) for _ in range(4)
+    )
+    service.client.pause(paused.id), service.client.cancel(ended.id)
     fenced = FencedRun(runs, runs.get(running.id), fence)
     fenced.start()
     fenced.publish(Live(0.25, 1e6, 0, "the store", 0.0))
@@ -53,7 +55,7 @@ def test_the_queue_the_runs_and_the_nodes_are_shown(service):
             ("node_up", "well"): 1,
             ("node_memory_kills_total", "well"): 0,
             ("runs", "queued"): 1,
-            ("runs", "cancelled"): 1,
+            ("runs", "paused"): 1,
             ("run_streamed", running.id): 0.25,
             ("run_progress", running.id): 0,
             ("run_visibilities_per_second", running.id): 1e6,

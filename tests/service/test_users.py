@@ -67,6 +67,8 @@ def test_nobody_but_an_admin_changes_what_is_anothers(service):
         ),
         "PUT /models/{model}": lambda: bob.commit_model("begun", new_model),
         "DELETE /models/{model}": lambda: bob.delete_model(model),
+        "PUT /nodes/{name}/drain": lambda: bob.drain("node0", force=True),
+        "DELETE /nodes/{name}/drain": lambda: bob.undrain("node0"),
         "PUT /users/{name}": lambda: bob.users.add("eve"),
         "PATCH /users/{name}": lambda: bob.users.change("bob", UserSettings(admin=True)),
         "DELETE /users/{name}": lambda: bob.users.remove("ann"),

@@ -221,7 +221,7 @@ def _observation(name: str) -> str:
 
 
 def _drain(node: str) -> str:
-    return f"/nodes/{_escape(node)}/drain"
+    return f"/nodes/{escape(node)}/drain"
 
 
 def _run(id: str) -> str:

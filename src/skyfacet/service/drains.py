@@ -9,6 +9,7 @@ from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.schemas import DrainInfo, NodeState
+from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.drains import all_drains, ask_drain, end_drain, heirs
@@ -38,8 +39,9 @@ class Roll:
 
 
 @router.put("/nodes/{name}/drain")
-async def drain_node(context: Shared, name: str, force: bool = False) -> DrainInfo:
+async def drain_node(context: Shared, caller: Caller, name: str, force: bool = False) -> DrainInfo:
     """Refused if the other nodes cannot take over, unless forced: then runs wait for more."""
+    caller.require_admin("drain a node")
     return await context.planning.run(partial(_drain, context, name, force))
 
 
@@ -50,7 +52,8 @@ def get_drain(context: Shared, name: str) -> DrainInfo:
 
 
 @router.delete("/nodes/{name}/drain")
-def undrain_node(context: Shared, name: str) -> DrainInfo:
+def undrain_node(context: Shared, caller: Caller, name: str) -> DrainInfo:
+    caller.require_admin("end a drain")
     _roll_with(context.catalog, name)
     end_drain(context.catalog, name)
     return DrainInfo(node=name, state="active")
@@ -85,7 +88,9 @@ def _objections(context: Context, roll: Roll, name: str) -> Iterator[str]:
         return
     free = {node.name: node.facet_memory - PROCESS_BYTES for node in rest}
     for run in map(context.runs.get, context.runs.waiting()):
-        if run.state == "running" and not _takes_room(context.runs.plan(run), rest, free):
+        if run.state != "running" or run.paused:
+            continue
+        if not _takes_room(context.runs.plan(run), rest, free):
             yield f"run {run.id} has too little memory to go on"
 
 

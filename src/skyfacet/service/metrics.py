@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, Literal, get_args
+from typing import Any, Literal
 
 from fastapi import APIRouter, Request, Response
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Metric, generate_latest
@@ -14,7 +14,7 @@ from skyfacet.service.context import Shared
 from skyfacet.service.drains import Roll
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.nodes import all_nodes, lease_beat
-from skyfacet.storage.records import Run, RunState
+from skyfacet.storage.records import Run
 from skyfacet.storage.runs import ACTIVE, Runs
 
 router = APIRouter(tags=["cluster"])
@@ -79,20 +79,20 @@ def _of_nodes(catalog: Catalog) -> Iterator[Metric]:
 
 
 def _of_runs(runs: Runs) -> Iterator[Metric]:
-    every = runs.all()
-    counts = Counter(run.state for run in every)
-    by_state = {(state,): counts[state] for state in get_args(RunState)}
-    yield _gauge("runs", "In the catalog.", by_state, "state")
-    queued = [run.submitted for run in every if run.state == "queued"]
+    recent = runs.recent()
+    counts = Counter(map(_state, recent))
+    by_state = {(state,): counts[state] for state in (*ACTIVE, "paused")}
+    yield _gauge("runs", "That have not ended.", by_state, "state")
+    queued = [run.submitted for run in recent if _state(run) == "queued"]
     oldest = {(): min(queued)} if queued else {}
     yield _gauge("oldest_queued_timestamp_seconds", "When it was submitted.", oldest)
-    failed = {(): max((run.finished or 0 for run in every if run.state == "failed"), default=0)}
+    failed = {(): max((run.finished or 0 for run in recent if run.state == "failed"), default=0)}
     yield _gauge("last_failure_timestamp_seconds", "When a run last failed.", failed)
-    yield from _of_active_runs(runs, [run for run in every if run.state in ACTIVE])
+    yield from _of_active_runs(runs, [run for run in recent if run.state in ACTIVE])
 
 
 def _of_active_runs(runs: Runs, active: list[Run]) -> Iterator[Metric]:
-    info = {(run.id, run.owner, run.kind, run.state): 1 for run in active}
+    info = {(run.id, run.owner, run.kind, _state(run)): 1 for run in active}
     yield _gauge("run_info", "Each run that has not ended.", info, "run", "owner", "kind", "state")
     progress = {(run.id,): run.progress for run in active}
     yield _gauge("run_progress", "0 to 1, durable work only.", progress, "run")
@@ -100,11 +100,17 @@ def _of_active_runs(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     yield _gauge("run_warnings", "Such as of a damaged checkpoint.", warnings, "run")
     lives = {run.id: live for run in active if (live := runs.live(run.id))}
     streamed = {(id,): live.streamed for id, live in lives.items()}
-    yield _gauge("run_streamed", "0 to 1, with what is only in memory.", streamed, "run")
+    yield _gauge(
+        "run_streamed", "Of the present pass, with what is only in memory.", streamed, "run"
+    )
     rates = {(id,): live.rate for id, live in lives.items()}
     yield _gauge("run_visibilities_per_second", "Over the last few seconds.", rates, "run")
     waits = {(id, live.waiting_for): 1 for id, live in lives.items()}
     yield _gauge("run_waiting", "What holds it back.", waits, "run", "reason")
+
+
+def _state(run: Run) -> str:
+    return "paused" if run.paused else run.state
 
 
 def _gauge(name: str, meaning: str, values: Mapping[Any, float], *labels: str) -> Metric:

@@ -75,6 +75,8 @@ class Traffic:
                 self._ingested.labels(route).inc(received)
         if status >= 500 or (path and method != "GET" and status != _BUSY and not ingested):
             about = {"route": route, "status": status, "seconds": round(seconds, 3)}
+            if user := scope.get("user"):
+                about["user"] = user.name
             if path.startswith("/runs/"):
                 about["run"] = scope["path_params"]["id"]
             level = logging.WARNING if status >= 500 else logging.INFO
