@@ -100,9 +100,7 @@ def _of_active_runs(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     yield _gauge("run_warnings", "Such as of a damaged checkpoint.", warnings, "run")
     lives = {run.id: live for run in active if (live := runs.live(run.id))}
     streamed = {(id,): live.streamed for id, live in lives.items()}
-    yield _gauge(
-        "run_streamed", "Of the present pass, with what is only in memory.", streamed, "run"
-    )
+    yield _gauge("run_streamed", "Of the present pass, saved or not.", streamed, "run")
     rates = {(id,): live.rate for id, live in lives.items()}
     yield _gauge("run_visibilities_per_second", "Over the last few seconds.", rates, "run")
     waits = {(id, live.waiting_for): 1 for id, live in lives.items()}
