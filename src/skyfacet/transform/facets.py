@@ -110,9 +110,11 @@ class FacetAccumulator(_Facet):
         spread: Spread = map,
     ) -> None:
         super().__init__(layout, facet, slots, spread)
-        self._pixels = np.zeros(self.shape)
-        if pixels is not None:
-            self._pixels[:] = self._checked(pixels)
+        self._pixels = (
+            self._zeros(self.shape, np.float64)
+            if pixels is None
+            else np.array(self._checked(pixels), np.float64)
+        )
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
         self._trade(_native.add_bins, self._spectrum, subgrids, contributions)
@@ -129,12 +131,19 @@ class FacetAccumulator(_Facet):
         self._correct(self.fold(), out, 1 / gridded_weight)
         return out
 
+    def _zeros(self, shape: tuple[int, int], dtype: type) -> NDArray[Any]:
+        """Written at once. A page of `np.zeros` that is read first is faulted in twice, and the
+        second time interrupts every thread."""
+        array: NDArray[Any] = np.empty(shape, dtype)
+        self._in_blocks(len(array), lambda rows: array[rows].fill(0))
+        return array
+
     def _spectrum(self, plane: int) -> Array:
         spectrum = self._spectra.pop(plane, None)
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 self._fold_oldest()
-            spectrum = np.zeros(self._layout.spectrum_shape, np.complex128)
+            spectrum = self._zeros(self._layout.spectrum_shape, np.complex128)
         self._spectra[plane] = spectrum
         return spectrum
 
