@@ -83,3 +83,17 @@ first touch of 3 GB of spectra and pixels under the facets' locks.
 
 On 8 cores the CPU is spread thin: copying takes a tenth, Python a seventh, and clearing fresh pages a
 fifteenth.
+
+## Two more causes
+
+On 2 nodes of 4 cores of the busy Xeon, one run each, so the seconds are only a guide:
+
+| | invert, s | |
+|---|---|---|
+| as above | 12.8 | a facet worker held its GIL for 3.9 s, a third of that while adding contributions |
+| one native call adds all of a unit's contributions to a plane (036d377) | 9.5, 9.5 | 200,000 interrupts to flush page tables |
+| spectra and pixels are written when they are made | 9.4, 8.7 | 2,300 of those; the finish takes 1.7 to 1.9 s instead of 2.4 |
+
+A page of `np.zeros` that is read before it is written, as `+=` does, is first mapped to the shared page of
+zeros and then copied, which interrupts every core that the process runs on. With both changes all eight cores
+are busy while the pass streams.
