@@ -27,6 +27,7 @@ python_packages() {
 need g++ g++
 if [ "$1" = test-tools ]; then
     need wsclean wsclean
+    need chromium chromium
     need etcd etcd-server
     need promtool prometheus
     need nft nftables

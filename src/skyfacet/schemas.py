@@ -95,6 +95,15 @@ class NodeInfo(Answer):
     url: str | None
     leader: bool
     state: NodeState = "active"
+    alive: bool = Field(default=True, description="Whether it has reported lately.")
+    reaches_store: bool = True
+    workers: int = Field(default=0, description="Gridders and facet workers now running.")
+    memory_kills: int = Field(default=0, description="Workers killed for passing their cap.")
+    gridder_resident: int = Field(default=0, description="Bytes held by its largest gridder.")
+    facet_resident: int = Field(default=0, description="Bytes held by its facet worker.")
+    memory: int = Field(default=0, description="Of the machine, in bytes.")
+    memory_available: int = 0
+    load: float = Field(default=0.0, description="Of the machine, over the last minute.")
 
 
 class DrainInfo(Answer):

@@ -24,10 +24,12 @@ def test_parts_become_one_object_that_another_client_reads(store, store_url):
 
 
 @pytest.mark.parametrize("data", [b"", b"0123456789"])
-def test_a_length_gives_the_start_of_an_object(store, data):
+def test_a_start_and_a_length_give_part_of_an_object(store, data):
     store.put("object", data)
     for length in (None, 0, 1, 10, 11):
         assert store.get("object", length) == data[:length]
+        for start in (3, 9, 10, 20):
+            assert store.get("object", length, start) == data[start:][:length]
 
 
 def test_absent_objects_and_folders_are_not_found(store):

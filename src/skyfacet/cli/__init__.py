@@ -19,7 +19,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 _PANELS: dict[str, list[Callable[..., None]]] = {
-    "Cluster": [cluster.up, cluster.node, runs.nodes, drains.drain, drains.undrain],
+    "Cluster": [cluster.up, cluster.node, runs.nodes, cluster.page, drains.drain, drains.undrain],
     "Observations": [
         observations.simulate,
         observations.ingest,

@@ -58,7 +58,22 @@ def up(
     log_to_stderr("WARNING", "up")
     caps, tls = (_bytes(gridder_memory), _bytes(facet_memory)), Tls.checked(tls_cert, tls_key)
     settings = LocalSettings(nodes, cores_per_node, port, *caps, store, catalog, tls)
-    run_local(default_home(), settings, lambda urls: print(f"ready {urls[0]}", flush=True))
+    run_local(default_home(), settings, lambda urls: _announce(urls[0]))
+
+
+def _announce(url: str) -> None:
+    hint = f"The page is at {url}/, and `skyfacet page` prints a link that signs you in."
+    print(f"ready {url}\n{hint}", flush=True)
+
+
+def page() -> None:
+    """Print a link that opens the web page as you. It holds your token, so keep it secret."""
+    from urllib.parse import quote
+
+    from skyfacet.client.address import locator
+
+    address = locator(None, None, None)()
+    print(f"{address.urls[0]}/#token={quote(address.token, safe='')}")
 
 
 def node(

@@ -10,7 +10,9 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+import psutil
 
 from skyfacet.cluster.election import (
     BEAT_SECONDS,
@@ -58,6 +60,9 @@ class Condition:
     spent_epoch: int | None = None
     spent_fence: int | None = None
     failing: bool = False
+    # These change all the time, so they go with reports but never cause one.
+    gridder_resident: int = field(default=0, compare=False)
+    facet_resident: int = field(default=0, compare=False)
 
 
 class Membership:
@@ -163,7 +168,7 @@ class Membership:
             self._outdone = should_give_way(node, term.leader.epoch, live, condition.failing)
 
     def _describe(self, condition: Condition, beat: int) -> Node:
-        node = self._settings
+        node, memory = self._settings, psutil.virtual_memory()
         return Node(
             name=node.name,
             host=node.host,
@@ -180,6 +185,11 @@ class Membership:
             overflowed=condition.overflowed,
             may_lead=node.may_lead,
             reaches_store=self._reaches_store(),
+            gridder_resident=condition.gridder_resident,
+            facet_resident=condition.facet_resident,
+            memory=memory.total,
+            memory_available=memory.available,
+            load=os.getloadavg()[0],
         )
 
     def _check_store(self) -> None:

@@ -20,27 +20,31 @@ class MemoryCaps:
         self.kills = 0
         self.overflowed = 0
         """The process id of the last facet worker that was killed."""
+        self.gridder_resident = self.facet_resident = 0
+        """Bytes that the largest worker of each role held, when last looked at."""
 
     def enforce(self, raylet: int | None) -> None:
         pids = set(children_of(raylet)) if raylet else set()
         self._killed &= pids
-        workers = 0
+        sizes: dict[str, list[int]] = {role: [] for role in self._caps}
         for pid in pids - self._killed:
             with suppress(psutil.Error):
-                workers += self._is_worker_within_cap(psutil.Process(pid))
-        self.workers = workers
+                self._weigh(psutil.Process(pid), sizes)
+        self.workers = sum(map(len, sizes.values()))
+        self.gridder_resident, self.facet_resident = (max(s, default=0) for s in sizes.values())
 
-    def _is_worker_within_cap(self, process: psutil.Process) -> bool:
+    def _weigh(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
+        """Note a worker's size, or kill it."""
         role = " ".join(process.cmdline()).strip().split(".")[0]
         if role not in self._caps:
-            return False
+            return
         resident, cap = process.memory_info().rss, self._caps[role]
         if resident <= cap:
-            return True
+            sizes[role].append(resident)
+            return
         process.kill()
         self._killed.add(process.pid)
         self.kills += 1
         if role == "ray::FacetWorker":
             self.overflowed = process.pid
         log.error("killed %s %d: it held %d bytes, capped at %d", role, process.pid, resident, cap)
-        return False

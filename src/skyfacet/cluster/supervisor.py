@@ -87,6 +87,8 @@ class Supervisor:
             spent_epoch=self._head.spent,
             spent_fence=self._coordinator.spent,
             failing=self._coordinator.failures >= _FAILING,
+            gridder_resident=self._caps.gridder_resident,
+            facet_resident=self._caps.facet_resident,
         )
 
     def stop(self) -> None:

@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 
 from skyfacet.transform import Layout
 
+SAMPLED_CHUNKS = 4096
+
 
 @dataclass(frozen=True, eq=False)
 class Plan:
@@ -41,6 +43,12 @@ class Plan:
     def unit(self, index: int) -> NDArray[np.uint32]:
         """Its chunks. Units are numbered in the order that they are best done in."""
         return self.chunks[self.edges[index] : self.edges[index + 1]]
+
+    def sample(self) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
+        """Few enough chunks to draw, evenly spread over the pass, and the unit of each."""
+        count = len(self.chunks)
+        places = np.linspace(0, count - 1, min(count, SAMPLED_CHUNKS)).round().astype(int)
+        return self.chunks[places], np.searchsorted(self.edges, places, side="right") - 1
 
     def summary(self) -> dict[str, float]:
         layout = self.layout

@@ -4,7 +4,19 @@ from fastapi import APIRouter, FastAPI
 
 from skyfacet import __version__
 from skyfacet.schemas import NodeInfo, Problem
-from skyfacet.service import deletion, drains, metrics, models, observations, results, runs, users
+from skyfacet.service import (
+    deletion,
+    drains,
+    maps,
+    metrics,
+    models,
+    observations,
+    page,
+    results,
+    runs,
+    users,
+    viewer,
+)
 from skyfacet.service.callers import Callers
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.gatekeeper import Gatekeeper
@@ -12,6 +24,7 @@ from skyfacet.service.limits import Limits
 from skyfacet.service.problems import answer_errors_with_problems
 from skyfacet.service.traffic import Meter, Traffic
 from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.nodes import all_nodes
 from skyfacet.storage.store import Store
 from skyfacet.storage.users import Users
 
@@ -26,12 +39,21 @@ async def check_health() -> None:
 
 
 @cluster.get("/nodes")
-def list_nodes(context: Shared) -> list[NodeInfo]:
-    """The nodes that have reported lately. Any of their URLs serves this API."""
+def list_nodes(context: Shared, silent: bool = False) -> list[NodeInfo]:
+    """The nodes that have reported lately, and with `silent` also those that have stopped.
+
+    Any of their URLs serves this API.
+    """
     roll = drains.Roll(context.catalog)
+    alive = {node.name for node in roll.live}
     return [
-        NodeInfo(**vars(node), leader=roll.leads(node.name), state=roll.state(node.name))
-        for node in roll.live
+        NodeInfo(
+            **vars(node),
+            leader=roll.leads(node.name),
+            state=roll.state(node.name),
+            alive=node.name in alive,
+        )
+        for node in (all_nodes(context.catalog) if silent else roll.live)
     ]
 
 
@@ -50,6 +72,8 @@ def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None
     for router in (cluster, observations.router, models.router, runs.router, results.router):
         app.include_router(router)
     for router in (users.router, deletion.router, drains.router, metrics.router):
+        app.include_router(router)
+    for router in (page.router, maps.router, viewer.router):
         app.include_router(router)
     answer_errors_with_problems(app)
     app.add_middleware(Gatekeeper, callers=Callers(Users(catalog), token), limits=limits)

@@ -10,6 +10,7 @@ from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
+from skyfacet.storage.pyramids import Pyramids
 from skyfacet.storage.records import Observation
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.sources import WholeSource, whole_source
@@ -34,6 +35,8 @@ class Context:
         self.downloads = Budget("downloads", limits.download_bytes, limits.wait_seconds)
         self.planning = Budget("planning", limits.plans, limits.wait_seconds)
         self.verifying = Budget("verifying", limits.verifications, limits.wait_seconds)
+        self.viewing = Budget("viewing", limits.views, limits.wait_seconds)
+        self.pyramids = Pyramids(store)
         self._sources: dict[str, WholeSource] = {}
 
     def source(self, observation: Observation) -> WholeSource:

@@ -11,6 +11,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from skyfacet.errors import BadInputError, SkyfacetError
 from skyfacet.service.callers import Callers
 from skyfacet.service.limits import MIB, Limits
+from skyfacet.service.page import is_public
 from skyfacet.service.problems import problem
 from skyfacet.storage.chunk_format import LARGEST_ENCODED
 
@@ -30,7 +31,7 @@ class Gatekeeper:
         self._limits = limits
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        answer = await self._refusal(scope) or self._app
+        answer = self._app if is_public(scope) else await self._refusal(scope) or self._app
         await answer(scope, self._paced(receive), send)
 
     async def _refusal(self, scope: Scope) -> Response | None:

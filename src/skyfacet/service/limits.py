@@ -21,6 +21,7 @@ class Limits:
     download_bytes: int = 512 * MIB
     plans: int = 2  # being made at once; sealing, which also reads a whole chunk table, counts too
     verifications: int = 2
+    views: int = 6  # tiles being made for the viewer: as many as a browser asks for at once
     queued_runs: int = 200  # in the whole cluster, running ones included
     wait_seconds: float = 1.0  # for room, before a refusal
     stall_seconds: float = 15.0  # that a peer may take, on top of what `slowest_rate` allows

@@ -67,6 +67,11 @@ class Deletion:
             delete_all(self._catalog, list(receipts))
         self._catalog.commit({}, {}, [f"trash/{place}"])
 
+    def empty_if_deleted(self, place: str) -> None:
+        """For whoever has written there unasked, perhaps just after the folder was emptied."""
+        if self._catalog.get(f"deleted/{place}"):
+            self.empty(place)
+
     def _delete(self, place: str, what: str, attempt: Callable[[], Change]) -> None:
         """`attempt` checks the thing itself, and gives the change that hides it."""
         while self._catalog.get(f"deleted/{place}") is None:

@@ -60,7 +60,7 @@ class DirectoryStore:
                 raise
             _sync_folder(path.parent)
 
-    def get(self, key: str, length: int | None = None) -> memoryview:
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         with self._unavailable_on_failure():
             try:
                 file = (self._root / check_key(key)).open("rb")
@@ -68,7 +68,9 @@ class DirectoryStore:
                 self._require_mounted()
                 raise NotFoundError(f"The store has no object {key}.") from None
             with file:
-                size = os.fstat(file.fileno()).st_size
+                size = max(os.fstat(file.fileno()).st_size - start, 0)
+                if start:
+                    file.seek(start)
                 # NumPy neither clears the memory nor faults it in 4 KB at a time. A mapping
                 # would save the copy, but would turn a disk error into SIGBUS.
                 data = np.empty(size if length is None else min(size, length), np.uint8).data

@@ -74,6 +74,11 @@ class Node:
     overflowed: int = 0  # the process id of the last facet worker among them
     may_lead: bool = True
     reaches_store: bool = True
+    gridder_resident: int = 0  # bytes that its largest gridder holds
+    facet_resident: int = 0  # and its facet worker
+    memory: int = 0  # of the machine, bytes
+    memory_available: int = 0
+    load: float = 0.0  # of the machine, over the last minute
 
 
 @dataclass(frozen=True)
@@ -285,6 +290,8 @@ class Live:
     waiting_for: str  # what holds the pass back, in a few words
     updated: float
     placement: dict[str, list[int]] = field(default_factory=dict)  # node name -> its facets
+    facets_streamed: tuple[float, ...] = ()  # invert: the share of the pass that each facet holds
+    sample_streamed: bytes = b""  # a bit for each chunk of `Plan.sample`
 
 
 def encode(record: object) -> bytes:

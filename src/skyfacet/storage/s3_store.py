@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from obstore import exceptions
 from obstore.store import S3Store as Bucket
@@ -46,8 +46,8 @@ class S3Store:
                 )
             )
 
-    def get(self, key: str, length: int | None = None) -> memoryview:
-        return self._ask(partial(_download, check_key(key), length))
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        return self._ask(partial(_download, check_key(key), length, start))
 
     def keys(self, prefix: str) -> Iterator[str]:
         folder = check_key(prefix.removesuffix("/")) if prefix else None
@@ -91,16 +91,19 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float) -> Bucket:
     )
 
 
-def _download(key: str, length: int | None, bucket: Bucket) -> memoryview:
+def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memoryview:
+    options: Any = {"range": {"offset": start}} if start else {}
+    if length is not None:
+        options = {"range": (start, start + (length or 1))}
     try:
-        response = bucket.get(key, options={} if length is None else {"range": (0, length or 1)})
+        response = bucket.get(key, options=options)
         return memoryview(response.bytes())[:length]
     except (FileNotFoundError, exceptions.NotFoundError) as error:
         if "NoSuchBucket" in str(error):
             raise
         raise NotFoundError(f"The store has no object {key}.") from None
     except exceptions.GenericError as error:
-        if "InvalidRange" in str(error):  # the object is empty
+        if "InvalidRange" in str(error):  # the object ends before the start
             return memoryview(b"")
         raise
 

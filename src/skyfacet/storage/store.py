@@ -5,7 +5,7 @@ An object counts for nothing until the catalog names it.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -28,8 +28,8 @@ class Store(Protocol):
     def put(self, key: str, *parts: Bytes) -> None:
         """Write the parts as one object, which appears whole, and is durable on return."""
 
-    def get(self, key: str, length: int | None = None) -> memoryview:
-        """The object, or its first `length` bytes. Raises `NotFoundError`."""
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        """The object from byte `start` on, or `length` bytes of that. Raises `NotFoundError`."""
 
     def keys(self, prefix: str) -> Iterator[str]:
         """The keys below the folder `prefix`, which ends in a slash."""
@@ -66,12 +66,33 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
     return Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
 
 
-def read(store: Store, ref: Ref) -> memoryview:
-    """The first `ref.size` bytes of the object, which must match the checksum."""
-    try:
-        data = store.get(ref.key, ref.size)
-    except NotFoundError:
-        raise DamagedError(f"The store has lost {ref.key}: restore it or make it again.") from None
-    if checksum(data) != ref.checksum:
-        raise DamagedError(f"The store has damaged {ref.key}: restore it or make it again.")
+def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
+    """The `ref.size` bytes of the object from `start` on, which must match the checksum."""
+    data = _get(store, ref.key, ref.size, start)
+    _require(checksum(data), ref)
     return data
+
+
+def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memoryview]:
+    """A large object, piece after piece. Trust none until the iteration has ended without error."""
+    digest, start = xxhash.xxh3_128(), 0
+    for size in sizes:
+        part = _get(store, ref.key, size, start)
+        if len(part) < size:
+            break
+        digest.update(part)
+        start += size
+        yield part
+    _require(digest.hexdigest(), ref)
+
+
+def _get(store: Store, key: str, length: int, start: int) -> memoryview:
+    try:
+        return store.get(key, length, start)
+    except NotFoundError:
+        raise DamagedError(f"The store has lost {key}: restore it or make it again.") from None
+
+
+def _require(found: str, ref: Ref) -> None:
+    if found != ref.checksum:
+        raise DamagedError(f"The store has damaged {ref.key}: restore it or make it again.")

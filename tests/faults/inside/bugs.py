@@ -73,8 +73,8 @@ def _write_behind(store: Any, part_of_key: str) -> None:
         cache[key] = memoryview(b"".join(parts))
         return threading.Timer(LATE_SECONDS, put, (self, key, cache[key])).start()
 
-    def get_cached(self: Any, key: str, length: int | None = None) -> memoryview:
-        return cache[key][:length] if key in cache else get(self, key, length)
+    def get_cached(self: Any, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        return cache[key][start:][:length] if key in cache else get(self, key, length, start)
 
     store.put, store.get = put_later, get_cached
 

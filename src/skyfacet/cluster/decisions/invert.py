@@ -64,6 +64,7 @@ class InvertSchedule(Schedule):
         self._lacking = facet_count - self._has.sum(axis=1)  # [unit]: how many facets lack it
         self._units_in = [0] * facet_count
         self._shares = plan.costs / plan.costs.sum()
+        self._shares_in = [0.0] * facet_count
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
         self._unsent: defaultdict[Worker, list[Offer]] = defaultdict(list)
@@ -87,6 +88,14 @@ class InvertSchedule(Schedule):
     def streamed(self) -> float:
         """Only units that are in every facet count, since the rest must be gridded again."""
         return float(self._shares[self._lacking == 0].sum())
+
+    @property
+    def facets_streamed(self) -> list[float]:
+        away = self.facets.away
+        return [0.0 if facet in away else share for facet, share in enumerate(self._shares_in)]
+
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        return self._lacking[units] == 0
 
     @property
     def done(self) -> bool:
@@ -162,6 +171,7 @@ class InvertSchedule(Schedule):
             self._has[unit, facet] = True
             self._lacking[unit] -= 1
             self._units_in[facet] += 1
+            self._shares_in[facet] += self._shares.item(unit)
             self._finish_if_whole(incarnation)
 
     def _settle(self, gridding: _Gridding) -> None:
@@ -188,6 +198,7 @@ class InvertSchedule(Schedule):
         self._lacking += self._has[:, facet].astype(int) - ledger
         self._has[:, facet] = ledger
         self._units_in[facet] = self._units_saved[facet] = int(ledger.sum())
+        self._shares_in[facet] = float(self._shares[ledger].sum())
         self._enqueue(forgotten.tolist())
         for gridding in list(self._griddings.values()):
             gridding.awaited.discard(facet)

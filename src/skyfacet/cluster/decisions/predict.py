@@ -39,6 +39,9 @@ class PredictSchedule(Schedule):
     def streamed(self) -> float:
         return self.share_with(self.uncommitted)
 
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        return self._written[units]
+
     @property
     def all_written(self) -> bool:
         return not self._unwritten

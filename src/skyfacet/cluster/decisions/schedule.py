@@ -126,6 +126,15 @@ class Schedule(ABC):
     def at_rest(self) -> bool:
         """Whether the pass could be suspended now, and lose nothing."""
 
+    @property
+    def facets_streamed(self) -> list[float]:
+        """The share of the pass that each facet holds, if facets gather it."""
+        return []
+
+    @abstractmethod
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        """Which of these units are done, durably or not."""
+
     @abstractmethod
     def _needs(self, unit: int) -> bool:
         """Whether the unit must be computed (again), were no attempt under way."""

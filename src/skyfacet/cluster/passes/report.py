@@ -4,6 +4,8 @@ import time
 from collections import Counter, deque
 from collections.abc import Collection
 
+import numpy as np
+
 from skyfacet import allocator
 from skyfacet.cluster.decisions.schedule import STORE_PAUSE, Schedule
 from skyfacet.cluster.messages import Worker
@@ -44,8 +46,17 @@ class Report:
             for host, facets in schedule.facets.by_host().items()
         }
         rate = (gridded - before) / max(now - then, 1e-3)
-        waiting_for = self._waiting_for(gridders, now)
-        return Live(min(schedule.streamed, 1.0), rate, gridded, waiting_for, time.time(), placement)
+        _, sampled_units = schedule.plan.sample()
+        return Live(
+            min(schedule.streamed, 1.0),
+            rate,
+            gridded,
+            self._waiting_for(gridders, now),
+            time.time(),
+            placement,
+            tuple(round(share, 3) for share in schedule.facets_streamed),
+            np.packbits(schedule.are_streamed(sampled_units)).tobytes(),
+        )
 
     def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:
         schedule = self._schedule

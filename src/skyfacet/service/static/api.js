@@ -1,0 +1,53 @@
+// Requests to the service. The token stays in this browser, and goes only in a header.
+
+const TOKEN = "skyfacet-token";
+const BEING_MADE = 202;
+
+export const token = () => localStorage.getItem(TOKEN);
+export const signIn = (text) => localStorage.setItem(TOKEN, text.trim());
+export const signOut = () => localStorage.removeItem(TOKEN);
+
+export class Refusal extends Error {
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+const sleep = (seconds) => new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
+
+async function request(path, options) {
+  const headers = { Authorization: `Bearer ${token()}` };
+  // With its cache in use, a browser makes like requests wait for one another.
+  const answer = await fetch(path, { headers, cache: "no-store", ...options }).catch((error) => {
+    throw error instanceof TypeError ? new Refusal("This node does not answer.", 503) : error;
+  });
+  if (answer.ok) return answer;
+  const problem = await answer.json().catch(() => ({ message: answer.statusText }));
+  throw new Refusal(problem.message, answer.status);
+}
+
+export const get = async (path, signal) => (await request(path, { signal })).json();
+export const post = (path) => request(path, { method: "POST" });
+
+/** A tile's cells. Waits while the service makes it, or is busy or away. */
+export async function getCells(path, signal, onShare = () => {}) {
+  for (;;) {
+    try {
+      const answer = await request(path, { signal });
+      if (answer.status !== BEING_MADE) return new Float32Array(await answer.arrayBuffer());
+      onShare((await answer.json()).share);
+    } catch (error) {
+      if (error.status !== 429 && error.status !== 503) throw error;
+      await sleep(1);
+    }
+  }
+}
+
+/** Calls `step` again and again until `signal` aborts, resting while the tab is hidden. */
+export async function poll(step, seconds, signal, onOutcome) {
+  while (!signal.aborted) {
+    if (!document.hidden) await step().then(() => onOutcome(null), onOutcome);
+    await sleep(seconds);
+  }
+}

@@ -1,0 +1,87 @@
+// Signing in, and choosing the view from the address: #/, #/runs/ID or #/runs/ID/PRODUCT.
+
+import { Refusal, get, poll, post, signIn, signOut, token } from "./api.js";
+import { h, template, update } from "./dom.js";
+import { showOverview } from "./overview.js";
+import { showRun } from "./run.js";
+import { showViewer } from "./viewer.js";
+
+const REFUSAL_SHOWN = 6000; // ms
+const main = document.querySelector("main");
+const [trail, trouble, who, leave] = ["trail", "trouble", "user", "sign-out"].map((id) =>
+  document.getElementById(id),
+);
+
+let view = new AbortController();
+let shownUntil = 0;
+
+/** Shows what went wrong, or with null that all is well again. */
+function report(error) {
+  if (error?.name === "AbortError" || (!error && Date.now() < shownUntil)) return;
+  if (error && !(error instanceof Refusal)) console.error(error);
+  if (error?.status === 401) {
+    signOut();
+    route();
+    trouble.textContent = "That token is wrong, or has been revoked.";
+  } else {
+    trouble.textContent = error?.message ?? "";
+  }
+  trouble.hidden = !error;
+}
+
+/** A fragment never leaves the browser. It is taken out of the address and the history at once. */
+function takeTokenFromLink() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!given) return;
+  signIn(given);
+  history.replaceState(null, "", "#/");
+}
+
+function showSignIn() {
+  main.append(template("sign-in"));
+  main.querySelector("form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    signIn(event.target.elements.token.value);
+    route();
+  });
+}
+
+function route() {
+  takeTokenFromLink();
+  view.abort();
+  view = new AbortController();
+  const [, id, product] = location.hash.match(/^#\/runs\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
+  main.replaceChildren();
+  trouble.hidden = true;
+  leave.hidden = !token();
+  update(trail, id && h("a", { href: `#/runs/${id}` }, id), product && h("span", product));
+  who.textContent = "";
+  if (token()) show(view.signal, id, product).catch(report);
+  else showSignIn();
+}
+
+async function show(signal, id, product) {
+  const user = await get("whoami", signal);
+  const repeat = (seconds, step) => poll(step, seconds, signal, report);
+  const frame = { main, signal, report, repeat, user };
+  who.textContent = user.name;
+  if (product) await showViewer(frame, id, product);
+  else if (id) showRun(frame, id);
+  else showOverview(frame);
+}
+
+main.addEventListener("click", ({ target }) => {
+  const { action, run } = target.dataset;
+  if (!action || (action === "cancel" && !confirm(`Cancel run ${run}? Its work will be lost.`)))
+    return;
+  post(`runs/${run}/${action}`).catch((error) => {
+    shownUntil = Date.now() + REFUSAL_SHOWN;
+    report(error);
+  });
+});
+leave.addEventListener("click", () => {
+  signOut();
+  route();
+});
+addEventListener("hashchange", route);
+route();

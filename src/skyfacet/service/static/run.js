@@ -1,0 +1,124 @@
+// One run: how far it is, what holds it back, and what it has made.
+
+import { get } from "./api.js";
+import { bar, card, facts, figure, h, update } from "./dom.js";
+import { count, digits, duration, moment, percent, si } from "./format.js";
+import { drawCoverage, facetMap, uvLegend } from "./maps.js";
+import { actions, holdUp, isActive, progress, rate, state, streamed, timeLeft } from "./status.js";
+
+export function showRun({ main, signal, repeat, user }, id) {
+  const [top, facets, bottom] = [h("div.stack"), h("div"), h("div.stack")];
+  const coverage = h("canvas.coverage", { width: 880, height: 880 });
+  const maps = h(
+    "div.maps",
+    { hidden: "" },
+    card("Facets", facets),
+    card("uv coverage", coverage, h("p.legend", uvLegend())),
+  );
+  main.append(top, maps, bottom);
+  let [outline, outlined, ended] = [null, null, false];
+  repeat(1, async () => {
+    if (ended) return;
+    const [run, activity] = await Promise.all([
+      get(`runs/${id}`, signal),
+      get(`runs/${id}/activity`, signal),
+    ]);
+    update(
+      top,
+      heading(run, user),
+      notices(run),
+      figures(run),
+      isActive(run) && progress(run),
+      steps(run),
+    );
+    update(bottom, settings(run), statistics(run));
+    if (outlined !== activity.step) outline = await get(`runs/${id}/outline`, signal);
+    outlined = outline.step;
+    if (outlined !== activity.step) return; // the run has just moved on
+    const complete = run.state === "complete";
+    const done = new Set(activity.footprints_streamed);
+    update(facets, facetMap(outline, activity, complete ? 1 : 0));
+    drawCoverage(coverage, outline, (place) => complete || done.has(place));
+    maps.hidden = false;
+    ended = !isActive(run);
+  });
+}
+
+const heading = (run, user) =>
+  h(
+    "div.heading",
+    h("h1", run.observation),
+    state(run),
+    h(
+      "span.quiet",
+      `${run.kind} · ${run.owner} · ${run.priority} priority · submitted ${moment(run.submitted)}`,
+    ),
+    actions(run, user),
+  );
+
+const notices = (run) => [
+  run.error && h("p.notice.error", run.error),
+  run.warnings.map((warning) => h("p.notice", warning)),
+  run.lost_progress &&
+    h("p.notice", `${percent(run.lost_progress)} was damaged, and is being redone.`),
+];
+
+function figures(run) {
+  const data = `${si(run.visibilities, "vis")} in ${count(run.chunks, "chunk")}`;
+  const timing = isActive(run)
+    ? [
+        figure("Time left", timeLeft(run) ?? "–", run.started && `started ${moment(run.started)}`),
+        figure("Waiting for", holdUp(run) ?? "–"),
+      ]
+    : figure("Took", duration(run.finished - run.submitted), `ended ${moment(run.finished)}`);
+  return h(
+    "div.figures",
+    figure("Durably saved", percent(run.progress), `${percent(streamed(run))} streamed`),
+    figure("Rate", rate(run), data),
+    timing,
+  );
+}
+
+function steps(run) {
+  const step = ({ name, progress }) =>
+    h(
+      "div.step",
+      run.products.includes(name)
+        ? h("a.button", { href: `#/runs/${run.id}/${name}` }, name)
+        : h("span", name),
+      h("span.quiet", percent(progress)),
+      bar(progress),
+    );
+  return run.steps.length > 1 && card("Steps and products", h("div.steps", run.steps.map(step)));
+}
+
+const columns = (title, pairs) =>
+  pairs.length &&
+  card(
+    title,
+    h(
+      "div.columns",
+      pairs.map((pair) => h("dl", facts([pair]))),
+    ),
+  );
+
+function settings({ provenance: { settings, version } }) {
+  const leaves = (value, path) =>
+    value?.constructor === Object
+      ? Object.entries(value).flatMap(([key, inner]) => leaves(inner, [...path, key]))
+      : [[path.slice(-2).join(" ").replaceAll("_", " "), value]];
+  const given = leaves({ ...settings, version }, []).filter(
+    ([, value]) => value !== null && `${value}`,
+  );
+  return columns("Settings", given);
+}
+
+function statistics(run) {
+  const shown = ([key, value]) => {
+    const [, name, unit] = key.match(/^(.*?)(?:_(seconds|bytes|fraction))?$/);
+    const formats = { seconds: duration, bytes: (size) => si(size, "B"), fraction: percent };
+    const plain = Number.isInteger(value) ? value.toLocaleString("en") : digits(value);
+    return [name.replaceAll("_", " "), formats[unit]?.(value) ?? plain];
+  };
+  return columns("Statistics", Object.entries(run.statistics).map(shown));
+}

@@ -1,0 +1,45 @@
+// What both the queue and a run's own page say about a run.
+
+import { badge, bar, h } from "./dom.js";
+import { duration, si } from "./format.js";
+
+const WINDOW = 60; // seconds of history from which the time left is judged
+
+const histories = new Map();
+
+export const isActive = (run) => run.state === "queued" || run.state === "running";
+export const streamed = (run) => Math.max(run.live?.streamed ?? 0, run.progress);
+export const state = (run) => badge(run.paused && isActive(run) ? "paused" : run.state);
+export const progress = (run) => bar(run.progress, streamed(run));
+
+export function rate(run) {
+  const perSecond = run.live?.rate ?? run.visibilities_per_second;
+  return perSecond ? si(perSecond, "vis/s") : "–";
+}
+
+/** From how fast the streamed share has lately grown. Units differ too much to count them. */
+export function timeLeft({ id, live, state }) {
+  if (state !== "running" || !live?.rate) return null;
+  const isUseful = (old) => old.updated > live.updated - WINDOW && old.streamed <= live.streamed;
+  const history = [...(histories.get(id) ?? []).filter(isUseful), live];
+  histories.set(id, history);
+  const pace = (live.streamed - history[0].streamed) / (live.updated - history[0].updated);
+  return pace > 0 ? duration((1 - live.streamed) / pace) : null;
+}
+
+export function holdUp(run) {
+  if (run.paused) return "its owner";
+  return run.live?.waiting_for || (run.place ? `its turn, number ${run.place}` : "its turn");
+}
+
+/** Only those that the service would allow. */
+export function actions(run, user) {
+  const allowed = isActive(run) && (user.admin || user.name === run.owner);
+  const button = (action) => h("button", { "data-action": action, "data-run": run.id }, action);
+  const main = run.products.includes("image") ? "image" : run.products.at(-1);
+  return h(
+    "div.actions",
+    allowed && [run.paused ? "resume" : "pause", "cancel"].map(button),
+    run.state === "complete" && main && h("a.button", { href: `#/runs/${run.id}/${main}` }, "view"),
+  );
+}

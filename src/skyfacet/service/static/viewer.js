@@ -1,0 +1,134 @@
+// One image: the sky, its stretch, and what is under the cursor.
+
+import { bar, facts, h, template, update } from "./dom.js";
+import { angle, declination, degrees, digits, rightAscension, si } from "./format.js";
+import { Pyramid } from "./pyramid.js";
+import { Sky } from "./sky.js";
+import { COLOURS, CURVES, Stretch, drawHistogram, fittedLimits, sample } from "./stretch.js";
+import { skyPosition } from "./wcs.js";
+
+const DWELL = 100; // ms that the cursor rests on a pixel before its value is fetched
+const LONGEST_BAR = 160; // pixels
+const ROUND_ARCSECONDS = [
+  ...[1e-3, 1e-2, 0.1].flatMap((unit) => [unit, 2 * unit, 5 * unit]),
+  ...[1, 60, 3600].flatMap((unit) => [1, 2, 5, 10, 30].map((count) => count * unit)),
+];
+
+export async function showViewer({ main, signal, report }, run, product) {
+  const pyramid = await Pyramid.open(run, product, signal);
+  main.replaceChildren(template("viewer"));
+  const find = (selector) => main.querySelector(selector);
+  const sky = new Sky(find(".sky"), pyramid, signal, {
+    failed: report,
+    moved: () => {
+      find(".sky").ariaBusy = "true";
+      drawScaleBar(find(".scale-bar"), pyramid.geometry.pixel / sky.magnification);
+    },
+    settled: (isStillAtRest) => controls.follow(isStillAtRest).catch(report),
+  });
+  const controls = new Controls(find(".controls"), sky);
+  const show = async (keep) => {
+    const notice = find(".preparing");
+    const overview = await pyramid.prepare(keep, signal, (share) => {
+      update(notice, h("p", "Preparing the image for its first viewing"), bar(share));
+    });
+    update(notice);
+    controls.fit([overview]);
+    sky.show(keep);
+  };
+  controls.fields.keep.addEventListener("change", ({ target }) => show(target.value).catch(report));
+  describe(find(".about"), pyramid);
+  followCursor(find(".readout"), sky, report);
+  const zooms = {
+    in: () => (sky.magnification *= 2),
+    out: () => (sky.magnification /= 2),
+    fit: () => sky.viewer.viewport.goHome(),
+    actual: () => (sky.magnification = 1),
+  };
+  find(".zoom").addEventListener("click", ({ target }) => zooms[target.name]?.());
+  await show("peaks");
+}
+
+class Controls {
+  #sorted = [];
+
+  constructor(form, sky) {
+    Object.assign(this, { fields: form.elements, histogram: form.querySelector("canvas"), sky });
+    const options = (choices) => Object.keys(choices).map((name) => h("option", name));
+    this.fields.curve.append(...options(CURVES));
+    this.fields.colours.append(...options(COLOURS));
+    form.addEventListener("submit", (event) => event.preventDefault());
+    form.addEventListener("input", ({ target }) => {
+      if (target.type === "number") this.fields.follow.checked = false;
+      if (this.#sorted.length && target.name !== "keep") this.#apply();
+    });
+  }
+
+  async follow(isStillAtRest) {
+    this.fit(await this.sky.visibleCells());
+    this.sky.element.ariaBusy = `${!isStillAtRest()}`;
+  }
+
+  fit(rows) {
+    this.#sorted = sample(rows);
+    this.#apply();
+  }
+
+  #apply() {
+    const { low, high, follow, curve, colours, keep } = this.fields;
+    if (follow.checked && this.#sorted.length) {
+      const limits = fittedLimits(this.#sorted, keep.value);
+      [low.value, high.value] = [digits(limits.low), digits(limits.high)];
+    }
+    const wish = { low: +low.value, high: +high.value, curve: curve.value, colours: colours.value };
+    if (JSON.stringify(wish) !== this.applied) this.sky.restretch(new Stretch(wish));
+    this.applied = JSON.stringify(wish);
+    drawHistogram(this.histogram, this.#sorted, this.sky.stretch);
+  }
+}
+
+/** The value is always the pixel's own, even when the screen shows the peak of many. */
+function followCursor(readout, sky, report) {
+  const [ra, dec, place, value] = readout.querySelectorAll("dd");
+  let latest;
+  sky.element.addEventListener("pointermove", (event) => {
+    const pixel = (latest = sky.pixelAt(event));
+    if (!pixel) return;
+    const position = skyPosition(sky.pyramid, ...pixel);
+    ra.textContent = rightAscension(position[0]);
+    dec.textContent = declination(position[1]);
+    place.textContent = pixel.join(", ");
+    value.textContent = "…";
+    const fetchValue = async () => {
+      const found = await sky.pyramid.value(...pixel, sky.keep, sky.signal);
+      if (pixel === latest) value.textContent = si(found, "Jy/beam", 5);
+    };
+    setTimeout(() => pixel === latest && fetchValue().catch(report), DWELL);
+  });
+}
+
+function drawScaleBar(line, radiansPerPixel) {
+  const perPixel = 3600 * degrees(radiansPerPixel);
+  const fitting = ROUND_ARCSECONDS.findLast((length) => length <= LONGEST_BAR * perPixel);
+  const pixels = fitting ? fitting / perPixel : LONGEST_BAR;
+  line.style.width = `${pixels}px`;
+  line.firstChild.textContent = angle(pixels * radiansPerPixel * (1 + 1e-9));
+}
+
+function describe(list, pyramid) {
+  const { beam, geometry, pointing } = pyramid;
+  const [ra, dec] = skyPosition(pyramid, geometry.size / 2, geometry.size / 2);
+  update(
+    list,
+    facts([
+      ["Size", `${geometry.size.toLocaleString("en")}²`],
+      ["Pixel", angle(geometry.pixel)],
+      ...(beam ? [["Beam", `${angle(beam.major)} × ${angle(beam.minor)}`]] : []),
+      ["Field", angle(2 * Math.asin((geometry.size * geometry.pixel) / 2))],
+      ["Frequency", si(pointing.frequency, "Hz", 4)],
+      ["Bandwidth", si(pointing.bandwidth, "Hz")],
+      ["Centre RA", rightAscension(ra)],
+      ["Centre Dec", declination(dec)],
+    ]),
+  );
+}

@@ -1,0 +1,208 @@
+"""The page in Chromium, against a real cluster. `browsing` fails on errors and foreign requests."""
+
+import io
+import math
+import re
+
+import httpx
+import numpy as np
+import pytest
+from astropy import units
+from astropy.coordinates import SkyCoord
+from astropy.io import fits
+from astropy.wcs import WCS
+from PIL import Image
+from playwright.sync_api import expect
+
+from skyfacet.client import Client, RunOptions
+from skyfacet.formats.fits import sky_keywords
+from skyfacet.simulate import Simulation
+from skyfacet.storage.nodes import LIVE_BEATS
+from skyfacet.storage.runs import Runs
+from tests.support.browser import await_sky, browsing
+from tests.support.clusters import local_cluster, wait_for
+from tests.support.commands import Shell
+from tests.support.images import name_as_result, store_image
+from tests.support.service import SIMULATION, SMALL, TOKEN
+
+LONG = {"antennas": 100, "dumps": 256, "size": 512}
+MARKUP = "<img src=x>"
+PREFIXES = {"": 1, "m": 1e-3, "µ": 1e-6, "n": 1e-9}
+
+
+def colour_at(page, x, y):
+    shot = page.screenshot(clip={"x": x, "y": y, "width": 1, "height": 1})
+    return Image.open(io.BytesIO(shot)).convert("RGB").getpixel((0, 0))
+
+
+def check_cursor(page, x, y, pixels, wcs):
+    """Point at the screen, hold the readout to NumPy and astropy, and give the pixel."""
+    page.mouse.move(x, y)
+    value = page.locator("#value")
+    expect(value).to_contain_text("Jy/beam")
+    column, row = map(int, page.inner_text("#pixel").split(","))
+    number, prefix = re.fullmatch(r"(\S+) (.?)Jy/beam", value.inner_text()).groups()
+    assert float(number) * PREFIXES[prefix] == pytest.approx(pixels[row, column], rel=1e-4)
+    shown = page.inner_text("#ra"), page.inner_text("#dec")
+    position = SkyCoord(*shown, unit=(units.hourangle, units.deg), frame="fk5")
+    assert position.separation(wcs.pixel_to_world(column, row)).arcsec < 0.01
+    return row, column
+
+
+def open_image(page, service, pixels, pixel):
+    image = store_image(service.store, "made", len(pixels), 1100, lambda y, x: pixels[y, x], pixel)
+    name_as_result(Runs(service.catalog, service.store), "made", image)
+    page.goto(f"{service.url}/#token={TOKEN}")
+    page.get_by_role("link", name="view").click()
+    await_sky(page)
+    return WCS(fits.Header(sky_keywords(image.geometry, image.pointing))).celestial
+
+
+def test_a_day_on_a_cluster(tmp_path):
+    home = tmp_path / "home"
+    with (
+        local_cluster(home) as cluster,
+        Client(home=home, owner="survey") as client,
+        browsing(cluster.urls[0]) as page,
+    ):
+        page.goto(Shell(home, tmp_path).run("page").strip())
+        expect(page.get_by_text("healthy")).to_have_count(2)
+        assert cluster.token not in page.url
+        expect(page.locator(".gauge", has_text=re.compile(r"[a-z]0 B of"))).to_have_count(0)
+
+        client.simulate("standin", "small", seed=1, options=SMALL)
+        small = client.wait(
+            client.invert("small", SIMULATION.image, RunOptions(facets=4), psf=True).id
+        )
+        page.get_by_role("link", name="small").click()
+        expect(page.locator(".facet", has_text="100%")).to_have_count(4)
+        for name in ("psf", "image"):
+            client.export_image(small.id, tmp_path / f"{name}.fits", product=name)
+            pixels, header = fits.getdata(tmp_path / f"{name}.fits", header=True)
+            page.locator(".steps").get_by_role("link", name=name).click()
+            await_sky(page)
+            check_cursor(page, 300, 200, pixels[0, 0], WCS(header).celestial)
+            expect(page.locator(".about")).to_contain_text("Beam")
+            page.go_back()
+
+        client.simulate("standin", "long", options=LONG, streamed=True)
+        options = RunOptions(facets=4, checkpoint_seconds=2)
+        long = client.invert("long", Simulation("standin", 0, **LONG).image, options)
+        page.get_by_role("link", name="Skyfacet").click()
+        row = page.get_by_role("row", name="long")
+        expect(row).to_contain_text(re.compile("survey.*running.*vis/s"))
+        row.get_by_role("link").click()
+        check_a_running_pass(page, client, long.id)
+
+        for action, state in [("pause", "paused"), ("resume", "running")]:
+            page.get_by_role("button", name=action).click()
+            expect(page.locator(".heading .state")).to_have_text(state)
+            assert client.status(long.id).paused == (action == "pause")
+        page.once("dialog", lambda dialog: dialog.accept())
+        page.get_by_role("button", name="cancel").click()
+        expect(page.locator(".heading .state")).to_have_text("cancelled")
+        assert client.status(long.id).state == "cancelled"
+
+
+def check_a_running_pass(page, client, run):
+    saved = page.locator(".figure", has_text="Durably saved").locator("strong")
+    expect(saved).to_have_text(re.compile("^[1-9]"))
+    assert int(saved.inner_text().rstrip("%")) <= 100 * client.status(run).progress
+    expect(page.locator(".figure", has_text="Time left")).to_contain_text(re.compile(r"\d (s|min)"))
+    expect(page.locator(".figure", has_text="Waiting for")).to_contain_text("the ")
+    expect(page.get_by_title(re.compile(r"on node\d: [1-9]\d*% streamed, [1-9]"))).to_have_count(4)
+    for node, facets in client.status(run).live.placement.items():
+        expect(page.locator(".facet", has_text=node)).to_have_count(len(facets))
+    drawn = np.asarray(Image.open(io.BytesIO(page.locator(".coverage").screenshot())), int)
+    red, green, blue = (drawn[..., channel] for channel in range(3))
+    streamed, pending = green > 1.5 * red + 20, (green < 1.2 * red) & (blue > 70)
+    assert 0.002 < streamed.mean() < 0.8
+    assert pending.mean() > 0.02
+
+
+def test_a_pasted_token_shows_the_nodes_whatever_their_names_and_health(service):
+    service.add_node(MARKUP)
+    service.add_node("gone", beat=-LIVE_BEATS - 1)
+    with browsing(service.url, refusals=[401]) as page:
+        page.goto(service.url)
+        for token, outcome in [("wrong", "That token is wrong"), (TOKEN, MARKUP)]:
+            page.get_by_label("Token").fill(token)
+            page.get_by_role("button", name="Sign in").click()
+            expect(page.get_by_text(outcome)).to_be_visible()
+        expect(page.locator(".node", has_text="gone")).to_contain_text("silent")
+        page.get_by_role("button", name="Sign out").click()
+        page.reload()
+        expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_a_user_is_offered_only_their_own_runs_to_change(service):
+    service.add_node()
+    service.simulate()
+    service.user("one").invert("obs", SIMULATION.image, RunOptions(priority="high"))
+    service.user("two").invert("obs", SIMULATION.image)
+    with browsing(service.url) as page:
+        page.goto(f"{service.url}/#token={service.client.users.issue('two').token}")
+        theirs, own = (page.get_by_role("row", name=f" {name} ") for name in ("one", "two"))
+        expect(own.get_by_role("button")).to_have_text(["pause", "cancel"])
+        expect(theirs).to_contain_text("high")
+        expect(theirs.get_by_role("button")).to_have_count(0)
+
+
+def test_a_faint_source_is_seen_from_afar_and_lies_where_the_cursor_says(service):
+    """The field is 30 degrees wide and straddles 0 hours. Its size is a multiple of no tile's."""
+    pixels = np.random.default_rng(0).standard_normal((3000, 3000), np.float32)
+    source = 2410, 617
+    pixels[source] = 9
+    with browsing(service.url) as page:
+        wcs = open_image(page, service, pixels, math.radians(0.01))
+        page.get_by_label("Colours").select_option("grey")
+        page.get_by_label("Low", exact=True).fill("7")
+        page.get_by_label("High").fill("8")
+        frame = page.locator(".sky").bounding_box()
+        for x, y in [(130, 60), (860, 60), (130, 790), (860, 790)]:
+            check_cursor(page, x, y, pixels, wcs)
+
+        def bright_spot():
+            await_sky(page)
+            clip = frame | {"x": 100, "width": frame["width"] - 100, "height": 600}
+            rows, columns = np.nonzero(
+                np.asarray(Image.open(io.BytesIO(page.screenshot(clip=clip))).convert("L")) > 200
+            )
+            assert len(rows) and np.ptp(rows) < 40 and np.ptp(columns) < 40
+            return clip["x"] + round(columns.mean()), clip["y"] + round(rows.mean())
+
+        x, y = bright_spot()
+        assert x < frame["width"] / 2 and y < frame["height"] / 2  # north is up, east is left
+        for _ in range(5):
+            page.mouse.dblclick(x, y)
+            x, y = bright_spot()
+        assert check_cursor(page, x, y, pixels, wcs) == source
+
+
+def test_each_curve_gives_its_shade_without_fetching_anything(service):
+    shades = {
+        "linear": 0.25,
+        "sqrt": 0.5,
+        "log": np.log(251) / np.log(1001),
+        "asinh": np.arcsinh(15) / np.arcsinh(60),
+    }
+    with browsing(service.url) as page:
+        open_image(page, service, np.full((64, 64), 2.0, np.float32), 1e-5)
+        requests = []
+        page.on("request", requests.append)
+        page.get_by_label("Colours").select_option("grey")
+        page.get_by_label("Low", exact=True).fill("1")
+        page.get_by_label("High").fill("5")
+        for curve, shade in shades.items():
+            page.get_by_label("Curve").select_option(curve)
+            wait_for(lambda s=shade: abs(colour_at(page, 500, 400)[0] - 255 * s) <= 1, curve)
+        assert not requests
+
+
+def test_only_the_pages_own_files_need_no_token(service):
+    with httpx.Client(base_url=service.url, trust_env=False) as stranger:
+        assert "default-src 'none'" in stranger.get("/").headers["Content-Security-Policy"]
+        assert stranger.get("/static/main.js").status_code == 200
+        assert stranger.post("/").status_code == 401
+        for path in ("/static/", "/static/%2e%2e/page.py", "/static/main.js/%2e%2e/%2e%2e/runs"):
+            assert stranger.get(path).status_code == 401

@@ -1,0 +1,44 @@
+import numpy as np
+import pytest
+
+from skyfacet.service import viewer
+from skyfacet.storage.deletion import Deletion
+from skyfacet.storage.runs import Runs, folder
+from tests.support.images import name_as_result, store_image
+
+PIXELS = np.random.default_rng(0).standard_normal((300, 300), np.float32)
+
+
+@pytest.fixture(autouse=True)
+def made(service):
+    image = store_image(service.store, "made", 300, 300, lambda y, x: PIXELS[y, x])
+    name_as_result(Runs(service.catalog, service.store), "made", image)
+
+
+def test_a_tile_is_put_off_until_there_has_been_time_to_make_it(service, monkeypatch):
+    with monkeypatch.context() as hurried:
+        hurried.setattr(viewer, "BUILDING_SECONDS", 0.0)
+        answer = service.http.get("/runs/made/pyramid/0/0/1")
+    assert (answer.status_code, answer.json()) == (202, {"share": 0.0})
+    cells = np.frombuffer(service.http.get("/runs/made/pyramid/0/0/1").content, "<f4")
+    np.testing.assert_array_equal(cells.reshape(256, 256)[:, :44], PIXELS[:256, 256:])
+
+
+@pytest.mark.parametrize("rest", ["?product=psf", "/2/0/0", "/1/1/0", "/31/2147483647/0"])
+def test_what_the_run_lacks_is_not_found(service, rest):
+    assert service.http.get(f"/runs/made/pyramid{rest}").status_code == 404
+
+
+def test_a_run_that_is_deleted_while_its_pyramid_is_made_leaves_nothing(service, monkeypatch):
+    put = service.store.put
+
+    def delete_then_put(key, *parts):
+        service.client.delete_run("made")
+        Deletion(service.catalog, service.store).empty(folder("made"))
+        monkeypatch.undo()
+        put(key, *parts)
+
+    monkeypatch.setattr(service.store, "put", delete_then_put)
+    service.http.get("/runs/made/pyramid/1/0/0")
+    assert service.client.runs() == []
+    assert list(service.store.keys(folder("made"))) == []

@@ -1,0 +1,31 @@
+"""Stored images, and complete runs that name them, without the work of imaging."""
+
+import time
+
+from skyfacet.chunks import Tally
+from skyfacet.sky import ImageGeometry, Pointing
+from skyfacet.storage.images import write_tile
+from skyfacet.storage.records import Manifest, Observation, Run, Step, StoredImage, encode
+from skyfacet.storage.runs import Runs, changes, ended, folder
+
+POINTING = Pointing(0.01, -0.9, 1.2e9, 3e8)  # a wide field straddles 0 hours
+
+
+def store_image(store, run_id, size, tile, pixels_at, pixel=1e-5, dtype="float32") -> StoredImage:
+    """`pixels_at(y, x)` gives the pixels under two slices, or None for a tile of zeros."""
+    spans = [slice(start, min(start + tile, size)) for start in range(0, size, tile)]
+    tiles = (pixels_at(y, x) for y in spans for x in spans)
+    refs = tuple(
+        None if pixels is None else write_tile(store, f"{folder(run_id)}tiles", pixels, tile, dtype)
+        for pixels in tiles
+    )
+    return StoredImage(ImageGeometry(size, pixel), POINTING, tile, dtype, refs)
+
+
+def name_as_result(runs: Runs, run_id: str, image: StoredImage) -> None:
+    manifest = runs.write_document(run_id, "manifest", encode(Manifest(Tally(), (), image)))
+    observation = Observation("obs", "obs", "tester", image.pointing, "source", "sealed")
+    now = time.time()
+    step = Step("image", "image", observation, plan=manifest, manifest=manifest)
+    run = Run(run_id, "tester", "invert", observation, 300.0, now, steps=(step,), progress=1.0)
+    runs.catalog.commit({}, *changes(ended(run, "complete")))
