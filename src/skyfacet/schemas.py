@@ -7,6 +7,7 @@ from pydantic import BaseModel, ConfigDict, Field
 
 from skyfacet import errors
 from skyfacet.contents import Contents
+from skyfacet.science.calibration import Calibration, GainSummary, Solving
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.sky import Beam, ImageGeometry, Pointing
 
@@ -209,6 +210,7 @@ class PlanRequest(Question):
         default=None,
         description="A model or invert run to take from the data. A plan needs no real one.",
     )
+    gains: Identifier | None = Field(default=None, description="Correct by this run's gains.")
 
 
 class NewInvert(PlanRequest):
@@ -222,6 +224,20 @@ class NewPredict(Question):
     observation: str
     model: Identifier = Field(description="The id of a model, or of a complete invert run.")
     options: RunOptions = Field(default_factory=RunOptions)
+
+
+class NewSolve(Question):
+    kind: Literal["solve"] = "solve"
+    owner: Owner
+    observation: str
+    model: Identifier = Field(description="The id of a model, or of a complete invert run.")
+    calibration: Calibration = Calibration()
+    residual: bool = Field(default=False, description="Image the data minus the model as well.")
+    gains: Identifier | None = Field(default=None, description="A run whose gains correct that.")
+    options: RunOptions = Field(default_factory=RunOptions)
+
+
+NewRun = NewInvert | NewPredict | NewSolve
 
 
 class LiveInfo(Answer):
@@ -239,7 +255,7 @@ class StepInfo(Answer):
     """One pass of a run. They are done in order."""
 
     name: str
-    kind: str = Field(examples=["density", "psf", "image", "predict"])
+    kind: str = Field(examples=["density", "psf", "image", "predict", "solve"])
     share: float = Field(description="Of the run's progress.")
     progress: float = Field(description="0 to 1, durable work only. It is 1 only once done.")
     statistics: dict[str, float]
@@ -254,7 +270,7 @@ class ProvenanceInfo(Answer):
 class RunStatus(Answer):
     id: str
     owner: str
-    kind: Literal["invert", "predict"]
+    kind: Literal["invert", "predict", "solve"]
     observation: str
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
@@ -278,6 +294,7 @@ class RunStatus(Answer):
     visibilities_per_second: float | None = None
     steps: list[StepInfo] = []
     products: list[str] = Field(default=[], description="The images that can be read by now.")
+    gain_tables: list[str] = Field(default=[], description="The steps whose gains can be read.")
     provenance: ProvenanceInfo = ProvenanceInfo()
 
     @property
@@ -289,6 +306,13 @@ class ManifestInfo(Answer):
     accepted: Counts = Field(description="By ingest.")
     counted: list[Counts] = Field(description="Invert: by each facet. Predict: one, over all.")
     image: ImageInfo | None
+
+
+class GainsInfo(Answer):
+    product: str = Field(description="The step that solved for them.")
+    solving: Solving
+    summary: GainSummary
+    tiles: int
 
 
 class Verdict(Answer):

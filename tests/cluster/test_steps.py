@@ -16,9 +16,9 @@ from skyfacet.schemas import NewInvert
 from skyfacet.service.steps import imaging_steps
 from skyfacet.storage.backends import open_store
 from skyfacet.storage.images import write_tile
-from skyfacet.storage.records import Recipe, Run, StoredImage
+from skyfacet.storage.records import Recipe, StoredImage
 from skyfacet.storage.runs import Runs
-from tests.support.clusters import LocalCluster, local_cluster, wait_for
+from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
 from tests.support.plans import observe, plan_of, simulation_of
 from tests.support.weighted import true_products
 
@@ -130,18 +130,6 @@ def submit_long(runs: Runs, id: str) -> None:
     new = NewInvert(owner="me", observation="", image=model.geometry, weighting=BRIGGS, psf=True)
     drafts = imaging_steps(new, observation, model, lambda *_: plan)
     runs.submit(id, "me", "invert", observation, drafts, 0.05)
-
-
-def saved_in(runs: Runs, id: str, step: str, seen: list[float]) -> Run:
-    """Wait until every facet has a checkpoint in this step, noting the progress on the way."""
-
-    def begun() -> Run | None:
-        run = runs.get(id)
-        seen.append(run.progress)
-        assert run.result_of(step) is None, "The step ended before the fault."
-        return run if run.step.name == step and len(run.checkpoints) == 4 else None
-
-    return wait_for(begun, f"checkpoints of the {step}")
 
 
 @pytest.mark.parametrize(

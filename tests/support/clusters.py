@@ -15,7 +15,8 @@ from skyfacet.cluster.membership import read_view
 from skyfacet.storage.backends import open_catalog
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.nodes import live_nodes
-from skyfacet.storage.records import Leader, Node
+from skyfacet.storage.records import Leader, Node, Run
+from skyfacet.storage.runs import Runs
 
 T = TypeVar("T")
 
@@ -150,3 +151,15 @@ def _command(process: psutil.Process) -> str:
         return " ".join(process.cmdline())
     except psutil.Error:
         return ""
+
+
+def saved_in(runs: Runs, id: str, step: str, seen: list[float]) -> Run:
+    """Wait until every facet has a checkpoint in this step, noting the progress on the way."""
+
+    def begun() -> Run | None:
+        run = runs.get(id)
+        seen.append(run.progress)
+        assert run.result_of(step) is None, "The step ended before the fault."
+        return run if run.step.name == step and len(run.checkpoints) == 4 else None
+
+    return wait_for(begun, f"checkpoints of the {step}")

@@ -1,5 +1,7 @@
 """Small cases of calibration, and the plain arithmetic that judges them."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from skyfacet.science.calibration import Solving
@@ -22,9 +24,22 @@ def sums_of(pairs, solving: Solving, shards=3):
     sums = []
     for index, own in enumerate(intervals.dealt(shards)):
         shard = GainShard(len(own), len(intervals.antennas))
-        shard.add([unit.cut(index)])
+        shard.add(unit.cut(index))
         sums += [shard.interval(each) for each in range(len(own))]
     return sums
+
+
+def corrected(chunk, gains):
+    """In double precision, by an exported table whose intervals cover the chunk."""
+    sampling = chunk.sampling
+    starts = (gains.first_time - np.datetime64("1858-11-17")) / np.timedelta64(1, "s")
+    times = np.digitize(sampling.times + 1e-3, starts)[:, None] - 1
+    bands = np.digitize(sampling.frequencies, gains.lowest_frequency) - 1
+    first, second = ((times, bands, antennas[:, None]) for antennas in sampling.antennas.T)
+    values, good = gains.gain.values.astype(complex), gains.flag.values == 0
+    visibilities = chunk.visibilities / (values[first] * values[second].conj())
+    weights = chunk.weights * good[first] * good[second]
+    return replace(chunk, visibilities=visibilities, weights=weights)
 
 
 def referred(gains, antenna=0):

@@ -26,7 +26,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         observations.observations,
         observations.abandon,
     ],
-    "Jobs": [jobs.plan, jobs.invert, jobs.predict],
+    "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve],
     "Runs": [runs.runs, runs.status, runs.wait, runs.cancel, runs.verify, runs.export],
     "The queue": [queue.pause, queue.resume, queue.prioritise, queue.delete],
 }

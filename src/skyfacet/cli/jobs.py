@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import display, outputs, parsing, weights
+from skyfacet.cli import display, gains, outputs, parsing, weights
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
-from skyfacet.client import RunOptions
+from skyfacet.client import Calibration, RunOptions
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import Priority
 from skyfacet.sky import ImageGeometry
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 Size = Annotated[int, typer.Option(help="Pixels along each side of the image.")]
 Scale = Annotated[str, typer.Option(metavar="ANGLE", help="A pixel's width, such as 2.5asec.")]
+Sky = Annotated[str, typer.Option(help="MODEL.fits in Jy/pixel, or a complete invert run's id.")]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
 Accuracy = Annotated[float | None, typer.Option(help="The relative error. Default: 1e-6.")]
 Facets = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
@@ -67,6 +68,7 @@ def invert(
     subtract: Annotated[
         str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
     ] = None,
+    applied: gains.Applied = None,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
     with_psf: Annotated[
@@ -107,6 +109,7 @@ def invert(
                 weighting=weighting,
                 psf=with_psf or bool(psf),
                 subtract=sky,
+                gains=applied,
                 progress=update,
             ).id
         if detach:
@@ -121,9 +124,7 @@ def invert(
 
 def predict(
     name: Name,
-    model: Annotated[
-        str, typer.Option(help="MODEL.fits in Jy/pixel, or the id of a complete invert run.")
-    ],
+    model: Sky,
     to_ms: outputs.ToMs = None,
     detach: Detach = False,
     priority: Rank = None,
@@ -156,6 +157,48 @@ def predict(
         follow(client, run, ensure_workers)
         if to_ms:
             outputs.write_ms(client, run, to_ms)
+
+
+def solve(
+    name: Name,
+    model: Sky,
+    mode: gains.Mode = Calibration.mode,
+    seconds: gains.Seconds = Calibration.seconds,
+    bands: gains.Bands = Calibration.bands,
+    reference: gains.Reference = None,
+    min_snr: gains.MinSnr = Calibration.min_snr,
+    min_baselines: gains.MinBaselines = Calibration.min_baselines,
+    min_uv: gains.MinUv = Calibration.min_uv,
+    normalise: gains.Normalise = Calibration.normalise,
+    table: Annotated[
+        Path | None, typer.Option("--output", "-o", help="Write the gains: GAINS.zarr.")
+    ] = None,
+    plot: gains.Plot = None,
+    detach: Detach = False,
+    checkpoint_seconds: CheckpointSeconds = None,
+    accuracy: Accuracy = None,
+    facets: Facets = None,
+) -> None:
+    """Find the antennas' gains, taking a model for the true sky."""
+    calibration = Calibration(
+        mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise
+    )
+    options = _options(accuracy=accuracy, facets=facets, checkpoint_seconds=checkpoint_seconds)
+    if table or plot:
+        _require_waiting(detach, "the gains")
+    gains.check_outputs(table, plot)
+    sky = _model(model)
+    with connect_with_workers() as (client, ensure_workers):
+        client.observation(name)
+        ensure_workers()
+        with display.progress_bar("Sending the model") as update:
+            run = client.solve(name, sky, calibration, options, progress=update).id
+        if detach:
+            _leave(run)
+            return
+        follow(client, run, ensure_workers)
+        gains.report(client, run)
+        gains.write_outputs(client, run, table, plot)
 
 
 def _model(text: str) -> "Model | str":

@@ -14,7 +14,7 @@ ImageOutput = Annotated[
 PsfOutput = Annotated[
     Path | None, typer.Option(help="Make the PSF too, fit its beam, and write it here.")
 ]
-Product = Annotated[str, typer.Option(help="Which of the run's images, such as psf.")]
+Product = Annotated[str | None, typer.Option(help="Which of its images or gains, such as psf.")]
 ToMs = Annotated[
     Path | None, typer.Option(help="Write MODEL_DATA in the Measurement Set that was ingested.")
 ]

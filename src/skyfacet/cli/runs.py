@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import display, outputs
+from skyfacet.cli import display, gains, outputs
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
@@ -130,15 +130,22 @@ def export(
     run: RunId,
     output: outputs.ImageOutput = None,
     to_ms: outputs.ToMs = None,
-    product: outputs.Product = "image",
+    table: gains.Table = None,
+    plot: gains.Plot = None,
+    product: outputs.Product = None,
 ) -> None:
-    """Write a complete run's image to a file, or its visibilities to a Measurement Set."""
-    if (output is None) == (to_ms is None):
-        raise BadInputError("Give -o IMAGE.fits for an invert, or --to-ms OBS.ms for a predict.")
+    """Write a complete run's image or gains to files, or its visibilities to a Measurement Set."""
+    if any((output, table, plot)) == bool(to_ms):
+        raise BadInputError(
+            "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
+            "or --to-ms OBS.ms for a predict."
+        )
+    gains.check_outputs(table, plot)
     with connect() as client:
         client.nodes()
         if output:
-            outputs.write_image(client, run, output, product)
+            outputs.write_image(client, run, output, product or "image")
+        gains.write_outputs(client, run, table, plot, product)
         if to_ms:
             outputs.write_ms(client, run, to_ms)
 

@@ -4,11 +4,13 @@ from skyfacet.client.address import Address
 from skyfacet.client.api import new_id
 from skyfacet.client.client import Client
 from skyfacet.schemas import RunOptions, RunStatus
+from skyfacet.science.calibration import Calibration
 from skyfacet.science.weighting import Weighting
 from skyfacet.sky import ImageGeometry, Pointing
 
 __all__ = [
     "Address",
+    "Calibration",
     "Client",
     "ImageGeometry",
     "Pointing",

@@ -14,13 +14,13 @@ from skyfacet.contents import Contents
 from skyfacet.schemas import (
     AbsentError,
     DrainInfo,
+    GainsInfo,
     ImageInfo,
     ManifestInfo,
     ModelInfo,
-    NewInvert,
     NewModel,
     NewObservation,
-    NewPredict,
+    NewRun,
     NewStreamedObservation,
     NodeInfo,
     ObservationInfo,
@@ -147,7 +147,7 @@ class Api:
         manner = _planning(chunks)
         return self._request("POST", "/plans", manner, json=request.model_dump()).json()
 
-    def submit(self, id: str, new: NewInvert | NewPredict, chunks: int = 0) -> RunStatus:
+    def submit(self, id: str, new: NewRun, chunks: int = 0) -> RunStatus:
         """Say how many `chunks` a large observation has, to leave time for planning."""
         manner = _planning(chunks)
         return RunStatus(**self._request("PUT", _run(id), manner, json=new.model_dump()).json())
@@ -188,6 +188,15 @@ class Api:
 
     def tile(self, run: str, index: int, product: str = "image") -> bytes:
         path = f"{_run(run)}/tiles/{index}?product={escape(product)}"
+        return self._request("GET", path, BULK).content
+
+    def gains_info(self, run: str, product: str | None = None) -> GainsInfo:
+        """Of one of the run's `gain_tables`, by default the last."""
+        query = f"?product={escape(product)}" if product else ""
+        return GainsInfo(**self._request("GET", f"{_run(run)}/gains{query}", LABORIOUS).json())
+
+    def gain_tile(self, run: str, index: int, product: str) -> bytes:
+        path = f"{_run(run)}/gains/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
     def predicted(self, run: str) -> list[int]:

@@ -21,6 +21,8 @@ from skyfacet.schemas import (
     NewInvert,
     NewObservation,
     NewPredict,
+    NewRun,
+    NewSolve,
     NewStreamedObservation,
     ObservationInfo,
     PlanRequest,
@@ -28,6 +30,7 @@ from skyfacet.schemas import (
     RunStatus,
     SimulationRecipe,
 )
+from skyfacet.science.calibration import Calibration
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.sky import ImageGeometry
 from skyfacet.storage.store import checksum
@@ -182,12 +185,14 @@ class Client(Api):
         weighting: Weighting = NATURAL,
         psf: bool = False,
         subtract: Model | str | None = None,
+        gains: str | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that makes the dirty image, and return without waiting for it.
 
         With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
-        run, to take from the data first; `progress` follows its upload.
+        run, to take from the data first; `progress` follows its upload. `gains` is a run whose
+        gains correct the data.
         """
         options = options or RunOptions()
         if subtract is not None:
@@ -202,6 +207,7 @@ class Client(Api):
             weighting=weighting,
             psf=psf,
             subtract=subtract,
+            gains=gains,
         )
         return self._queue(new)
 
@@ -218,6 +224,34 @@ class Client(Api):
         return self._queue(
             NewPredict(owner=self.owner, observation=name, model=model, options=options)
         )
+
+    def solve(
+        self,
+        name: str,
+        model: Model | str,
+        calibration: Calibration | None = None,
+        options: RunOptions | None = None,
+        *,
+        residual: bool = False,
+        gains: str | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that finds the antennas' gains, taking the model for the true sky.
+
+        With `residual`, the same pass images the data minus the model, after correcting them by
+        the `gains` of an earlier run, if one is named.
+        """
+        options = options or RunOptions()
+        new = NewSolve(
+            owner=self.owner,
+            observation=name,
+            model=self._model_id(name, model, options, progress),
+            calibration=calibration or Calibration(),
+            residual=residual,
+            gains=gains,
+            options=options,
+        )
+        return self._queue(new)
 
     def wait(
         self,
@@ -261,6 +295,12 @@ class Client(Api):
         from skyfacet.client.zarr_view import ZarrView
 
         return xarray.open_zarr(ZarrView(RemoteImage(self, run, product)), chunks=None)
+
+    def gains(self, run: str, product: str | None = None) -> xarray.Dataset:
+        """One of the run's `gain_tables`, by default the last, as [time, frequency, antenna]."""
+        from skyfacet.client.results import fetch_gains
+
+        return fetch_gains(self, run, product)
 
     def visibilities(self, run: str) -> Iterator[Chunk]:
         """Every chunk of a complete predict run, in order."""
@@ -322,7 +362,7 @@ class Client(Api):
         self.nodes()
         return upload_model(self, model, pointing, progress)
 
-    def _queue(self, new: NewInvert | NewPredict) -> RunStatus:
+    def _queue(self, new: NewRun) -> RunStatus:
         id, chunks = new_id(), self.observation(new.observation).accepted.chunks
         try:
             return self.submit(id, new, chunks)

@@ -2,6 +2,9 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import asdict
+from functools import partial
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +14,11 @@ from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.errors import BadInputError, DamagedError
 from skyfacet.formats.output import Label
+from skyfacet.science.gain_table import SOLUTION
 from skyfacet.storage.store import checksum
+
+if TYPE_CHECKING:
+    import xarray
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
@@ -23,7 +30,9 @@ class RemoteImage:
     def __init__(self, api: Api, run: str, product: str = "image") -> None:
         info = api.manifest(run, product).image
         if info is None:
-            raise BadInputError(f"Run {run} made visibilities, not an image: use --to-ms.")
+            raise BadInputError(
+                f"Run {run} made no image: use --to-ms for visibilities, or --gains."
+            )
         self._api = api
         self._run, self._product = run, product
         self.info = info
@@ -62,6 +71,18 @@ class RemoteImage:
         for y, x, pixels in self.pieces():
             image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
         return image
+
+
+def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
+    from skyfacet.formats.gains import gain_dataset  # xarray is slow to import
+
+    info = api.gains_info(run, product)
+    fetch = partial(api.gain_tile, run, product=info.product)
+    data = bytearray().join(in_threads(fetch, range(info.tiles), _TRANSFERS_AT_ONCE))
+    attributes = {"run": run, "product": info.product, "summary": asdict(info.summary)}
+    attributes |= {"calibration": asdict(info.solving.calibration)}
+    attributes |= api.status(run).provenance.model_dump()
+    return gain_dataset(info.solving.intervals, np.frombuffer(data, SOLUTION), attributes)
 
 
 def all_predicted(api: Api, run: str) -> Iterator[Chunk]:

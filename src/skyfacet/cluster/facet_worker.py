@@ -35,6 +35,7 @@ from skyfacet.cluster.messages import (
 )
 from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
 from skyfacet.cluster.resident import Resident, ResidentFacet, ResidentShard
+from skyfacet.cluster.solver import ResidentSolver
 from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import StoredImage
@@ -96,8 +97,7 @@ class FacetWorker(Actor[_State]):
     ) -> NDArray[np.bool_]:
         """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
         state = self._open(job)
-        kind = ResidentShard if job.kind == "density" else ResidentFacet
-        facet = kind(self._store, job, incarnation.facet, checkpoint, self._spread)
+        facet = _kind_of(job)(self._store, job, incarnation.facet, checkpoint, self._spread)
         state.facets[incarnation] = facet
         return facet.ledger.units.copy()
 
@@ -174,6 +174,12 @@ class FacetWorker(Actor[_State]):
             with lock:
                 model.extract(subgrids, [each[index] for each in out])
         return out
+
+
+def _kind_of(job: Job) -> type[Resident[Any]]:
+    if job.solve:
+        return ResidentSolver
+    return ResidentShard if job.kind == "density" else ResidentFacet
 
 
 def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:

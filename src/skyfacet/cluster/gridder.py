@@ -17,10 +17,16 @@ import numpy as np
 import ray
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet.chunks import Chunk, Sampling, Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
-from skyfacet.cluster.griddings import DensityPatches, Gridding, Preparation, SubgridImages
+from skyfacet.cluster.griddings import (
+    DensityPatches,
+    Gridding,
+    ImagesAndTerms,
+    Preparation,
+    SubgridImages,
+)
 from skyfacet.cluster.messages import (
     GoneError,
     Gridded,
@@ -116,7 +122,7 @@ class Gridder(Actor[_State]):
     ) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released.
 
-        With `hosts`, the model that they hold is subtracted first.
+        With `hosts`, the model that they hold is subtracted first, or solved against.
         """
         with self._attempt(job, attempt, released) as (state, check):
             samplings = deque(self._readers.map(state.source.sampling, chunks) if hosts else ())
@@ -126,12 +132,12 @@ class Gridder(Actor[_State]):
                 stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
                 gridding: Gridding
                 if job.kind == "density":
+                    stream = map(state.prepare.corrected, stream)
                     gridding = DensityPatches(DensityUnit(job.weight_grid, job.weighting, stream))
                 elif hosts:
                     unit = ResidualUnit(job.layout, _draining(samplings), workspace)
                     waited = _degrid(job, unit, hosts, check).waited
-                    unit.subtract_from(map(state.prepare, stream))
-                    gridding = _grid(job, unit, check)
+                    gridding = _compare(job, unit, stream, state.prepare, check)
                 else:
                     stream = map(state.prepare, stream)
                     gridding = _grid(job, InvertUnit(job.layout, stream, workspace), check)
@@ -231,6 +237,34 @@ def _grid(job: Job, unit: InvertUnit | ResidualUnit, check: Callable[[], None]) 
         check()
         images.append(unit.grid(index))
     return SubgridImages(job.layout, unit.subgrids, images, unit.tally)
+
+
+def _compare(
+    job: Job,
+    unit: ResidualUnit,
+    chunks: Iterator[Chunk],
+    prepare: Preparation,
+    check: Callable[[], None],
+) -> Gridding:
+    """Of the data and a degridded model: their difference, the sums for gains, or both."""
+    sums = prepare.new_sums() if job.solve else None
+
+    def pairs() -> Iterator[tuple[Chunk, NDArray[np.complex64]]]:
+        for chunk, model in zip(chunks, unit.visibilities(), strict=True):
+            if sums:
+                sums.add(
+                    chunk, model
+                )  # as stored: new gains replace the old, and do not add to them
+            yield prepare(chunk), model
+
+    if job.kind == "solve":
+        images = SubgridImages(
+            job.layout, [], [], sum((each.tally for each, _ in pairs()), Tally())
+        )
+    else:
+        unit.subtract(pairs())
+        images = _grid(job, unit, check)
+    return ImagesAndTerms(images, sums) if sums else images
 
 
 def _degrid(job: Job, unit: PredictUnit, hosts: Hosts, check: Callable[[], None]) -> ModelReader:

@@ -10,10 +10,14 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Chunk, Tally
 from skyfacet.cluster.messages import Gridded, Job, Piece, Spent
 from skyfacet.cluster.peers import MESSAGE_BYTES
+from skyfacet.science.calibration import Solving
 from skyfacet.science.density import DensityUnit
 from skyfacet.science.factors import Density, Factors
+from skyfacet.science.gain_sums import UnitSums
+from skyfacet.science.gain_table import GainTable
 from skyfacet.science.weight_grid import WeightGrid
 from skyfacet.science.weighting import NATURAL
+from skyfacet.storage.gains import open_gains
 from skyfacet.storage.records import Manifest, decode
 from skyfacet.storage.store import Store, read
 from skyfacet.transform import Layout, Subgrid, cut_contributions
@@ -56,7 +60,29 @@ class DensityPatches:
         return Piece([], [[self.unit.cut(shard) for shard in facets]], self.unit.tally, last=True)
 
 
-Gridding = SubgridImages | DensityPatches
+@dataclass(frozen=True)
+class ImagesAndTerms:
+    """The terms of the sums for gains follow the last subgrid, so a facet gets both or neither."""
+
+    images: SubgridImages
+    sums: UnitSums
+
+    def report(self, spent: Spent) -> Gridded:
+        report, sizes = self.images.report(spent), self.sums.cut_bytes
+        return replace(
+            report,
+            image_bytes=report.image_bytes + sum(sizes),
+            contribution_bytes=report.contribution_bytes + max(sizes),
+        )
+
+    def cut(self, facets: Sequence[int], start: int) -> Piece:
+        piece = self.images.cut(facets, start)
+        if piece.last:
+            piece.contributions.append([self.sums.cut(shard) for shard in facets])
+        return piece
+
+
+Gridding = SubgridImages | DensityPatches | ImagesAndTerms
 
 
 class Preparation:
@@ -66,6 +92,7 @@ class Preparation:
         self._store, self._job = store, job
 
     def __call__(self, chunk: Chunk) -> Chunk:
+        chunk = self.corrected(chunk)
         if self._job.kind == "psf":
             ones = np.ones(chunk.sampling.shape[1], np.complex64)
             chunk = replace(chunk, visibilities=np.broadcast_to(ones, chunk.sampling.shape))
@@ -73,9 +100,27 @@ class Preparation:
             return chunk
         return replace(chunk, weights=self._factors.weigh(chunk), whole=chunk.tally)
 
+    def corrected(self, chunk: Chunk) -> Chunk:
+        gains = self._gains
+        return gains.correct(chunk) if gains else chunk
+
+    def new_sums(self) -> UnitSums:
+        return UnitSums(self._solving, self._job.layout.facet_count)
+
     def release(self) -> None:
         """Give up the tiles that are kept."""
-        vars(self).pop("_factors", None)
+        for name in ("_factors", "_gains", "_solving"):
+            vars(self).pop(name, None)
+
+    @cached_property
+    def _gains(self) -> GainTable | None:
+        stored = self._job.gains and decode(Manifest, read(self._store, self._job.gains)).gains
+        return open_gains(self._store, stored) if stored else None
+
+    @cached_property
+    def _solving(self) -> Solving:
+        assert self._job.solve
+        return decode(Solving, read(self._store, self._job.solve))
 
     @cached_property
     def _factors(self) -> Factors:

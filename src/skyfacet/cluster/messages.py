@@ -47,6 +47,8 @@ class Job:
     kind: StepKind = "image"
     weighting: Weighting = NATURAL
     density: Ref | None = None  # the manifest of the step that summed it
+    gains: Ref | None = None  # the manifest of the step that found those to apply
+    solve: Ref | None = None  # the encoded Solving
 
     @property
     def weight_grid(self) -> WeightGrid:
@@ -90,7 +92,7 @@ class Piece:
     """Some consecutive subgrids of a gridding, cut for some facets."""
 
     subgrids: list[Subgrid]
-    contributions: list[Any]  # for each subgrid, [facet, ky, kx]; or patches
+    contributions: list[Any]  # for each subgrid, [facet, ky, kx]; or patches; then any terms
     tally: Tally  # of the whole unit
     last: bool
 

@@ -67,17 +67,24 @@ class Resident(ABC, Generic[A]):
         """Add a whole unit, unless it is here already."""
         with self._changing():
             if unit not in self.ledger:
-                self._accumulator.add(subgrids, contributions)
+                self._add(subgrids, contributions)
                 self.ledger.add(unit, tally)
 
     def save(self) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         """Write a checkpoint. Units can be applied again while the store is at work."""
         with self._changing():
-            ledger, pixels = self.ledger.copy(), self._accumulator.fold().copy()
+            ledger, pixels = self.ledger.copy(), self._snapshot()
         copies = write_checkpoint(self._store, self._job.run, self._facet, ledger, pixels)
         del pixels
         require_a_sound_copy(self._store, copies)
         return copies, ledger.units
+
+    def _add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        self._accumulator.add(subgrids, contributions)
+
+    def _snapshot(self) -> NDArray[np.float64]:
+        """A copy of the sums, from which `_new_accumulator` can go on."""
+        return self._accumulator.fold().copy()
 
     @contextmanager
     def _changing(self) -> Iterator[None]:
@@ -94,7 +101,7 @@ class ResidentFacet(Resident[FacetAccumulator]):
     def _new_accumulator(self, sums: NDArray[np.float64] | None) -> FacetAccumulator:
         return FacetAccumulator(self._job.layout, self._facet, self._job.slots, sums, self._spread)
 
-    def finish(self) -> tuple[Ref, Tally]:
+    def finish(self) -> tuple[Any, Tally]:
         tally = self.ledger.tally
         if not tally.gridded_weight:
             raise BadInputError(NOTHING_TO_IMAGE)

@@ -3,12 +3,14 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.chunks import LARGEST_CHUNK
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
 from skyfacet.science import factors
+from skyfacet.science.gain_sums import TERM, interval_bytes
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import BLOCK_BYTES
 from skyfacet.transform.facets import BLOCK_POINTS
@@ -22,6 +24,9 @@ PROCESS_BYTES = 220 * MIB
 
 IO_BYTES = 128 * MIB
 """What a gridder may hold in chunks that are being read or written."""
+
+GAIN_CACHE_BYTES = 32 * MIB
+"""The tiles of a table of gains that a gridder keeps."""
 
 FOLD_THREADS = 8
 """Of a facet worker. They share out the blocks of every fold."""
@@ -37,6 +42,8 @@ _ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeep
 _RUN = 8
 _SPARE = 24 * MIB  # what the allocator keeps
 _WEIGHING = 4 * MIB  # the scratch for a tile
+_INTERVALS = 32 * MIB  # their axes, if there are as many as may be
+_SOLUTIONS = 24 * MIB  # a tile for each facet that is finishing
 _PEER = MIB // 4  # a connection to another worker
 
 
@@ -57,11 +64,21 @@ def tower_bytes(layout: Layout) -> int:
     return scratch_bytes(layout) + 48 * math.prod(layout.image_shape(largest_tower(layout)[0]))
 
 
-def credit_bytes(layout: Layout, unit_image_bytes: float) -> int:
+def term_bytes(footprints: NDArray[np.void], duties: Duties) -> int:
+    """What each row of a chunk adds to an outbox in a solve: a term for each band that it meets."""
+    if not duties.solving:
+        return 0
+    starts, ends = np.transpose(duties.solving.bands)
+    breadth = 1.001 * float(footprints["span"].max()) * ends[-1]
+    met = starts.searchsorted(ends + breadth, side="right") - np.arange(len(ends))
+    return TERM.itemsize * min(int(met.max()), int(footprints["channels"].max()))
+
+
+def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float = 0) -> int:
     """Contributions in flight at a worker: room for a subgrid's, or for a unit's to one facet."""
     of_subgrid = layout.contribution_bytes(largest_tower(layout)[0]) * layout.facet_count
     of_unit = unit_image_bytes * (PADDED_QUANTA / layout.covered_quanta) ** 2
-    return max(16 * MIB, of_subgrid, math.ceil(of_unit))
+    return max(16 * MIB, of_subgrid, math.ceil(of_unit + unit_term_bytes))
 
 
 def facet_credit_bytes(credit: int, cap: int) -> int:
@@ -83,10 +100,35 @@ def duty_bytes(image: ImageGeometry, chunks: Boxes, duties: Duties) -> int:
     return duties.weighting * (8 * samples + tiles + _WEIGHING) + duties.subtracting * 16 * samples
 
 
+def calibration_bytes(chunks: Boxes, duties: Duties, term_bytes: int) -> int:
+    """Likewise its corrected chunks and tiles of gains, and a chunk's terms while it sorts them."""
+    samples = min(int(chunks.visibilities.max()), LARGEST_CHUNK)
+    rows = min(int(chunks.rows.max()), samples)
+    correcting = 24 * samples + 96 * rows + GAIN_CACHE_BYTES + _INTERVALS
+    solving = rows * (2 * term_bytes + 96) + _INTERVALS
+    return duties.correcting * correcting + bool(duties.solving) * solving
+
+
 def facet_bytes(layout: Layout, slots: int, duties: Duties) -> int:
     """A facet that subtracts has a model's pixels and spectra too."""
     accumulator = pixel_bytes(layout) + slots * spectrum_bytes(layout)
-    return accumulator + duties.subtracting * (accumulator - pixel_bytes(layout) // 2)
+    model = (duties.subtracting and duties.imaging) * (accumulator - pixel_bytes(layout) // 2)
+    return accumulator + model + shard_bytes(layout, duties)
+
+
+def shard_bytes(layout: Layout, duties: Duties) -> int:
+    """A facet's sums for gains, and the copy of them that is being saved or loaded."""
+    if not duties.solving:
+        return 0
+    intervals = math.ceil(len(duties.solving) / layout.facet_count)
+    return 2 * intervals * interval_bytes(len(duties.solving.antennas))
+
+
+def solver_bytes(duties: Duties) -> int:
+    """A facet worker solves one interval at a time."""
+    if not duties.solving:
+        return 0
+    return _SOLUTIONS + _INTERVALS + interval_bytes(len(duties.solving.antennas))
 
 
 def pixel_bytes(layout: Layout) -> int:

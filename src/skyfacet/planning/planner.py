@@ -15,9 +15,10 @@ from skyfacet.planning.boxes import Boxes, chunk_boxes
 from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.request import Duties, Options, Resources
 from skyfacet.planning.sheaves import Sheaves
 from skyfacet.planning.units import Cutter, Partition
+from skyfacet.science.gain_sums import interval_bytes
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
@@ -56,7 +57,7 @@ def make_plan(
             facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
         )
         plan = fit(enough)
-    raise _too_large(image, resources, enough)
+    raise _too_large(image, resources, enough, options.duties)
 
 
 def _nearest_fit(
@@ -115,6 +116,8 @@ class _Search:
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES
         self._fixed += memory.duty_bytes(lattice.image, self._chunks, self._duties)
+        self._terms = memory.term_bytes(footprints, self._duties)
+        self._fixed += memory.calibration_bytes(self._chunks, self._duties, self._terms)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
 
     def rough_units(self, whole: Partition) -> Partition:
@@ -128,11 +131,13 @@ class _Search:
     def plan(self, layout: Layout, start: Partition, visibilities: int) -> Plan:
         units = self._cutter(layout).cut(start)
         boxes = units.boxes(self._chunks)
-        images = math.ceil(memory.image_bytes(layout, boxes).max())
-        credit = memory.credit_bytes(layout, images)
+        each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
+        images = math.ceil((each + terms).max())
+        credit = memory.credit_bytes(layout, each.max(), terms.max())
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
         overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
         overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
+        overhead += memory.solver_bytes(self._duties)
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
         working += int(memory.track_bytes(boxes).max())
@@ -202,11 +207,13 @@ class _Search:
     def _cutter(self, layout: Layout) -> Cutter:
         # Units must leave room for the images of the largest chunk, which cannot be divided.
         lone_chunk = memory.image_bytes(layout, _widest(self._chunks, 4096)).max()
+        lone_chunk += float(self._chunks.rows.max()) * self._terms
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
-        overhead = memory.overhead_bytes(memory.credit_bytes(layout, images))
+        credit = memory.credit_bytes(layout, images, images if self._terms else 0)
+        overhead = memory.overhead_bytes(credit)
         tracks = self._room - memory.tower_bytes(layout) - overhead - 2 * images
         tracks = max(tracks, self._room / 16)
-        return Cutter(layout, self._chunks, self._resources.gridders, tracks, images)
+        return Cutter(layout, self._chunks, self._resources.gridders, tracks, images, self._terms)
 
     def _slots_and_folds(
         self, layout: Layout, units: Boxes, overhead: int = 0
@@ -263,7 +270,9 @@ def _cap_for(peak: int, cap: int) -> int:
     return cap if peak <= memory.SLACK * cap else math.ceil(1.05 * peak / memory.SLACK / MIB) * MIB
 
 
-def _too_large(image: ImageGeometry, given: Resources, enough: Resources) -> BadInputError:
+def _too_large(
+    image: ImageGeometry, given: Resources, enough: Resources, duties: Duties
+) -> BadInputError:
     raises = [
         f"each {worker} at least {needs // MIB:,} MiB instead of {has // MIB:,}"
         for worker, has, needs in (
@@ -273,7 +282,12 @@ def _too_large(image: ImageGeometry, given: Resources, enough: Resources) -> Bad
         if needs > has
     ]
     more_nodes = "add nodes, " if enough.gridder_memory == given.gridder_memory else ""
+    what, less = f"An image of {image.size:,} pixels", "a smaller image"
+    if intervals := duties.solving:
+        gigabytes = len(intervals) * interval_bytes(len(intervals.antennas)) / 1e9
+        what += f", with {gigabytes:,.1f} GB of sums for {len(intervals):,} intervals of gains,"
+        less = f"fewer intervals or {less}"
     return BadInputError(
-        f"An image of {image.size:,} pixels is too large for the memory of this cluster: "
-        f"give {' and '.join(raises)}, {more_nodes}or ask for a smaller image."
+        f"{what} is too large for the memory of this cluster: "
+        f"give {' and '.join(raises)}, {more_nodes}or ask for {less}."
     )

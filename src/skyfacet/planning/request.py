@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from skyfacet.science.calibration import Intervals
+
 
 @dataclass(frozen=True)
 class Resources:
@@ -19,6 +21,9 @@ class Duties:
 
     weighting: bool = False  # or summing the density for it
     subtracting: bool = False  # a model, from the data that it inverts
+    correcting: bool = False  # the data, by a table of gains
+    solving: Intervals | None = None  # for gains, against the model that it subtracts
+    imaging: bool = True  # False if it only solves
 
 
 @dataclass(frozen=True)

@@ -92,7 +92,8 @@ class Cutter:
     chunks: Boxes
     gridders: int
     track_bytes: float  # the most that a unit may need
-    image_bytes: float
+    image_bytes: float  # with its terms
+    term_bytes: int  # for each row
 
     def cut(self, start: Partition) -> Partition:
         """Units in the order to hand them out."""
@@ -119,12 +120,15 @@ class Cutter:
             )
         return self._in_order(Partition.joined(finished))
 
+    def _outbox_bytes(self, units: Boxes) -> Floats:
+        return memory.image_bytes(self.layout, units) + units.rows * float(self.term_bytes)
+
     def _too_large(self, units: Boxes) -> NDArray[np.bool_]:
         tiles = (units.sides[:2] / TILE + 2).prod(axis=0)
         slabs = units.sides[2] + 2 * self.layout.plane_slabs
         return (
             (memory.track_bytes(units) > self.track_bytes)
-            | (memory.image_bytes(self.layout, units) > self.image_bytes)
+            | (self._outbox_bytes(units) > self.image_bytes)
             | (units.rows * tiles * slabs > MOST_TO_SORT)
         )
 
@@ -148,7 +152,7 @@ class Cutter:
             for index, part in enumerate(_PARTS):
                 halves = along.cut_at(part).boxes(self.chunks).scaled(stands_for)
                 # A half that is still too broad will need more cuts, each with its price.
-                excess = memory.image_bytes(self.layout, halves) / self.image_bytes
+                excess = self._outbox_bytes(halves) / self.image_bytes
                 seconds = costs.unit_seconds(self.layout, halves) * np.maximum(excess, 1) ** 0.5
                 seconds = seconds.reshape(-1, 2)
                 scores[axis, index] = seconds.sum(axis=1) + _BALANCE * seconds.max(axis=1)

@@ -62,6 +62,10 @@ class Intervals:
     def __len__(self) -> int:
         return len(self.times) * len(self.bands)
 
+    @property
+    def solutions(self) -> int:
+        return len(self) * len(self.antennas)
+
     def dealt(self, shards: int) -> list[range]:
         """Each shard has a run of intervals. The first runs are the longest."""
         each = math.ceil(len(self) / shards)

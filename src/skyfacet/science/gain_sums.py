@@ -6,7 +6,7 @@ over the samples of antennas p < q, for data V, weights W and the model M. A gri
 row to a term for each band, and the shard that owns the interval adds the terms up.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -32,6 +32,10 @@ class Sums(NamedTuple):
 
 def triangle(antennas: int) -> int:
     return antennas * (antennas + 1) // 2
+
+
+def interval_bytes(antennas: int) -> int:
+    return 24 * triangle(antennas)
 
 
 class Locator:
@@ -125,16 +129,17 @@ class GainShard:
     def __init__(
         self, intervals: int, antennas: int, sums: NDArray[np.float64] | None = None
     ) -> None:
-        self._baselines = triangle(antennas)
+        self.intervals, self.antennas, self._baselines = intervals, antennas, triangle(antennas)
         count = intervals * self._baselines
         self._sums = np.zeros(3 * count) if sums is None else sums.flatten()
         self._cross, self._power = self._sums[: 2 * count].view(complex), self._sums[2 * count :]
 
-    def add(self, contributions: Sequence[Terms]) -> None:
-        for terms in contributions:
-            places = terms["interval"] * np.intp(self._baselines) + terms["baseline"]
-            np.add.at(self._cross, places, terms["cross"])
-            np.add.at(self._power, places, terms["power"])
+    def add(self, terms: Terms) -> None:
+        for start in range(0, len(terms), BLOCK_SAMPLES):
+            block = terms[start : start + BLOCK_SAMPLES]
+            places = block["interval"] * np.intp(self._baselines) + block["baseline"]
+            np.add.at(self._cross, places, block["cross"])
+            np.add.at(self._power, places, block["power"])
 
     def fold(self) -> NDArray[np.float64]:
         """All that was added, as one flat array. Later calls change the same array."""

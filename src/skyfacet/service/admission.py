@@ -1,11 +1,13 @@
 """Whether a run may join the queue, and with what plan."""
 
 from contextlib import suppress
+from functools import partial
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
 from skyfacet.planning.strays import without_strays
-from skyfacet.schemas import NewInvert, NewPredict, PlanRequest, Priority, RunOptions
+from skyfacet.schemas import NewPredict, NewRun, NewSolve, PlanRequest, Priority, RunOptions
+from skyfacet.service.calibrating import gains_to_apply, solving_step
 from skyfacet.service.context import Context
 from skyfacet.service.quotas import require_place
 from skyfacet.service.steps import duties_of, imaging_steps, provenance
@@ -20,7 +22,7 @@ LARGEST_OFFSET = 1e-3
 """Pixels between a model's centre and an observation's that still count as the same centre."""
 
 
-def submit(context: Context, id: str, new: NewInvert | NewPredict, caller: User) -> Run:
+def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     """Queue the run, unless an earlier try of the same request already has."""
     new = new.model_copy(update={"owner": caller.owner(new.owner)})
     require_entitled(caller, new.options.priority)
@@ -52,11 +54,15 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     return figures | capacity.estimate(figures, resources.facet_workers, resources.gridders, source)
 
 
-def _drafts(context: Context, observation: Observation, new: NewInvert | NewPredict) -> list[Draft]:
+def _drafts(context: Context, observation: Observation, new: NewRun) -> list[Draft]:
     if isinstance(new, NewPredict):
         model = _model(context, new.model, observation)
         plan, _ = _plan(context, observation, model.geometry, new.options, None)
         return [Draft("predict", "predict", observation, plan, model)]
+    if isinstance(new, NewSolve):
+        model = _model(context, new.model, observation)
+        planner = partial(_plan, context, observation, model.geometry, new.options)
+        return [solving_step(context, new, observation, model, lambda duties: planner(duties)[0])]
 
     def plan_for(part: Observation, duties: Duties) -> Plan:
         return _plan(context, part, new.image, new.options, duties)[0]
@@ -64,7 +70,8 @@ def _drafts(context: Context, observation: Observation, new: NewInvert | NewPred
     sky = _model(context, new.subtract, observation) if new.subtract else None
     if sky:
         new.image.require_pixels_of(sky.geometry)
-    return imaging_steps(new, observation, sky, plan_for)
+    gains = gains_to_apply(context, new.gains, observation)
+    return imaging_steps(new, observation, sky, plan_for, gains=gains)
 
 
 def _plan(
@@ -124,7 +131,7 @@ def _model(context: Context, id: str, observation: Observation) -> StoredImage:
     return model
 
 
-def _same_run(run: Run, new: NewInvert | NewPredict) -> Run:
+def _same_run(run: Run, new: NewRun) -> Run:
     if run.provenance.settings != new.model_dump(mode="json"):
         raise ConflictError(f"There is already another run {run.id}: choose a new id.")
     return run

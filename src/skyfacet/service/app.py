@@ -7,6 +7,7 @@ from skyfacet.schemas import NodeInfo, Problem
 from skyfacet.service import (
     deletion,
     drains,
+    gains,
     maps,
     metrics,
     models,
@@ -71,7 +72,7 @@ def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None
     app.state.context = Context(catalog, store, limits)
     for router in (cluster, observations.router, models.router, runs.router, results.router):
         app.include_router(router)
-    for router in (users.router, deletion.router, drains.router, metrics.router):
+    for router in (users.router, deletion.router, drains.router, metrics.router, gains.router):
         app.include_router(router)
     for router in (page.router, maps.router, viewer.router):
         app.include_router(router)

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, Body
 
-from skyfacet.schemas import Identifier, NewInvert, NewPredict, PlanRequest, Priority, RunStatus
+from skyfacet.schemas import Identifier, NewRun, PlanRequest, Priority, RunStatus
 from skyfacet.service import admission
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
@@ -27,7 +27,7 @@ async def submit_run(
     context: Shared,
     caller: Caller,
     id: Identifier,
-    new: Annotated[NewInvert | NewPredict, Body(discriminator="kind")],
+    new: Annotated[NewRun, Body(discriminator="kind")],
 ) -> RunStatus:
     """The client chooses the id, so that repeating a request whose answer was lost is harmless."""
     submit = partial(admission.submit, context, id, new, caller)

@@ -5,16 +5,20 @@ from dataclasses import replace
 
 from skyfacet import __version__
 from skyfacet.planning import Duties, Plan
-from skyfacet.schemas import NewInvert, NewPredict, PlanRequest
+from skyfacet.schemas import NewInvert, NewRun, PlanRequest
 from skyfacet.science.weighting import NATURAL
 from skyfacet.storage.records import Observation, Provenance, StoredImage, encode
 from skyfacet.storage.steps import Draft
-from skyfacet.storage.store import checksum
+from skyfacet.storage.store import Ref, checksum
 
 
 def duties_of(new: PlanRequest) -> Duties:
     """What the last and heaviest step asks of the workers, beyond a plain invert."""
-    return Duties(weighting=new.weighting != NATURAL, subtracting=new.subtract is not None)
+    return Duties(
+        weighting=new.weighting != NATURAL,
+        subtracting=new.subtract is not None,
+        correcting=new.gains is not None,
+    )
 
 
 def imaging_steps(
@@ -23,6 +27,7 @@ def imaging_steps(
     model: StoredImage | None,
     plan_for: Callable[[Observation, Duties], Plan],
     prefix: str = "",
+    gains: Ref | None = None,
 ) -> list[Draft]:
     """The density and the PSF if they are wanted, and then the image, which takes their results."""
     duties = duties_of(new)
@@ -30,7 +35,9 @@ def imaging_steps(
     if duties.subtracting and (new.psf or new.weighting.needs_density):
         plain = plan_for(observation, replace(duties, subtracting=False))
     drafts = []
-    draft = Draft(f"{prefix}image", "image", observation, plain, weighting=new.weighting)
+    draft = Draft(
+        f"{prefix}image", "image", observation, plain, weighting=new.weighting, gains=gains
+    )
     if new.weighting.needs_density:
         drafts.append(replace(draft, name=f"{prefix}density", kind="density"))
         draft = replace(draft, density=drafts[-1].name)
@@ -40,11 +47,11 @@ def imaging_steps(
     return [*drafts, replace(draft, plan=plan, model=model)]
 
 
-def provenance(
-    new: NewInvert | NewPredict, observation: Observation, drafts: Sequence[Draft]
-) -> Provenance:
+def provenance(new: NewRun, observation: Observation, drafts: Sequence[Draft]) -> Provenance:
     inputs = {f"observation {observation.name}": observation.fingerprint}
     if model := next((draft.model for draft in drafts if draft.model), None):
-        name = new.model if isinstance(new, NewPredict) else new.subtract
+        name = new.subtract if isinstance(new, NewInvert) else new.model
         inputs[f"model {name}"] = checksum(encode([tile and tile.checksum for tile in model.tiles]))
+    if gains := next((each.gains for each in drafts if isinstance(each.gains, Ref)), None):
+        inputs["gains"] = gains.checksum
     return Provenance(__version__, new.model_dump(mode="json"), inputs)

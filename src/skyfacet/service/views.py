@@ -50,6 +50,7 @@ def run_status(run: Run, live: Live | None = None) -> RunStatus:
         "live": live,
         "steps": step_infos(run),
         "products": run.products,
+        "gain_tables": run.gain_tables,
         "state": "queued" if run.paused else run.state,
     }
     # The two times come from two nodes' clocks, which may disagree.

@@ -64,7 +64,7 @@ def write_checkpoint(
     header = encode(_Header((rows, columns), len(ledger.units), bitmap, ledger.tally))
     header += b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
     keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
-    body = np.ascontiguousarray(pixels, "<f8").data.cast("B")
+    body = np.ascontiguousarray(pixels, "<f8").ravel().data.cast("B")  # there may be none
     return tuple(write(store, key, _LENGTH.pack(len(header)), header, body) for key in keys)
 
 

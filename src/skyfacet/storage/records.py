@@ -30,6 +30,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from skyfacet.chunks import Tally
+from skyfacet.science.calibration import GainSummary, Solving
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing
@@ -37,7 +38,8 @@ from skyfacet.storage.store import Bytes, Ref
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
-StepKind = Literal["density", "psf", "image", "predict"]
+RunKind = Literal["invert", "predict", "solve"]
+StepKind = Literal["density", "psf", "image", "predict", "solve"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
 VISIBILITY_BYTES = 8
@@ -143,6 +145,15 @@ class Claim:
 
 
 @dataclass(frozen=True)
+class StoredGains:
+    """Tiles of whole intervals in order, each a bare [interval, antenna] array of `SOLUTION`."""
+
+    solving: Solving
+    summary: GainSummary
+    tiles: tuple[Ref, ...]
+
+
+@dataclass(frozen=True)
 class Checkpoint:
     """A folded facet with its ledger, as one object."""
 
@@ -168,11 +179,12 @@ class Manifest:
     counted: tuple[Tally, ...]  # invert: by each facet; predict: one, over all receipts
     image: StoredImage | None = None
     density: StoredDensity | None = None
+    gains: StoredGains | None = None
 
     @property
     def tiles(self) -> list[Ref]:
-        result = self.image or self.density
-        return [tile for tile in result.tiles if tile] if result else []
+        results = self.image, self.density, self.gains
+        return [tile for result in results if result for tile in result.tiles if tile]
 
 
 @dataclass(frozen=True)
@@ -188,6 +200,8 @@ class Step:
     weighting: Weighting = NATURAL
     density: str | None = None  # the earlier step that its weights come from
     psf: str | None = None  # the earlier step that its beam comes from
+    gains: str | Ref | None = None  # to apply: an earlier step's, or another run's manifest
+    solve: Ref | None = None  # the encoded Solving, if it finds gains against its model
     manifest: Ref | None = None  # set in the commit that ends the step
     statistics: dict[str, float] = field(default_factory=dict)
 
@@ -205,7 +219,7 @@ class Provenance:
 class Run:
     id: str
     owner: str
-    kind: Literal["invert", "predict"]
+    kind: RunKind
     observation: Observation  # as sealed
     checkpoint_seconds: float
     submitted: float  # Unix times, for display
@@ -245,6 +259,11 @@ class Run:
     def products(self) -> list[str]:
         """The images that can be read."""
         return [each.name for each in self.steps if each.manifest and each.kind in ("psf", "image")]
+
+    @property
+    def gain_tables(self) -> list[str]:
+        """The steps whose gains can be read."""
+        return [each.name for each in self.steps if each.manifest and each.solve]
 
     def worth(self, part: float) -> float:
         """The progress of the steps before `step`, and of this part of it."""

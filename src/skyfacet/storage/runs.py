@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import lru_cache
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +26,7 @@ from skyfacet.storage.records import (
     Provenance,
     Receipt,
     Run,
+    RunKind,
     RunState,
     Standing,
     Step,
@@ -51,9 +52,11 @@ def folder(run_id: str) -> str:
     return f"runs/{run_id}/"
 
 
-def inputs(observation: Observation, model: StoredImage | None = None) -> tuple[str, ...]:
+def inputs(
+    observation: Observation, model: StoredImage | None = None, gains: str | Ref | None = None
+) -> tuple[str, ...]:
     """The folders that a run reads. A model's tiles are in that of an upload or of a run."""
-    tiles = filter(None, model.tiles if model else ())
+    tiles = [each for each in (gains, *(model.tiles if model else ())) if isinstance(each, Ref)]
     models = {"/".join([*tile.key.split("/")[:2], ""]) for tile in tiles}
     return (
         *(chunk_table.folder(each.id) for each in observation.members or [observation]),
@@ -123,7 +126,7 @@ class Runs:
         self,
         id: str,
         owner: str,
-        kind: Literal["invert", "predict"],
+        kind: RunKind,
         observation: Observation,
         drafts: Sequence[Draft],
         checkpoint_seconds: float,
@@ -135,7 +138,11 @@ class Runs:
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
             needs = tuple(
-                {place for each in drafts for place in inputs(each.observation, each.model)}
+                {
+                    place
+                    for each in drafts
+                    for place in inputs(each.observation, each.model, each.gains)
+                }
             )
             self._require_free(id, needs)
             steps = self._write_steps(id, drafts)
@@ -252,8 +259,8 @@ class Runs:
         return decode(StoredImage, read(self.store, ref)) if ref else None
 
     def manifest(self, run: Run, product: str = "image") -> Manifest:
-        """Of a step that has been committed. A predict has one, whatever is asked for."""
-        name = run.step.name if run.kind == "predict" else product
+        """Of a step that has been committed. A predict or solve has one, whatever is asked for."""
+        name = run.step.name if run.kind in ("predict", "solve") else product
         if all(step.name != name for step in run.steps):
             names = ", ".join(each.name for each in run.steps if each.kind != "density")
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
@@ -323,7 +330,9 @@ class Runs:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
             for step in run.steps:
-                named |= {ref.key for ref in (step.plan, step.model, step.manifest) if ref}
+                named |= {
+                    ref.key for ref in (step.plan, step.model, step.solve, step.manifest) if ref
+                }
             for key in [key for key in self.store.keys(folder(id)) if key not in named]:
                 self.store.delete(key)
         self.catalog.commit({}, {}, [f"sweep/{id}"])
@@ -335,6 +344,8 @@ class Runs:
         for draft, share in zip(drafts, shares(drafts), strict=True):
             model = self.write_document(id, "model", encode(draft.model)) if draft.model else None
             stored: dict[str, Any] = {"plan": refs[draft.plan], "model": model, "share": share}
+            if draft.solve:
+                stored["solve"] = self.write_document(id, "solve", encode(draft.solve))
             steps.append(Step(**vars(draft) | stored))
         return tuple(steps)
 

@@ -4,8 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from skyfacet.planning import Plan
+from skyfacet.science.calibration import Solving
+from skyfacet.science.gain_table import SOLUTION
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.storage.records import VISIBILITY_BYTES, Observation, StepKind, StoredImage
+from skyfacet.storage.store import Ref
 
 _PIXEL_BYTES = 4
 _DENSITY_EFFORT = 0.5  # of an invert's, roughly
@@ -23,6 +26,8 @@ class Draft:
     weighting: Weighting = NATURAL
     density: str | None = None
     psf: str | None = None
+    gains: str | Ref | None = None
+    solve: Solving | None = None
 
     @property
     def effort(self) -> float:
@@ -37,7 +42,9 @@ class Draft:
         """What it counts for against a quota."""
         if self.kind == "predict":
             return VISIBILITY_BYTES * self.plan.visibilities
-        return _PIXEL_BYTES * self.plan.layout.image.size**2
+        pixels = 0 if self.kind == "solve" else self.plan.layout.image.size**2
+        solutions = self.solve.intervals.solutions if self.solve else 0
+        return _PIXEL_BYTES * pixels + SOLUTION.itemsize * solutions
 
 
 def shares(drafts: Sequence[Draft]) -> list[float]:

@@ -62,10 +62,10 @@ class PredictUnit:
 class ResidualUnit(PredictUnit):
     """Degrid every subgrid, subtract, then grid. The same sorted tracks serve both ways."""
 
-    def subtract_from(self, chunks: Iterable[Chunk]) -> None:
-        """Load each chunk minus its prediction. They come in the order of the samplings."""
+    def subtract(self, pairs: Iterable[tuple[Chunk, NDArray[np.complex64]]]) -> None:
+        """Load each chunk minus its array from `visibilities`, in the order of the samplings."""
         self.tally = Tally()
-        for part, chunk, values in zip(self._parts, chunks, self.visibilities(), strict=True):
+        for part, (chunk, values) in zip(self._parts, pairs, strict=True):
             np.subtract(chunk.visibilities, values, out=values)
             self.tally += _fill(part, replace(chunk, visibilities=values))
 

@@ -132,10 +132,13 @@ class SummingPass(Pass[InvertSchedule]):
 
 class InvertPass(SummingPass):
     def _manifest(self) -> Manifest:
-        layout, observation = self.job.layout, self.job.observation
         tiles, tallies = self._finished()
+        return Manifest(self.job.observation.accepted, tallies, self._image(tiles))
+
+    def _image(self, tiles: tuple[Ref, ...]) -> StoredImage:
+        layout, observation = self.job.layout, self.job.observation
         image = StoredImage(layout.image, observation.pointing, layout.facet_size, "float32", tiles)
-        return Manifest(observation.accepted, tallies, replace(image, beam=self._beam(image)))
+        return replace(image, beam=self._beam(image))
 
     def _beam(self, image: StoredImage) -> Beam | None:
         run = self._fenced.run

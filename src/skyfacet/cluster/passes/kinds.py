@@ -7,6 +7,7 @@ from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.density import DensityPass
 from skyfacet.cluster.passes.invert import InvertPass, ResidualPass
 from skyfacet.cluster.passes.predict import PredictPass
+from skyfacet.cluster.passes.solve import SolvePass
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.runs import Runs
 
@@ -20,6 +21,8 @@ async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any]
     model = await persist(runs.model, run)
     if model is None:
         return InvertPass(context, fenced, plan)
+    if run.step.solve:
+        return SolvePass(context, fenced, plan, model)
     if run.step.kind == "image":
         return ResidualPass(context, fenced, plan, model)
     now = context.clock.now()

@@ -1,0 +1,59 @@
+"""The options of a solve for gains, and where its table goes."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from skyfacet.client import Client
+
+Applied = Annotated[
+    str | None, typer.Option("--gains", metavar="RUN", help="Correct the data by this run's gains.")
+]
+Mode = Annotated[
+    Literal["phase", "amplitude"], typer.Option(help="Phase only, or amplitude and phase.")
+]
+Seconds = Annotated[float, typer.Option(help="Of a solution's interval. 0 is each dump.")]
+Bands = Annotated[int, typer.Option(help="Solve in this many parts of the band.")]
+Reference = Annotated[
+    str | None, typer.Option(metavar="ANTENNA", help="Whose phase is 0. Default: the first.")
+]
+MinSnr = Annotated[float, typer.Option(help="Flag solutions of lower signal to noise.")]
+MinBaselines = Annotated[int, typer.Option(help="Flag antennas that have fewer.")]
+MinUv = Annotated[float, typer.Option(help="Leave out shorter baselines, in wavelengths.")]
+Normalise = Annotated[bool, typer.Option(help="Keep the data's flux scale, and not the model's.")]
+Table = Annotated[
+    Path | None, typer.Option("--gains", metavar="GAINS.zarr", help="Write the gains.")
+]
+Plot = Annotated[Path | None, typer.Option(metavar="GAINS.png", help="Plot the gains.")]
+
+
+def check_outputs(table: Path | None, plot: Path | None) -> None:
+    from skyfacet.formats.output import check_destination
+
+    for path, replace in ((table, False), (plot, True)):
+        if path:
+            check_destination(path, replace)
+
+
+def write_outputs(
+    client: Client, run: str, table: Path | None, plot: Path | None, product: str | None = None
+) -> None:
+    if not (table or plot):
+        return
+    from skyfacet.formats.gains import plot_gains, write_gains
+
+    gains = client.gains(run, product)
+    for path, write in ((table, write_gains), (plot, plot_gains)):
+        if path:
+            write(path, gains)
+            print(f"Wrote {path}.")
+
+
+def report(client: Client, run: str) -> None:
+    summary = client.gains_info(run).summary
+    print(
+        f"{summary.solutions:,} gains, of which {summary.flagged:,} are flagged: "
+        f"{summary.phase_rms:.1f} degrees and {summary.amplitude_rms:.1%} rms. "
+        f"The misfit goes from {summary.misfit_before:.3g} to {summary.misfit_after:.3g}."
+    )
