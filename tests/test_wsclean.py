@@ -2,14 +2,11 @@
 
 import json
 import math
-import os
 import shutil
-import subprocess
 
 import numpy as np
 import pytest
 from astropy.io import fits
-from astropy.wcs import WCS
 from casacore.tables import table
 from scipy.optimize import least_squares
 
@@ -21,40 +18,14 @@ from skyfacet.sky import Beam
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.weighted import gaussian
+from tests.support.wsclean import WSCLEAN_ERROR, assert_same_sky, wsclean
 
 SIZE = 256
-WSCLEAN_ERROR = 1e-6
-"""Twice what WSClean measures against the reference on such data: 3e-7 to 5e-7."""
-
-
-def wsclean(folder, pixel, arguments):
-    command = (
-        "wsclean -j 2 -use-wgridder -wgridder-accuracy 1e-6 -no-small-inversion "
-        f"-size {SIZE} {SIZE} -scale {math.degrees(pixel)!r}deg -name theirs {arguments}"
-    )
-    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-    subprocess.run(command.split(), cwd=folder, env=environment, check=True)
 
 
 def column(path, name):
     with table(str(path), ack=False) as main:
         return main.getcol(name)
-
-
-def assert_same_sky(ours, theirs):
-    for name in ("CTYPE", "CRPIX", "CRVAL", "CDELT", "CUNIT", "NAXIS"):
-        for key in (f"{name}{axis}" for axis in range(1, 5)):
-            if key == "CRVAL1":  # WSClean wraps to +-180 degrees
-                assert math.remainder(ours[key] - theirs[key], 360) == pytest.approx(0, abs=1e-12)
-            elif isinstance(theirs[key], str):
-                assert ours[key] == theirs[key]
-            else:
-                assert ours[key] == pytest.approx(theirs[key], rel=1e-13, abs=0)
-    for key in ("BUNIT", "BTYPE", "EQUINOX", "SPECSYS", "TELESCOP"):
-        assert ours[key] == theirs[key]
-    corners = np.indices((2, 2)) * (SIZE - 1)
-    here, there = (WCS(each).celestial.pixel_to_world(*corners) for each in (ours, theirs))
-    assert here.separation(there).rad.max() < 1e-13
 
 
 @pytest.mark.filterwarnings("ignore::astropy.wcs.FITSFixedWarning")
@@ -68,8 +39,8 @@ def test_images_and_predictions_agree_with_wsclean(tmp_path):
     write_simulation(simulation, tmp_path / "ours.ms")
     source = shutil.copytree(tmp_path / "ours.ms", tmp_path / "theirs.ms")
 
-    wsclean(tmp_path, pixel, "-weight natural theirs.ms")
-    wsclean(tmp_path, pixel, "-predict theirs.ms")
+    wsclean(tmp_path, SIZE, pixel, "-weight natural theirs.ms")
+    wsclean(tmp_path, SIZE, pixel, "-predict theirs.ms")
     with local_cluster(tmp_path / "home", nodes=1):
         shell = Shell(tmp_path / "home", tmp_path)
         shell.run("ingest ours.ms --name sky")
@@ -135,7 +106,9 @@ def test_weighted_images_and_beams_agree_with_wsclean(observed, ours, theirs):
     """Without WSClean's rank filter, which clips outlying weights: see docs/imaging.md."""
     shell, folder, pixel = observed
     sizes = {"beam": math.degrees(5 * pixel), "least": 0.031 / pixel, "most": 0.203 / pixel}
-    wsclean(folder, pixel, f"-make-psf -weighting-rank-filter 0 {theirs.format(**sizes)} sky.ms")
+    wsclean(
+        folder, SIZE, pixel, f"-make-psf -weighting-rank-filter 0 {theirs.format(**sizes)} sky.ms"
+    )
     shell.run(
         f"invert sky --size {SIZE} --scale {pixel!r}rad {ours.format(**sizes)} "
         "-o ours-dirty.fits --psf ours-psf.fits"

@@ -1,15 +1,16 @@
 """What the HTTP API says and hears: the one vocabulary that the service and its client share."""
 
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field
+from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from skyfacet import errors
 from skyfacet.contents import Contents
 from skyfacet.science.calibration import Calibration, GainSummary, Solving
 from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.sky import Beam, ImageGeometry, Pointing
+from skyfacet.selection import EVERYTHING, Selection
+from skyfacet.sky import Beam, ImageGeometry, Pointing, Stokes
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
 MOST_CHUNKS_AT_ONCE = 16  # in one request, and so in one commit
@@ -19,6 +20,9 @@ LARGEST_TILE = 2048
 """Pixels along the side of a model's tile."""
 
 CHECKPOINT_SECONDS = 300.0
+
+MOST_PORTIONS = 256
+"""Observations times sub-bands, in one run. Its record lists them, and every commit writes it."""
 
 Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
@@ -211,6 +215,29 @@ class PlanRequest(Question):
         description="A model or invert run to take from the data. A plan needs no real one.",
     )
     gains: Identifier | None = Field(default=None, description="Correct by this run's gains.")
+    combined: list[str] = Field(default=[], description="More observations to image with it.")
+    selection: Selection = EVERYTHING
+    channels_out: int = Field(default=1, ge=1, description="Sub-bands, each imaged by itself.")
+    stokes: list[Stokes] = Field(
+        default=[], description="An image for each, from the observations that hold it."
+    )
+
+    @property
+    def observations(self) -> list[str]:
+        return [self.observation, *self.combined]
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if len(set(self.observations)) < len(self.observations):
+            raise errors.BadInputError("An observation would count twice: name each only once.")
+        if len(self.observations) * self.channels_out > MOST_PORTIONS:
+            raise errors.BadInputError(
+                f"Observations times sub-bands may be at most {MOST_PORTIONS}: "
+                "share them between several runs."
+            )
+        if self.subtract and len(self.stokes) > 1:
+            raise errors.BadInputError("A model has one Stokes parameter: subtract it from that.")
+        return self
 
 
 class NewInvert(PlanRequest):

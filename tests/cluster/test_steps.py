@@ -128,7 +128,7 @@ def submit_long(runs: Runs, id: str) -> None:
     tile = write_tile(runs.store, "models", noise(512), 512, "float32")
     model = StoredImage(plan.layout.image, observation.pointing, 512, "float32", (tile,))
     new = NewInvert(owner="me", observation="", image=model.geometry, weighting=BRIGGS, psf=True)
-    drafts = imaging_steps(new, observation, model, lambda *_: plan)
+    drafts = imaging_steps(new, observation, model, lambda _: plan)
     runs.submit(id, "me", "invert", observation, drafts, 0.05)
 
 

@@ -1,6 +1,5 @@
 from collections import Counter
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 import pytest
@@ -44,7 +43,8 @@ class Stores:
     def view(self, members, selection):
         """Its record, and its chunks as another process would open them."""
         view = View.choose(members, [whole_source(self.store, each) for each in members], selection)
-        kept = view.kept(partial(write, self.store, f"runs/run/{view.observation.id}"))
+        table = write(self.store, f"runs/run/{view.observation.id}", view.picks)
+        kept = replace(view.observation, table=table)
         record = records.decode(records.Observation, records.encode(kept))
         return record, open_source(self.store, record)
 

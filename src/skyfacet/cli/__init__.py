@@ -9,7 +9,7 @@ from collections.abc import Callable
 import typer
 from pydantic import ValidationError
 
-from skyfacet.cli import cluster, drains, jobs, observations, queue, runs, users
+from skyfacet.cli import cluster, drains, jobs, observations, queue, runs, selecting, users
 from skyfacet.errors import SkyfacetError
 from skyfacet.schemas import explain
 
@@ -24,6 +24,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         observations.simulate,
         observations.ingest,
         observations.observations,
+        selecting.describe,
         observations.abandon,
     ],
     "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve],

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import display, gains, outputs, parsing, weights
+from skyfacet.cli import display, gains, outputs, parsing, selecting, weights
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import Calibration, RunOptions
@@ -58,9 +58,16 @@ def plan(
 
 
 def invert(
-    name: Name,
+    names: selecting.Names,
     size: Size,
     scale: Scale,
+    spw: selecting.Windows = None,
+    channel_range: selecting.ChannelRange = None,
+    freq_range: selecting.FrequencyRange = None,
+    interval: selecting.Interval = None,
+    time_range: selecting.TimeRange = None,
+    channels_out: selecting.ChannelsOut = 1,
+    stokes: selecting.StokesOption = None,
     weight: weights.Weight = "natural",
     taper: weights.Taper = None,
     min_uv: weights.MinUv = None,
@@ -81,8 +88,9 @@ def invert(
     facets: Facets = None,
     subgrids: Subgrids = None,
 ) -> None:
-    """Make the dirty image of an observation."""
+    """Make the dirty image of one or more observations."""
     image = ImageGeometry(size, parsing.angle(scale))
+    selection = selecting.selection(spw, channel_range, freq_range, interval, time_range)
     weighting = weights.weighting(weight, taper, min_uv, max_uv)
     options = _options(
         accuracy=accuracy,
@@ -99,13 +107,16 @@ def invert(
         raise BadInputError("The image and the PSF would overwrite each other: name two files.")
     sky = None if subtract is None else _model(subtract)
     with connect_with_workers() as (client, ensure_workers):
-        client.observation(name)
+        client.find(names, stokes)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             run = client.invert(
-                name,
+                names,
                 image,
                 options,
+                selection=selection,
+                channels_out=channels_out,
+                stokes=stokes,
                 weighting=weighting,
                 psf=with_psf or bool(psf),
                 subtract=sky,

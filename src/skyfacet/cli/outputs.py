@@ -34,9 +34,17 @@ def check_ms_output(client: Client, observation: str, path: Path) -> None:
 
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
-    with progress_bar(f"Writing the {product}") as update:
-        client.export_image(run, path, update, product)
-    print(f"Wrote {path}.")
+    """Of several images, or PSFs, each gets WSClean's name: OUT.fits gives OUT-0000-image.fits."""
+    names = [step.name for step in client.status(run).steps if step.kind == product]
+    places = {product: path}
+    if len(names) > 1:
+        suffix = path.suffix if path.suffix.lower() in (".fits", ".zarr") else ""
+        stem = path.name.removesuffix(suffix)
+        places = {name: path.with_name(f"{stem}-{name}{suffix or '.fits'}") for name in names}
+    for name, place in places.items():
+        with progress_bar(f"Writing the {name}") as update:
+            client.export_image(run, place, update, name)
+        print(f"Wrote {place}.")
 
 
 def write_ms(client: Client, run: str, path: Path) -> None:

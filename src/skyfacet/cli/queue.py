@@ -95,12 +95,12 @@ def _old(client: Client, before: float, owner: str | None, observations: bool) -
     def is_old(whose: str, when: float | None) -> bool:
         return whose in owners and when is not None and when < before
 
-    in_use = set()
+    in_use = set[str]()
     for run in client.runs():
         if is_old(run.owner, run.finished):
             yield f"run {run.id}", partial(client.delete_run, run.id)
         else:
-            in_use.add(run.observation)
+            in_use.update(run.observation.split(", "))
     for model in client.models():
         if is_old(model.owner, model.created):
             yield f"model {model.id}", partial(client.delete_model, model.id)

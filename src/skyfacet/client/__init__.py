@@ -6,6 +6,7 @@ from skyfacet.client.client import Client
 from skyfacet.schemas import RunOptions, RunStatus
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.weighting import Weighting
+from skyfacet.selection import Selection
 from skyfacet.sky import ImageGeometry, Pointing
 
 __all__ = [
@@ -16,6 +17,7 @@ __all__ = [
     "Pointing",
     "RunOptions",
     "RunStatus",
+    "Selection",
     "Weighting",
     "new_id",
 ]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import getpass
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
@@ -15,7 +15,13 @@ import httpx
 from skyfacet.client.address import Locator, locator
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.connection import Connection
-from skyfacet.errors import BadInputError, ConflictError, SkyfacetError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    NotFoundError,
+    SkyfacetError,
+    UnavailableError,
+)
 from skyfacet.schemas import (
     DrainInfo,
     NewInvert,
@@ -32,7 +38,8 @@ from skyfacet.schemas import (
 )
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.sky import ImageGeometry
+from skyfacet.selection import EVERYTHING, Selection
+from skyfacet.sky import ImageGeometry, Stokes, stokes_in, stokes_name
 from skyfacet.storage.store import checksum
 
 if TYPE_CHECKING:
@@ -178,10 +185,13 @@ class Client(Api):
 
     def invert(
         self,
-        name: str,
+        names: str | Sequence[str],
         image: ImageGeometry,
         options: RunOptions | None = None,
         *,
+        selection: Selection = EVERYTHING,
+        channels_out: int = 1,
+        stokes: str | None = None,
         weighting: Weighting = NATURAL,
         psf: bool = False,
         subtract: Model | str | None = None,
@@ -192,9 +202,11 @@ class Client(Api):
 
         With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
         run, to take from the data first; `progress` follows its upload. `gains` is a run whose
-        gains correct the data.
+        gains correct the data. Several observations are imaged together. `channels_out`, or
+        `stokes` such as "IQUV", gives a product for each.
         """
         options = options or RunOptions()
+        name, *combined = (each.name for each in self.find(names, stokes))
         if subtract is not None:
             if not isinstance(subtract, str):
                 image.require_pixels_of(subtract.geometry)
@@ -208,8 +220,21 @@ class Client(Api):
             psf=psf,
             subtract=subtract,
             gains=gains,
+            combined=combined,
+            selection=selection,
+            channels_out=channels_out,
+            stokes=list(stokes_in(stokes)) if stokes is not None else [],
         )
         return self._queue(new)
+
+    def find(self, names: str | Sequence[str], stokes: str | None = None) -> list[ObservationInfo]:
+        """The observations of these names, or else those that hold these parameters of them."""
+        if not names:
+            raise BadInputError("Name at least one observation.")
+        names = [names] if isinstance(names, str) else names
+        if stokes is None:
+            return list(map(self.observation, names))
+        return [self._holder(name, each) for each in stokes_in(stokes) for name in names]
 
     def predict(
         self,
@@ -347,6 +372,13 @@ class Client(Api):
                 "predict without --to-ms, and read the visibilities with the Python client."
             )
 
+    def _holder(self, name: str, stokes: Stokes) -> ObservationInfo:
+        for candidate in (stokes_name(name, stokes), name):
+            with suppress(NotFoundError):
+                if (found := self.observation(candidate)).pointing.stokes == stokes:
+                    return found
+        raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
+
     def _model_id(
         self, name: str, model: Model | str, options: RunOptions, progress: Progress | None
     ) -> str:
@@ -363,7 +395,11 @@ class Client(Api):
         return upload_model(self, model, pointing, progress)
 
     def _queue(self, new: NewRun) -> RunStatus:
-        id, chunks = new_id(), self.observation(new.observation).accepted.chunks
+        id, inverting = new_id(), new if isinstance(new, NewInvert) else None
+        found = self.find(inverting.observations if inverting else new.observation)
+        # Each sub-band is planned by itself, from a sweep of the whole chunk table.
+        chunks = sum(each.accepted.chunks for each in found)
+        chunks *= inverting.channels_out if inverting else 1
         try:
             return self.submit(id, new, chunks)
         except UnavailableError as error:

@@ -23,6 +23,7 @@ from skyfacet.chunks import Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
 from skyfacet.cluster.machine import usable_cores
+from skyfacet.cluster.means import mean_tile
 from skyfacet.cluster.messages import (
     Delivery,
     GoneError,
@@ -124,6 +125,10 @@ class FacetWorker(Actor[_State]):
 
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
         return _resident(self._state(job).facets, incarnation).finish()
+
+    def average(self, job: Job, facet: int, manifests: list[Ref]) -> tuple[Ref, Tally]:
+        self._open(job)
+        return mean_tile(self._store, job, facet, manifests)
 
     def _take(self, state: _State, ticket: int, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""

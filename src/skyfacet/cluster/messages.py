@@ -49,6 +49,7 @@ class Job:
     density: Ref | None = None  # the manifest of the step that summed it
     gains: Ref | None = None  # the manifest of the step that found those to apply
     solve: Ref | None = None  # the encoded Solving
+    may_be_empty: bool = False
 
     @property
     def weight_grid(self) -> WeightGrid:

@@ -103,17 +103,20 @@ class ResidentFacet(Resident[FacetAccumulator]):
 
     def finish(self) -> tuple[Any, Tally]:
         tally = self.ledger.tally
-        if not tally.gridded_weight:
+        if not (tally.gridded_weight or self._job.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
         with self._changing():
-            pixels = self._accumulator.finish(float(tally.gridded_weight))
+            pixels = self._accumulator.finish(float(tally.gridded_weight or 1))
         if not np.isfinite(pixels).all():
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
-        prefix, size = f"{folder(self._job.run)}tiles", self._job.layout.facet_size
-        tile = write_tile(self._store, prefix, pixels, size, "float32")
+        tile = write_facet_tile(self._store, self._job, pixels)
         del pixels
         read(self._store, tile)
         return tile, tally
+
+
+def write_facet_tile(store: Store, job: Job, pixels: NDArray[np.floating]) -> Ref:
+    return write_tile(store, f"{folder(job.run)}tiles", pixels, job.layout.facet_size, "float32")
 
 
 class StoredShard(NamedTuple):

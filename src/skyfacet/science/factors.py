@@ -85,5 +85,5 @@ class Factors:
             if weighting.scheme == "briggs":
                 factors /= 1 + density * ((5 * 10**-weighting.robust) ** 2 / self._density.mean)
             else:
-                factors /= density.clip(np.finfo(np.float32).tiny)  # no sample is in an empty cell
+                factors /= np.where(density > 0, density, np.inf)  # Stokes U may be where I is not
         return factors

@@ -9,28 +9,27 @@ from skyfacet.planning.strays import without_strays
 from skyfacet.schemas import NewPredict, NewRun, NewSolve, PlanRequest, Priority, RunOptions
 from skyfacet.service.calibrating import gains_to_apply, solving_step
 from skyfacet.service.context import Context
+from skyfacet.service.cubes import invert_steps
+from skyfacet.service.inputs import Inputs, same_centre
 from skyfacet.service.quotas import require_place
-from skyfacet.service.steps import duties_of, imaging_steps, provenance
-from skyfacet.sky import ImageGeometry, separation
+from skyfacet.service.steps import duties_of, provenance
+from skyfacet.sky import ImageGeometry
 from skyfacet.storage.drains import all_drains
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
+from skyfacet.storage.sources import ChunkSource
 from skyfacet.storage.steps import Draft
 from skyfacet.storage.users import User
-
-LARGEST_OFFSET = 1e-3
-"""Pixels between a model's centre and an observation's that still count as the same centre."""
 
 
 def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     """Queue the run, unless an earlier try of the same request already has."""
     new = new.model_copy(update={"owner": caller.owner(new.owner)})
     require_entitled(caller, new.options.priority)
-    observation = context.observations.get(new.observation)
     with suppress(NotFoundError):
         return _same_run(context.runs.get(id), new)
     require_place(context.runs.tickets().values(), context.limits.queued_runs, caller)
-    drafts = _drafts(context, observation, new)
+    observation, drafts = _drafts(context, new)
     context.holdings.require_room(caller, sum(draft.result_bytes for draft in drafts))
     seconds, origin = new.options.checkpoint_seconds, provenance(new, observation, drafts)
     run = context.runs.submit(
@@ -45,38 +44,41 @@ def require_entitled(caller: User, priority: Priority) -> None:
 
 
 def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
-    """The figures of the plan that an invert's last step would get, and its estimate here."""
-    observation = context.observations.get(request.observation)
+    """The figures of the plan for one image of all that an invert reads, and its estimate here."""
+    observation, chunks, _ = Inputs(context, request).whole
     image, duties = request.image, duties_of(request)
-    plan, resources = _plan(context, observation, image, request.options, duties)
+    plan, resources = _plan(context, chunks, image, request.options, duties)
     source = capacity.source_of(observation.streamed, context.store.remote)
     figures = plan.summary()
     return figures | capacity.estimate(figures, resources.facet_workers, resources.gridders, source)
 
 
-def _drafts(context: Context, observation: Observation, new: NewRun) -> list[Draft]:
-    if isinstance(new, NewPredict):
+def _drafts(context: Context, new: NewRun) -> tuple[Observation, list[Draft]]:
+    """All that the run reads, and its steps."""
+    if isinstance(new, NewPredict | NewSolve):
+        observation = context.observations.get(new.observation)
         model = _model(context, new.model, observation)
-        plan, _ = _plan(context, observation, model.geometry, new.options, None)
-        return [Draft("predict", "predict", observation, plan, model)]
-    if isinstance(new, NewSolve):
-        model = _model(context, new.model, observation)
-        planner = partial(_plan, context, observation, model.geometry, new.options)
-        return [solving_step(context, new, observation, model, lambda duties: planner(duties)[0])]
+        planner = partial(_plan, context, context.source(observation), model.geometry, new.options)
+        if isinstance(new, NewPredict):
+            return observation, [Draft("predict", "predict", observation, planner(None)[0], model)]
+        step = solving_step(context, new, observation, model, lambda duties: planner(duties)[0])
+        return observation, [step]
 
-    def plan_for(part: Observation, duties: Duties) -> Plan:
-        return _plan(context, part, new.image, new.options, duties)[0]
+    def plan_for(source: ChunkSource, duties: Duties) -> Plan:
+        return _plan(context, source, new.image, new.options, duties)[0]
 
+    inputs = Inputs(context, new)
+    observation = inputs.whole.observation
     sky = _model(context, new.subtract, observation) if new.subtract else None
     if sky:
         new.image.require_pixels_of(sky.geometry)
     gains = gains_to_apply(context, new.gains, observation)
-    return imaging_steps(new, observation, sky, plan_for, gains=gains)
+    return observation, invert_steps(new, inputs, sky, plan_for, gains)
 
 
 def _plan(
     context: Context,
-    observation: Observation,
+    source: ChunkSource,
     image: ImageGeometry,
     wishes: RunOptions,
     duties: Duties | None,
@@ -86,7 +88,6 @@ def _plan(
     Who is here changes by the second, which is no ground for a final refusal. A predict has
     no `duties`. It fills flagged rows too, and so does an invert that subtracts.
     """
-    source = context.source(observation)
     chunk = source.chunk if duties and not duties.subtracting else None
     footprints = without_strays(image, source.footprints(), source.sampling, chunk)
     drained = all_drains(context.catalog)
@@ -123,8 +124,11 @@ def _model(context: Context, id: str, observation: Observation) -> StoredImage:
             model = context.runs.manifest(context.runs.get(id)).image
     if model is None:
         raise NotFoundError(f"There is no model {id}: name a FITS file or a complete invert run.")
-    offset = separation(model.pointing.direction, observation.pointing.direction)
-    if offset > LARGEST_OFFSET * model.geometry.pixel:
+    if model.pointing.stokes != (stokes := observation.pointing.stokes):
+        raise BadInputError(
+            f"The model is of Stokes {model.pointing.stokes}: give one of {stokes}."
+        )
+    if not same_centre(model.pointing, observation.pointing, model.geometry.pixel):
         raise BadInputError(
             f"The model is not centred on the phase centre of {observation.name}: use one that is."
         )

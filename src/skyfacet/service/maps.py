@@ -9,6 +9,7 @@ from pydantic import Field
 from skyfacet.schemas import Answer, Identifier
 from skyfacet.service.context import Context, Shared
 from skyfacet.sky import ImageGeometry
+from skyfacet.storage.views import open_source
 
 router = APIRouter(prefix="/runs/{id}", tags=["runs"])
 
@@ -58,7 +59,7 @@ def _outline(context: Context, id: str) -> Outline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
     chunks, _ = plan.sample()
-    sample = context.source(run.step.observation).footprints()[chunks]
+    sample = open_source(context.store, run.step.observation).footprints()[chunks]
     corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)
     sizes = sample["rows"].astype(int) * sample["channels"]
     return Outline(

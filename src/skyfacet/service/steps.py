@@ -25,15 +25,15 @@ def imaging_steps(
     new: NewInvert,
     observation: Observation,
     model: StoredImage | None,
-    plan_for: Callable[[Observation, Duties], Plan],
+    plan_for: Callable[[Duties], Plan],
     prefix: str = "",
     gains: Ref | None = None,
 ) -> list[Draft]:
     """The density and the PSF if they are wanted, and then the image, which takes their results."""
     duties = duties_of(new)
-    plan = plain = plan_for(observation, duties)
+    plan = plain = plan_for(duties)
     if duties.subtracting and (new.psf or new.weighting.needs_density):
-        plain = plan_for(observation, replace(duties, subtracting=False))
+        plain = plan_for(replace(duties, subtracting=False))
     drafts = []
     draft = Draft(
         f"{prefix}image", "image", observation, plain, weighting=new.weighting, gains=gains
@@ -48,7 +48,8 @@ def imaging_steps(
 
 
 def provenance(new: NewRun, observation: Observation, drafts: Sequence[Draft]) -> Provenance:
-    inputs = {f"observation {observation.name}": observation.fingerprint}
+    members = observation.members or [observation]
+    inputs = {f"observation {each.name}": each.fingerprint for each in members}
     if model := next((draft.model for draft in drafts if draft.model), None):
         name = new.subtract if isinstance(new, NewInvert) else new.model
         inputs[f"model {name}"] = checksum(encode([tile and tile.checksum for tile in model.tiles]))

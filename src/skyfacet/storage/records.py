@@ -202,6 +202,8 @@ class Step:
     psf: str | None = None  # the earlier step that its beam comes from
     gains: str | Ref | None = None  # to apply: an earlier step's, or another run's manifest
     solve: Ref | None = None  # the encoded Solving, if it finds gains against its model
+    averages: tuple[str, ...] = ()  # earlier steps whose mean it is, if it reads no visibilities
+    may_be_empty: bool = False  # and then gives zeros, as a sub-band that is all flagged does
     manifest: Ref | None = None  # set in the commit that ends the step
     statistics: dict[str, float] = field(default_factory=dict)
 
@@ -264,6 +266,13 @@ class Run:
     def gain_tables(self) -> list[str]:
         """The steps whose gains can be read."""
         return [each.name for each in self.steps if each.manifest and each.solve]
+
+    def product_meant_by(self, name: str) -> str:
+        """Among several images, `image` means the first over the whole band; and so for `psf`."""
+        alike = [each for each in self.steps if name == each.name] or [
+            each for each in self.steps if name == each.kind and not each.may_be_empty
+        ]
+        return alike[0].name if alike else name
 
     def worth(self, part: float) -> float:
         """The progress of the steps before `step`, and of this part of it."""

@@ -260,7 +260,7 @@ class Runs:
 
     def manifest(self, run: Run, product: str = "image") -> Manifest:
         """Of a step that has been committed. A predict or solve has one, whatever is asked for."""
-        name = run.step.name if run.kind in ("predict", "solve") else product
+        name = run.step.name if run.kind in ("predict", "solve") else run.product_meant_by(product)
         if all(step.name != name for step in run.steps):
             names = ", ".join(each.name for each in run.steps if each.kind != "density")
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
@@ -330,9 +330,8 @@ class Runs:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
             for step in run.steps:
-                named |= {
-                    ref.key for ref in (step.plan, step.model, step.solve, step.manifest) if ref
-                }
+                refs = step.plan, step.model, step.solve, step.manifest, step.observation.table
+                named |= {ref.key for ref in refs if ref}
             for key in [key for key in self.store.keys(folder(id)) if key not in named]:
                 self.store.delete(key)
         self.catalog.commit({}, {}, [f"sweep/{id}"])
@@ -346,7 +345,11 @@ class Runs:
             stored: dict[str, Any] = {"plan": refs[draft.plan], "model": model, "share": share}
             if draft.solve:
                 stored["solve"] = self.write_document(id, "solve", encode(draft.solve))
-            steps.append(Step(**vars(draft) | stored))
+            fields = vars(draft) | stored
+            if picks := fields.pop("picks"):
+                table = self.write_document(id, "picks", picks)
+                fields["observation"] = replace(draft.observation, table=table)
+            steps.append(Step(**fields))
         return tuple(steps)
 
     def _results(self, run: Run, step: Step) -> Iterator[Ref]:

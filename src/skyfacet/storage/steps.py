@@ -12,11 +12,12 @@ from skyfacet.storage.store import Ref
 
 _PIXEL_BYTES = 4
 _DENSITY_EFFORT = 0.5  # of an invert's, roughly
+_AVERAGING_SECONDS = 1e-8  # for a pixel, likewise
 
 
 @dataclass(frozen=True)
 class Draft:
-    """A `Step` whose plan and model are not in the store yet."""
+    """A `Step` whose plan, model and picks are not in the store yet."""
 
     name: str
     kind: StepKind
@@ -28,10 +29,15 @@ class Draft:
     psf: str | None = None
     gains: str | Ref | None = None
     solve: Solving | None = None
+    averages: tuple[str, ...] = ()
+    may_be_empty: bool = False
+    picks: bytes | None = None  # if the observation is a view: what is to be its table
 
     @property
     def effort(self) -> float:
         """Estimated core-seconds."""
+        if self.averages:
+            return len(self.averages) * self.plan.layout.image.size**2 * _AVERAGING_SECONDS
         seconds = float(self.plan.costs.sum())
         if self.kind == "density":
             return seconds * _DENSITY_EFFORT

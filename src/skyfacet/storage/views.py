@@ -5,6 +5,7 @@ touches, numbered afresh, and it has accepted what ingest accepted of just those
 the passes and the proof of exactly-once treat it as they do any other. It exists only in its run.
 """
 
+import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from dataclasses import replace
@@ -21,13 +22,13 @@ from skyfacet.selection import Selection
 from skyfacet.sky import Pointing
 from skyfacet.storage.records import Observation, encode
 from skyfacet.storage.sources import ChunkSource, WholeSource, whole_source
-from skyfacet.storage.store import Ref, Store, checksum, read
+from skyfacet.storage.store import Store, checksum, read
 
 _BLOCK_BITS = 4096
 
 
 def open_source(store: Store, observation: Observation) -> ChunkSource:
-    """The chunks of any sealed observation, or of a view that was `kept`."""
+    """The chunks of any sealed observation, or of a view whose picks are stored."""
     members, picks = observation.members, observation.table
     if not members:
         return whole_source(store, observation)
@@ -40,7 +41,7 @@ class View(ChunkSource):
     def __init__(
         self, observation: Observation, sources: Sequence[WholeSource], picks: Callable[[], bytes]
     ) -> None:
-        """`picks` gives a bit for each chunk of each member in turn: 1 if it is in the view."""
+        """`picks` gives a bit for each chunk of each member in turn, compressed: 1 if chosen."""
         self.observation = observation
         self._sources, self._read_picks = sources, picks
         self._starts = [0, *accumulate(member.accepted.chunks for member in observation.members)]
@@ -76,12 +77,13 @@ class View(ChunkSource):
             members=tuple(members),
             selection=selection,
         )
-        bits = np.packbits(np.concatenate(picks)).tobytes()
+        bits = zlib.compress(np.packbits(np.concatenate(picks)).tobytes())
         return cls(observation, sources, lambda: bits)
 
-    def kept(self, write: Callable[[bytes], Ref]) -> Observation:
-        """The record from which any process can open the view, once `write` has stored its part."""
-        return replace(self.observation, table=write(self._read_picks()))
+    @property
+    def picks(self) -> bytes:
+        """Once this is stored as its record's `table`, any process can open the view."""
+        return self._read_picks()
 
     def footprints(self) -> NDArray[np.void]:
         out, start = np.empty(self.observation.accepted.chunks, FOOTPRINT), 0
@@ -104,13 +106,13 @@ class View(ChunkSource):
         return cut.sampling(source.sampling(own)) if cut else source.sampling(own)
 
     def _locate(self, index: int) -> tuple[WholeSource, Cut | None, int]:
-        place = self._picks[index]
+        place = self._places[index]
         member = bisect_right(self._starts, place) - 1
         return self._sources[member], self._cuts[member], place - self._starts[member]
 
     @cached_property
-    def _picks(self) -> "_Ones":
-        return _Ones(self._read_picks())
+    def _places(self) -> "_Ones":
+        return _Ones(zlib.decompress(self.picks))
 
     @cached_property
     def _cuts(self) -> list[Cut | None]:

@@ -100,6 +100,7 @@ class Pass(ABC, Generic[S]):
             run.result_of(run.step.density),
             run.step.gains if isinstance(run.step.gains, Ref) else run.result_of(run.step.gains),
             run.step.solve,
+            run.step.may_be_empty,
         )
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all

@@ -10,8 +10,10 @@ class DensityPass(SummingPass):
     def _manifest(self) -> Manifest:
         shards, tallies = self._finished()
         total, squares = sum(each.total for each in shards), sum(each.squares for each in shards)
-        if not total:
+        if not (total or self.job.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
-        density = StoredDensity(self.job.layout.facets_per_axis, squares / total, tiles)
+        density = StoredDensity(
+            self.job.layout.facets_per_axis, squares / total if total else 1, tiles
+        )
         return Manifest(self.job.observation.accepted, tallies, density=density)

@@ -30,7 +30,7 @@ Nothing is held back while no unit is being gridded, as at the end of a pass."""
 
 
 class SummingPass(Pass[InvertSchedule]):
-    SCHEDULE = InvertSchedule
+    SCHEDULE: type[InvertSchedule] = InvertSchedule
 
     def __init__(self, context: Context, fenced: FencedRun, plan: Plan) -> None:
         run = fenced.run
@@ -138,7 +138,8 @@ class InvertPass(SummingPass):
     def _image(self, tiles: tuple[Ref, ...]) -> StoredImage:
         layout, observation = self.job.layout, self.job.observation
         image = StoredImage(layout.image, observation.pointing, layout.facet_size, "float32", tiles)
-        return replace(image, beam=self._beam(image))
+        blank = not self.schedule.tiles[0][1].gridded_weight
+        return image if blank else replace(image, beam=self._beam(image))
 
     def _beam(self, image: StoredImage) -> Beam | None:
         run = self._fenced.run

@@ -6,6 +6,7 @@ from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.density import DensityPass
 from skyfacet.cluster.passes.invert import InvertPass, ResidualPass
+from skyfacet.cluster.passes.mean import MeanPass
 from skyfacet.cluster.passes.predict import PredictPass
 from skyfacet.cluster.passes.solve import SolvePass
 from skyfacet.storage.commits import FencedRun
@@ -18,6 +19,8 @@ async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any]
     plan = await persist(runs.plan, run)
     if run.step.kind == "density":
         return DensityPass(context, fenced, plan)
+    if run.step.averages:
+        return MeanPass(context, fenced, plan)
     model = await persist(runs.model, run)
     if model is None:
         return InvertPass(context, fenced, plan)

@@ -1,0 +1,30 @@
+"""Carrying out a step that averages earlier steps' images, such as those of sub-bands."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from skyfacet.cluster.decisions.invert import InvertSchedule
+from skyfacet.cluster.messages import Incarnation
+from skyfacet.cluster.passes.invert import InvertPass
+from skyfacet.planning import Plan
+
+
+class _Whole(InvertSchedule):
+    def __init__(self, plan: Plan, _: Collection[int], seconds: float, now: float) -> None:
+        super().__init__(plan, range(plan.layout.facet_count), seconds, now)
+
+
+class MeanPass(InvertPass):
+    """An invert whose facets have every unit from the start. So nothing is gridded or saved."""
+
+    SCHEDULE = _Whole
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        self.schedule.loaded(incarnation, np.ones(self.job.unit_count, bool))
+
+    async def _finish(self, incarnation: Incarnation) -> None:
+        run = self._fenced.run
+        arguments = self.job, incarnation.facet, list(map(run.result_of, run.step.averages))
+        tile, tally = await self._call_host(incarnation, "average", *arguments)
+        self.schedule.finished(incarnation, tile, tally)

@@ -1,0 +1,92 @@
+"""What an invert reads: its observations, checked against each other and divided up."""
+
+from typing import NamedTuple
+
+from skyfacet.errors import BadInputError
+from skyfacet.schemas import PlanRequest
+from skyfacet.selection import Selection
+from skyfacet.service.context import Context
+from skyfacet.sky import STOKES, Pointing, Stokes, separation
+from skyfacet.storage.records import Observation
+from skyfacet.storage.sources import ChunkSource, whole_source
+from skyfacet.storage.views import View
+
+LARGEST_OFFSET = 1e-3
+"""Pixels between two centres, of observations or of a model, that still count as the same."""
+
+
+class Portion(NamedTuple):
+    """The samples of one image: a whole observation, or a view."""
+
+    observation: Observation
+    source: ChunkSource
+    picks: bytes | None = None
+
+
+class Inputs:
+    """Nothing is stored, and no chunk is read."""
+
+    def __init__(self, context: Context, request: PlanRequest) -> None:
+        self._request = request
+        self._members = list(map(context.observations.get, request.observations))
+        if len(self._members) == 1:
+            self._sources = [context.source(self._members[0])]
+        else:
+            among = len(self._members)
+            self._sources = [whole_source(context.store, each, among) for each in self._members]
+        self._require_one_centre()
+        self.stokes = self._parameters()
+        self._require_windows()
+        self.whole = self.portion(None, request.selection)
+        if not self.whole.observation.accepted.weight_sum:
+            raise BadInputError(
+                "Nothing unflagged is selected: `skyfacet describe NAME` shows what there is."
+            )
+
+    def sub_bands(self) -> list[Selection]:
+        selection, count = self._request.selection, self._request.channels_out
+        if count == 1:
+            return [selection]
+        return selection.split((source.contents for source in self._sources), count)
+
+    def portion(self, stokes: Stokes | None, selection: Selection) -> Portion:
+        """Of one parameter, or of all."""
+        pairs = zip(self._members, self._sources, strict=True)
+        chosen = (pair for pair in pairs if stokes in (None, pair[0].pointing.stokes))
+        members, sources = zip(*chosen, strict=True)
+        if stokes and len(self.stokes) == 1 and selection == self._request.selection:
+            return self.whole
+        if len(members) == 1 and not selection:
+            return Portion(members[0], sources[0])
+        view = View.choose(members, sources, selection)
+        return Portion(view.observation, view, view.picks)
+
+    def _require_one_centre(self) -> None:
+        first, *others = self._members
+        for other in others:
+            if not same_centre(first.pointing, other.pointing, self._request.image.pixel):
+                raise BadInputError(
+                    f"{first.name} and {other.name} have different phase centres: "
+                    "image them apart, or shift one to the other's centre and ingest it again."
+                )
+
+    def _parameters(self) -> list[Stokes]:
+        held = {each.pointing.stokes: each.name for each in self._members}
+        wanted = set(self._request.stokes or [self._members[0].pointing.stokes])
+        if wanted != held.keys():
+            listing = " and ".join(f"{name} holds Stokes {each}" for each, name in held.items())
+            remedy = "ask for just those" if self._request.stokes else "image them apart"
+            raise BadInputError(f"{listing}: {remedy}.")
+        return [each for each in STOKES if each in wanted]
+
+    def _require_windows(self) -> None:
+        if (wanted := self._request.selection.windows) is None:
+            return
+        there = {window.number for source in self._sources for window in source.contents.windows}
+        if absent := sorted(set(wanted) - there):
+            listing = ", ".join(map(str, sorted(there)))
+            raise BadInputError(f"There is no spectral window {absent[0]}: choose from {listing}.")
+
+
+def same_centre(one: Pointing, other: Pointing, pixel: float) -> bool:
+    return separation(one.direction, other.direction) <= LARGEST_OFFSET * pixel

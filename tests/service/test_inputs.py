@@ -1,0 +1,85 @@
+import math
+from dataclasses import replace
+
+import pytest
+from pydantic import ValidationError
+
+from skyfacet.cli.selecting import selection
+from skyfacet.client import Selection
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.storage.runs import Runs
+from tests.support.service import NEW, SIMULATION
+
+IMAGE = SIMULATION.image
+LATE = SIMULATION.contents.times[1] + 1
+
+
+def send(client, name, **changes):
+    """Without contents, as an earlier version did."""
+    pointing = replace(SIMULATION.pointing, **changes)
+    observation = client.open(name, NEW.model_copy(update={"pointing": pointing}))
+    client.put_chunk(observation, 0, SIMULATION.chunk(0))
+    client.seal(observation, 1)
+
+
+def test_what_cannot_be_imaged_together_or_selected_is_refused_and_stores_nothing(service):
+    client = service.client
+    service.add_node()
+    service.simulate()
+    send(client, "old")
+    send(client, "obs.Q", stokes="Q")
+    send(client, "beside", declination=SIMULATION.pointing.declination + IMAGE.pixel / 100)
+    before = service.contents()
+    for names, keywords, complaint in [
+        (["obs", "beside"], {}, "obs and beside have different phase centres"),
+        (["obs", "obs.Q"], {}, "obs holds Stokes I and obs.Q holds Stokes Q: image them apart"),
+        (["obs", "obs"], {}, "would count twice"),
+        ("obs", {"stokes": "IU"}, "no Stokes U of obs"),
+        ("obs", {"stokes": "IQ", "subtract": "model"}, "one Stokes parameter"),
+        ("obs", {"selection": Selection(windows=(0, 2))}, "no spectral window 2: choose from 0"),
+        ("obs", {"selection": Selection(channels=(128, 130))}, "Nothing unflagged is selected"),
+        ("obs", {"selection": Selection(dumps=(4, 5))}, "Nothing unflagged is selected"),
+        ("obs", {"selection": Selection(times=(LATE, LATE))}, "Nothing unflagged is selected"),
+        ("obs", {"channels_out": 129}, "128 channels cannot fill 129 sub-bands"),
+        ("obs", {"channels_out": 257}, "at most 256"),
+        (["obs", "old"], {"channels_out": 2}, "old was stored without its windows"),
+    ]:
+        refusals = BadInputError, ConflictError, NotFoundError, ValidationError
+        with pytest.raises(refusals, match=complaint):
+            client.invert(names, IMAGE, **keywords)
+    assert service.contents() == before
+    assert client.invert(["obs", "old"], IMAGE).chunks == SIMULATION.chunk_count + 1
+
+
+@pytest.mark.parametrize(("count", "reads"), [(2, 1), (3, 1.5), (4, 1)])
+def test_sub_bands_read_only_the_chunks_that_straddle_them_twice(service, count, reads):
+    service.add_node()
+    whole = service.simulate().accepted
+    status = service.client.invert("obs", IMAGE, channels_out=count)
+    runs = Runs(service.catalog, service.store)
+    run = runs.get(status.id)
+    *bands, mean = run.steps
+    assert status.chunks == whole.chunks
+    assert sum(runs.plan(run, step).visibilities for step in bands) == whole.visibilities
+    read = sum(step.observation.accepted.chunks for step in bands)
+    assert read == mean.observation.accepted.chunks == reads * whole.chunks
+
+    runs.cancel(run.id)
+    runs.sweep(run.id)
+    outline = service.http.get(f"/runs/{run.id}/outline").json()
+    assert sum(size for *_, size in outline["footprints"]) == runs.plan(run).visibilities
+
+
+def test_selections_as_people_write_them():
+    times = "1858/11/17/00:01:00", "1858-11-17T03:00:00+02:00"
+    found = selection("7, 0,2~4,3-5", (1, 2), ("1.1GHz", "1250 MHz"), None, times)
+    assert replace(found, times=None) == Selection((0, 2, 3, 4, 5, 7), (1, 2), (1.1e9, 1.25e9))
+    assert found.times == pytest.approx((60, 3600), abs=1e-3)
+    for place, wrong in [
+        *((0, text) for text in ("", "0:10~20", "4~2")),
+        *((place, span) for place in (1, 3) for span in ((2, 2), (-1, 2))),
+        *((2, ends) for ends in (("1", "2"), ("2GHz", "1GHz"), ("1Hz", f"{math.inf}Hz"))),
+        *((4, ends) for ends in (("noon", "one"), times[::-1])),
+    ]:
+        with pytest.raises(BadInputError):
+            selection(*(wrong if each == place else None for each in range(5)))
