@@ -163,3 +163,21 @@ def test_a_run_cancelled_in_its_last_step_keeps_the_products_before(client, runs
     assert reference.error(client.image("halted", "psf"), true_long_products()["psf"]) <= 1e-6
     with pytest.raises(ConflictError):
         client.image("halted")
+
+
+def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(client, runs) -> None:
+    submit_long(runs, "rested")
+    for step in ("density", "psf", "image"):
+        saved_in(runs, "rested", step, [])
+        streamed = client.pause("rested").progress
+        wait_for(lambda: (live := runs.live("rested")) and "resume" in live.waiting_for, "a pause")
+        status, run = client.status("rested"), runs.get("rested")
+        assert (status.state, status.paused) == ("queued", True)
+        assert status.progress >= streamed
+        assert len({each.units for each in run.checkpoints.values()}) <= 1
+        with pytest.raises(ConflictError):
+            client.delete_observation(client.observation(status.observation))
+        client.resume("rested")
+    assert_right(client, runs, "rested", true_long_products())
+    client.delete_run("rested")
+    wait_for(lambda: not list(runs.store.keys("runs/rested/")), "its space to be freed")
