@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 from pydantic import TypeAdapter
 
-from skyfacet.client.connection import BULK, LABORIOUS, Connection, Manner, escape
+from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, Manner, escape
 from skyfacet.client.users import Users
 from skyfacet.contents import Contents
 from skyfacet.schemas import (
@@ -154,7 +154,8 @@ class Api:
 
     def runs(self, recent: bool = False) -> list[RunStatus]:
         """All, oldest first. With `recent`, only the queue and the last 100 to end."""
-        return [RunStatus(**each) for each in self._get(f"/runs?recent={recent}")]
+        answer = self._request("GET", f"/runs?recent={recent}", QUICK if recent else LABORIOUS)
+        return [RunStatus(**each) for each in answer.json()]
 
     def status(self, run: str) -> RunStatus:
         return RunStatus(**self._get(_run(run)))

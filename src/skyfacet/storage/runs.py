@@ -121,6 +121,7 @@ class Runs:
         self.catalog = catalog
         self.store = store
         self._units_of_chunks = lru_cache(maxsize=8)(self._read_units_of_chunks)
+        self._decode_copy = lru_cache(maxsize=4 * RECENT)(decode_run)  # most of a listing's cost
 
     def submit(
         self,
@@ -228,10 +229,10 @@ class Runs:
         for id in waiting:  # first, so that a run which ends meanwhile is not missed
             with suppress(NotFoundError):
                 copy = unstarted.get(f"unstarted/{id}")
-                runs[id] = decode_run(copy.value) if copy else self.get(id)
+                runs[id] = self._decode_copy(copy.value) if copy else self.get(id)
         copies = sorted(self.catalog.scan("recent/").values(), key=lambda entry: entry.version)
         if len(copies) >= RECENT:
-            latest = [decode_run(entry.value) for entry in copies[-RECENT:]]
+            latest = [self._decode_copy(entry.value) for entry in copies[-RECENT:]]
         else:  # the history is short, or is older than the copies
             latest = [run for run in self.all() if run.state not in ACTIVE][-RECENT:]
         runs |= {run.id: run for run in latest}
