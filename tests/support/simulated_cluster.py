@@ -29,6 +29,7 @@ _template = cache(plan_of)
 class Job:
     plan: Plan
     submitted: float
+    steps: int  # that are left, all alike
     saved: dict[int, np.ndarray] = field(default_factory=dict)  # ledgers, by facet
     schedule: InvertSchedule | None = None
     ledgers: dict[int, np.ndarray] = field(default_factory=dict)
@@ -50,11 +51,11 @@ class SimulatedCluster:
         self._hosts = {Worker("host", "host", PROCESS_BYTES + 100 * FACETS)}
         self._work = defaultdict(list)  # by gridder: [job, attempt, seconds left]
 
-    def submit(self, owner, units, unit_seconds, memory=1, priority="normal") -> str:
+    def submit(self, owner, units, unit_seconds, memory=1, priority="normal", steps=1) -> str:
         costs = np.full(units, float(unit_seconds))
         plan = replace(_template(), costs=costs, facet_bytes=memory, overhead_bytes=0)
         run = f"{owner}-{len(self.jobs)}"
-        self.jobs[run] = Job(plan, self.now)
+        self.jobs[run] = Job(plan, self.now, steps)
         self.tickets[run] = Ticket(owner, priority, accepted=len(self.jobs))
         return run
 
@@ -93,9 +94,14 @@ class SimulatedCluster:
                 while schedule.actions:
                     self._perform(self.jobs[run], schedule.actions.popleft())
                 if schedule.done:
-                    del self.tickets[run]
-                    self.jobs[run].seconds = self.now - self.jobs[run].submitted
+                    self._end_step(run, self.jobs[run])
             self._feed()
+
+    def _end_step(self, run: str, job: Job) -> None:
+        job.steps, job.schedule, job.saved = job.steps - 1, None, {}
+        if not job.steps:
+            del self.tickets[run]
+            job.seconds = self.now - job.submitted
 
     def _admit(self) -> None:
         demands = {}

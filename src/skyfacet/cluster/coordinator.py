@@ -82,11 +82,12 @@ class _Entry:
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
     active: Pass[Any] | None = None
     active_since: float = 0.0
+    reserved: Demand | None = None  # kept from others between two steps, until `wants` is known
 
     def demand(self, now: float) -> Demand | None:
-        if self.active:
-            return self.active.schedule.demand(now) if self.active.streaming else None
-        return self.wants
+        if self.active and self.active.streaming:
+            return self.active.schedule.demand(now)
+        return self.wants or self.reserved
 
     @property
     def in_transit(self) -> bool:
@@ -220,8 +221,8 @@ class Coordinator:
 
     # The life of a run
 
-    def _enqueue(self, id: str) -> None:
-        entry = self._queue[id] = _Entry(self._clock.now())
+    def _enqueue(self, id: str, reserved: Demand | None = None) -> None:
+        entry = self._queue[id] = _Entry(self._clock.now(), reserved=reserved)
         entry.task = self._spawn(self._conduct(id, entry))
 
     async def _conduct(self, id: str, entry: _Entry) -> None:
@@ -233,7 +234,7 @@ class Coordinator:
             if not fenced.run.finished:
                 self._overflows.forget(id)
                 self._deaths.forget(id)
-                self._enqueue(id)
+                self._enqueue(id, entry.reserved)
 
     async def _succeed_or_fail(self, fenced: FencedRun, entry: _Entry) -> None:
         try:
@@ -247,11 +248,14 @@ class Coordinator:
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
         demand, gridder_bytes, entry.cost = await persist(self._needs_of, fenced.run)
+        entry.reserved = None
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
         entry.wants = demand
         try:
             homes = await self._await_admission(fenced, entry)
+            if fenced.run.step is not fenced.run.steps[-1]:
+                entry.reserved = entry.wants
             await persist(fenced.start)
             entry.active = active = await new_pass(self._context, self._runs, fenced)
             entry.active_since = self._clock.now()

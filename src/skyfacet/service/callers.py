@@ -11,9 +11,9 @@ from skyfacet.errors import UnauthorisedError
 from skyfacet.storage.users import CLUSTER, User, Users, name_in
 
 TRUST_SECONDS = 2.0
-"""No request is let in on a record that was asked for longer ago than this.
+"""For so long a user's record lets in reads and uploads, so that these seldom ask the catalog.
 
-So a revocation holds everywhere within this time, and a stream of chunks seldom costs a read.
+Any other request asks afresh: a token that has just been revoked must not make itself an heir.
 """
 
 _LOOKUPS = 4  # at once, which is all that strangers can ask of the catalog
@@ -28,19 +28,19 @@ class Callers:
         self._known: dict[str, tuple[User, float]] = {}  # with when it was asked for
         self._threads = anyio.CapacityLimiter(_LOOKUPS)
 
-    async def identify(self, authorization: str) -> User:
+    async def identify(self, authorization: str, afresh: bool) -> User:
         scheme, _, token = authorization.partition(" ")
         if scheme.lower() == "bearer":
             if hmac.compare_digest(token.encode("latin-1"), self._cluster_token):
                 return CLUSTER
-            if (name := name_in(token)) and (user := await self._holder(name, token)):
+            if (name := name_in(token)) and (user := await self._holder(name, token, afresh)):
                 return user
         raise UnauthorisedError("The token is missing, wrong or revoked: set SKYFACET_TOKEN.")
 
-    async def _holder(self, name: str, token: str) -> User | None:
+    async def _holder(self, name: str, token: str, afresh: bool) -> User | None:
         now = time.monotonic()
         user, asked = self._known.get(name, (None, now))
-        if user and now - asked < TRUST_SECONDS and user.holds(token):
+        if user and not afresh and now - asked < TRUST_SECONDS and user.holds(token):
             return user
         user = await anyio.to_thread.run_sync(self._users.find, name, limiter=self._threads)
         if user is None:

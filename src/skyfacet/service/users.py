@@ -60,12 +60,12 @@ def list_tokens(context: Shared, caller: Caller, name: str) -> list[TokenInfo]:
 def issue_token(context: Shared, caller: Caller, name: str, new: NewToken) -> IssuedToken:
     """The answer holds the only copy of the token."""
     caller.require(name, "That list of tokens")
-    token, text = context.users.issue(name, new.label, caller)
+    token, text = context.users.issue(name, new.label)
     return IssuedToken(id=token.id, label=token.label, created=token.created, token=text)
 
 
 @router.delete("/users/{name}/tokens/{id}", status_code=204)
 def revoke_token(context: Shared, caller: Caller, name: str, id: Identifier) -> None:
-    """Every API process refuses it within two seconds."""
+    """It can change nothing from now on, and within two seconds cannot read or upload."""
     caller.require(name, "That token")
     context.users.revoke(name, id)

@@ -17,7 +17,6 @@ from skyfacet.errors import (
     ConflictError,
     ForbiddenError,
     NotFoundError,
-    UnavailableError,
 )
 from skyfacet.storage.catalog import ABSENT, Catalog
 from skyfacet.storage.records import decode, encode
@@ -106,15 +105,12 @@ class Users:
         """What they own stays, for an admin to keep or delete."""
         self._catalog.commit({}, {}, [_key(name)])
 
-    def issue(self, name: str, label: str, by: User = CLUSTER) -> tuple[Token, str]:
+    def issue(self, name: str, label: str) -> tuple[Token, str]:
         """A new token's record, and its text. With 256 random bits it needs no slow hash."""
         text = f"{name}~{secrets.token_urlsafe(32)}"
         token = Token(secrets.token_hex(4), _digest(text), label, time.time())
 
         def with_token(user: User) -> User:
-            # A token that has just been revoked is still let in, but must not leave an heir.
-            if by is not CLUSTER and not set(by.tokens) <= set(self.get(by.name).tokens):
-                raise UnavailableError("A token has just been revoked: try again.")
             if len(user.tokens) >= MOST_TOKENS:
                 raise ConflictError(f"{name} has {MOST_TOKENS} tokens: revoke one first.")
             return replace(user, tokens=(*user.tokens, token))

@@ -73,6 +73,11 @@ class TestFairShare:
         assert self.ratio(cluster, 2 * SLICE + 300) == pytest.approx(1, rel=0.2)
         assert [job.suspensions for job in cluster.jobs.values()] == [1, 1]
 
+    def test_a_run_of_short_steps_keeps_its_turn_between_them_but_not_for_ever(self, cluster):
+        cluster.submit("ann", 12, 20, WHOLE_MEMORY, steps=1000)
+        cluster.submit("bob", 1000, 60, WHOLE_MEMORY)
+        assert self.ratio(cluster, 2 * SLICE + 300) == pytest.approx(1, rel=0.2)
+
 
 class TestASmallRunDoesNotWait:
     @pytest.mark.parametrize("gridders", [1, 4])

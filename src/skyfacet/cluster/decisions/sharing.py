@@ -21,7 +21,6 @@ class Sharing:
         self.shares = Shares(standing.use)
         self.lending = Lending(now)
         self._turns = Turns()
-        self._streaming: dict[str, float] = {}  # since when
         self._last = now
 
     def standing(self, active: Collection[str]) -> Standing:
@@ -46,8 +45,7 @@ class Sharing:
         if not admission.homes and not any(self.tickets[run].paused for run in active):
             for run in admission.blocked:
                 if run not in active:
-                    situation = ranking, self.tickets, queue, workers, self._streaming
-                    self._turns.make_way(run, *situation, now)
+                    self._turns.make_way(run, ranking, self.tickets, queue, workers, now)
         return admission
 
     def tick(
@@ -57,10 +55,9 @@ class Sharing:
         cores = {run: len(each.running) / DEPTH for run, each in schedules.items()}
         self.shares.charge(self.tickets, cores, now - self._last)
         self._last = now
-        begun = {run: each.first_begun for run, each in schedules.items()}
-        self._streaming = {run: since for run, since in begun.items() if since is not None}
+        streaming = {run for run, each in schedules.items() if each.first_begun is not None}
         unpaused = {run for run, ticket in self.tickets.items() if not ticket.paused}
-        self._turns.follow(unpaused, self._streaming, now)
+        self._turns.follow(unpaused, streaming, now)
         portions = self.shares.portions(self.tickets, schedules)
         for run, schedule in schedules.items():
             schedule.portion = portions[run]

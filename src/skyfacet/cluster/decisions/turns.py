@@ -34,6 +34,7 @@ class _Switch:
 class Turns:
     def __init__(self) -> None:
         self._switch: _Switch | None = None
+        self._holding: dict[str, float] = {}  # since when each has had its turn, through all steps
         self._returning: dict[str, float] = {}  # since when each has been out, for a small run
         self._tenures: dict[str, float] = {}
 
@@ -42,24 +43,32 @@ class Turns:
         return self._switch.leavers if self._switch else ()
 
     def waiting(self, ranking: Sequence[str], active: Collection[str]) -> list[str]:
-        """In the order that they should start: first those that a switch owes a place."""
+        """In the order that they should start: first those that are owed a place."""
         claimant = self._switch.claimant if self._switch else None
         runs = [run for run in ranking if run not in active]
-        return sorted(runs, key=lambda run: (run != claimant, run not in self._returning))
+        return sorted(
+            runs,
+            key=lambda run: (run != claimant, run not in self._holding, run not in self._returning),
+        )
 
     def may_start(self, run: str, demand: Demand) -> bool:
         """The memory that a switch frees goes to no other large run, even between two steps."""
         return self._switch is None or demand.small or run == self._switch.claimant
 
-    def follow(self, ranking: Collection[str], streaming: Mapping[str, float], now: float) -> None:
-        """Take note of who is still in the queue, and who streams, and since when."""
+    def follow(self, ranking: Collection[str], streaming: Collection[str], now: float) -> None:
+        """Take note of who is still in the queue, and who streams."""
+        held = dict.fromkeys(streaming, now) | self._holding
+        gone = set(self.making_way) - set(streaming)
+        self._holding = {
+            run: since for run, since in held.items() if run in ranking and run not in gone
+        }
         if switch := self._switch:
             served = not switch.small and switch.claimant in streaming
             if served or switch.claimant not in ranking or now > switch.since + LONGEST_SWITCH:
                 self._switch = None
                 if switch.small:
                     self._returning |= dict.fromkeys(switch.leavers, switch.since)
-        for run in self._returning.keys() & streaming.keys():
+        for run in self._returning.keys() & streaming:
             self._tenures[run] = min(max(now - self._returning.pop(run), LEAST_TENURE), SLICE)
         self._returning = {run: since for run, since in self._returning.items() if run in ranking}
         self._tenures = {run: tenure for run, tenure in self._tenures.items() if run in ranking}
@@ -71,7 +80,6 @@ class Turns:
         tickets: Mapping[str, Ticket],
         demands: Mapping[str, Demand],
         workers: Collection[Worker],
-        streaming: Mapping[str, float],
         now: float,
     ) -> None:
         """Have just enough large runs leave, the least deserving first, if that lets this one in.
@@ -86,7 +94,7 @@ class Turns:
         leavers: list[str] = []
         for run in reversed(ranking if pressing else ranking[ranking.index(claimant) :]):
             tenure = self._tenures.get(run, LEAST_TENURE) if pressing else SLICE
-            due = now >= streaming.get(run, now) + tenure and tickets[run].priority != "urgent"
+            due = now >= self._holding.get(run, now) + tenure and tickets[run].priority != "urgent"
             if due and run in staying and not fits(wanted, staying.values(), workers):
                 leavers.append(run)
                 del staying[run]
