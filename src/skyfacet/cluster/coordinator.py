@@ -28,6 +28,7 @@ from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.decisions.sharing import Sharing
 from skyfacet.cluster.drainer import Drainer
 from skyfacet.cluster.fleet import Clock, Fleet
+from skyfacet.cluster.housekeeping import chores
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.kinds import new_pass
@@ -43,9 +44,7 @@ from skyfacet.storage.commits import (
     check_fence,
     publish_standing,
 )
-from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.drains import all_drains
-from skyfacet.storage.models import Models
 from skyfacet.storage.nodes import live_nodes
 from skyfacet.storage.records import Live, Run, Standing
 from skyfacet.storage.runs import Runs
@@ -56,12 +55,6 @@ log = logging.getLogger("skyfacet.cluster.coordinator")
 QUEUE_SECONDS = 0.05
 TICK_SECONDS = 0.25
 NODES_SECONDS = 0.5
-SWEEP_SECONDS = 5.0
-"""Between a run's end and its sweep, by when the writes that were under way have landed."""
-
-IDLE_UPLOAD_SECONDS = 3600.0
-"""An upload of a model that sends no tile for so long, or up to twice that, is given up."""
-
 USE_SECONDS = 10.0
 """Between commits of what each owner has used, which is all of it that a new leader can lose."""
 
@@ -128,10 +121,10 @@ class Coordinator:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
         self._sharing = Sharing(await persist(self._runs.standing), self._clock.now())
         async with self._tasks:
-            for loop in (self._follow_nodes, self._follow_queue, self._tick, self._sweep):
+            for loop in (self._follow_nodes, self._follow_queue, self._tick, self._keep_standing):
                 self._spawn(loop())
-            for loop in (self._collect_uploads, self._empty_trash, self._keep_standing):
-                self._spawn(loop())
+            for chore in chores(self._runs):
+                self._spawn(chore)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         return self._tasks.create_task(work)
@@ -175,30 +168,6 @@ class Coordinator:
             self._feed_all()
             await asyncio.sleep(TICK_SECONDS)
 
-    async def _sweep(self) -> None:
-        while True:
-            ended = await persist(self._runs.unswept)
-            await asyncio.sleep(SWEEP_SECONDS)
-            for id in ended:
-                try:
-                    await persist(self._runs.sweep, id)
-                except (SkyfacetError, OSError):
-                    log.exception("Run %s was not swept", id, extra={"run": id})
-            if ended:
-                await persist(self._runs.trim_recent)
-
-    async def _empty_trash(self) -> None:
-        """Also after a delay, in which those who were reading a thing can finish."""
-        deletion = Deletion(self._runs.catalog, self._runs.store)
-        while True:
-            trash = await persist(deletion.trash)
-            await asyncio.sleep(SWEEP_SECONDS)
-            for place in trash:
-                try:
-                    await persist(deletion.empty, place)
-                except (SkyfacetError, OSError):
-                    log.exception("%s was not emptied", place)
-
     async def _keep_standing(self) -> None:
         catalog, told, due = self._runs.catalog, Standing(), 0.0
         while True:
@@ -209,15 +178,6 @@ class Coordinator:
                 await persist(publish_standing, catalog, self._fence, standing)
                 told, due = standing, now + USE_SECONDS
             await asyncio.sleep(1.0)
-
-    async def _collect_uploads(self) -> None:
-        models, seen = Models(self._runs.catalog, self._runs.store), dict[str, int]()
-        while True:
-            try:
-                seen = await persist(models.collect_idle, seen)
-            except (SkyfacetError, OSError):
-                log.exception("Idle uploads were not collected")
-            await asyncio.sleep(IDLE_UPLOAD_SECONDS)
 
     # The life of a run
 

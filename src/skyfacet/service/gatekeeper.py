@@ -36,8 +36,7 @@ class Gatekeeper:
 
     async def _refusal(self, scope: Scope) -> Response | None:
         headers = Headers(scope=scope)
-        upload = _UPLOAD_PATH.fullmatch(scope["path"])
-        afresh = not upload and scope["method"] != "GET"
+        afresh = scope["method"] != "GET" and not _UPLOAD_PATH.fullmatch(scope["path"])
         try:
             scope["user"] = await self._callers.identify(headers.get("authorization", ""), afresh)
         except SkyfacetError as error:

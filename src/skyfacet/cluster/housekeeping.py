@@ -1,0 +1,60 @@
+"""Freeing the space of what nothing names. The leader does it, though any process safely could."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from skyfacet.cluster.passes.base import persist
+from skyfacet.errors import NotFoundError, SkyfacetError
+from skyfacet.storage.deletion import Deletion
+from skyfacet.storage.models import Models
+from skyfacet.storage.runs import Runs
+
+log = logging.getLogger(__name__)
+
+SWEEP_SECONDS = 5.0
+"""Between an end or a deletion and its sweep, by when the writes and reads under way are over."""
+
+IDLE_UPLOAD_SECONDS = 3600.0
+"""An upload of a model that sends no tile for so long, or up to twice that, is given up."""
+
+
+def chores(runs: Runs) -> list[Coroutine[Any, Any, None]]:
+    """Endless loops, apart so that emptying a vast observation delays nothing else."""
+    deletion = Deletion(runs.catalog, runs.store)
+    return [
+        _sweep(runs.unswept, runs.sweep),
+        _sweep(deletion.trash, deletion.empty),
+        _trim_recent(runs),
+        _collect_uploads(Models(runs.catalog, runs.store)),
+    ]
+
+
+async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) -> None:
+    while True:
+        found = await persist(find)
+        await asyncio.sleep(SWEEP_SECONDS)
+        for each in found:
+            try:
+                await persist(clear, each)
+            except NotFoundError:
+                pass  # a run that has been deleted since, and is in the trash
+            except (SkyfacetError, OSError):
+                log.exception("%s was not swept", each)
+
+
+async def _trim_recent(runs: Runs) -> None:
+    while True:
+        await asyncio.sleep(SWEEP_SECONDS)
+        await persist(runs.trim_recent)
+
+
+async def _collect_uploads(models: Models) -> None:
+    seen: dict[str, int] = {}
+    while True:
+        try:
+            seen = await persist(models.collect_idle, seen)
+        except (SkyfacetError, OSError):
+            log.exception("Idle uploads were not collected")
+        await asyncio.sleep(IDLE_UPLOAD_SECONDS)
