@@ -40,6 +40,12 @@ half of the same pass took from 7 to 15 s, so the seconds are rough and the coun
 A kill's cost grows with the time since the checkpoints, here only 10 s; a drain's is one checkpoint
 and one load. Neither was measured with facets of gigabytes, or on many machines.
 
+**Under faults.** For 150 s on each of two seeds, three nodes with two runs going were drained,
+undrained and killed at random: 34 single drains, 8 of the whole cluster, 8 kills of a node that was not
+drained, and 14 of the coordinator. All 22 runs were right, and no drain that was waited for took over 4.7 s.
+A Briggs invert that was drained 12 times, in both its passes, was within 1.2e-10 of an undisturbed one.
+These were throwaway scripts; the fault campaigns do not drain.
+
 ## Counting requests in several processes
 
 A node's API is up to four forks on one socket, and a scrape reaches any one. After 400 requests:

@@ -46,6 +46,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A worker on {{ $labels.node }} passed its memory cap."}
 
+      - alert: NodeLowOnMemory
+        expr: >-
+          max by (node) (skyfacet_node_memory_available_bytes / skyfacet_node_memory_bytes) < 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has under 5% of its memory free."}
+
       - alert: DrainStuck
         expr: max by (node) (skyfacet_node_state{state="draining"}) == 1
         for: 15m

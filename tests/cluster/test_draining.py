@@ -86,6 +86,11 @@ def test_a_drained_leader_saves_every_facet_and_hands_over(service, client):
     found = samples(httpx.get(f"{url}/metrics", headers=headers, trust_env=False).text)
     assert found["leader_epoch",] == before.epoch + 1
     assert found["node_state", before.node, "drained"] == found["runs", "running"] == 1
+    assert (
+        0
+        < found["node_memory_available_bytes", after.node]
+        < found["node_memory_bytes", after.node]
+    )
     assert found["run_progress", id] >= run.progress
     assert service.checked(id).statistics["facets_restored"] == 4
     assert cluster.leader() == after

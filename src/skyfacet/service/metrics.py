@@ -26,6 +26,11 @@ _NODE_FIELDS = {
     "epoch": ("epoch", "That it has joined."),
     "gridder_cap_bytes": ("gridder_memory", "The cap on each gridder."),
     "facet_cap_bytes": ("facet_memory", "The cap on its facet worker."),
+    "gridder_resident_bytes": ("gridder_resident", "Held by its largest gridder."),
+    "facet_resident_bytes": ("facet_resident", "Held by its facet worker."),
+    "memory_bytes": ("memory", "Of the machine."),
+    "memory_available_bytes": ("memory_available", "Of the machine."),
+    "load": ("load", "Of the machine, over the last minute."),
 }
 """The end of each metric's name, with the field of the node's report, and its meaning."""
 
