@@ -23,6 +23,7 @@ def parse() -> argparse.Namespace:
     tunings = {"type": Tuning.parse, "nargs": "*", "metavar": "TUNING", "help": Tuning.__doc__}
     parser.add_argument("--invert", default=[Tuning("mixed", 4e-6)], **tunings)
     parser.add_argument("--predict", default=[Tuning("single", 4e-6)], **tunings)
+    parser.add_argument("--first-right", action="store_true", help="stop at a tuning within 1e-6")
     parser.add_argument("--full-check", action="store_true", help="as for the main job")
     return parser.parse_args()
 
@@ -40,6 +41,8 @@ def main(arguments: argparse.Namespace) -> None:
                 print(ours := next(timings), flush=True)
                 for each in timings:
                     print(f"{each}; {each.seconds / ours.seconds:.2f} times ours", flush=True)
+                    if each.right and arguments.first_right:
+                        break
                 right &= ours.right
     if not right:
         sys.exit("An answer of ours is wrong, so these times do not count.")
