@@ -1,5 +1,6 @@
 """Runs of several steps on a real cluster: weights, the PSF and residuals, with faults."""
 
+import time
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import cache
@@ -11,7 +12,10 @@ from skyfacet import __version__, reference
 from skyfacet.client import Client, RunOptions, Weighting
 from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.cluster.griddings import Preparation
+from skyfacet.cluster.messages import Job
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
+from skyfacet.planning import Plan
 from skyfacet.schemas import NewInvert
 from skyfacet.service.steps import imaging_steps
 from skyfacet.storage.backends import open_store
@@ -122,14 +126,18 @@ def true_long_products() -> dict[str, np.ndarray]:
     return true_products(simulation_of(LONG), BRIGGS, noise(512))
 
 
-def submit_long(runs: Runs, id: str) -> None:
-    """Straight to the catalog, with a unit for each chunk."""
-    observation, plan = observe(runs.catalog, runs.store, LONG), plan_of(LONG)
-    tile = write_tile(runs.store, "models", noise(512), 512, "float32")
-    model = StoredImage(plan.layout.image, observation.pointing, 512, "float32", (tile,))
-    new = NewInvert(owner="me", observation="", image=model.geometry, weighting=BRIGGS, psf=True)
+def submit(runs: Runs, id: str, recipe: Recipe, plan: Plan, checkpoint_seconds, **wishes) -> None:
+    """A residual, straight to the catalog, so that the test can choose its plan."""
+    observation, image = observe(runs.catalog, runs.store, recipe), plan.layout.image
+    tile = write_tile(runs.store, "models", noise(image.size), image.size, "float32")
+    model = StoredImage(image, observation.pointing, image.size, "float32", (tile,))
+    new = NewInvert(owner="me", observation=observation.name, image=image, **wishes)
     drafts = imaging_steps(new, observation, model, lambda _: plan)
-    runs.submit(id, "me", "invert", observation, drafts, 0.05)
+    runs.submit(id, "me", "invert", observation, drafts, checkpoint_seconds)
+
+
+def submit_long(runs: Runs, id: str) -> None:
+    submit(runs, id, LONG, plan_of(LONG), 0.05, weighting=BRIGGS, psf=True)
 
 
 @pytest.mark.parametrize(
@@ -153,6 +161,33 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
     wait_for(lambda: id not in runs.unswept(), "the sweep")
     assert runs.verify(run) == []
     assert not [key for key in runs.store.keys(f"runs/{id}/") if "checkpoints" in key]
+
+
+def test_a_residual_survives_a_kill_while_its_tiles_are_written(cluster, client, runs) -> None:
+    """Units are replayed for the lost facets, with the models of those that have finished."""
+    recipe = Recipe("standin", 5, {"antennas": 20, "channels": 64, "dumps": 8, "size": 1024})
+    victim = cluster.process(cluster.leader().node, "facet_worker")
+    submit(runs, "late", recipe, plan_of(recipe, units=4, facets=16), checkpoint_seconds=300)
+    tiles = cluster.home / "store" / "runs" / "late" / "tiles"
+    while not (tiles.exists() or runs.get("late").finished):
+        time.sleep(0.001)
+    victim.kill()
+    assert_right(
+        client, runs, "late", true_products(simulation_of(recipe), Weighting(), noise(1024))
+    )
+
+
+def test_a_damaged_tile_of_density_is_named_and_never_used(cluster, client, runs) -> None:
+    id = client.wait(client.invert("sky", SKY.image, weighting=BRIGGS).id).id
+    key = runs.manifest(runs.get(id), "density").tiles[0].key
+    (cluster.home / "store" / key).write_bytes(b"rot")
+    assert [key in problem for problem in client.verify(id)] == [True]
+    run, plan = runs.get(id), runs.plan(runs.get(id))
+    job = Job(
+        "", id, run.observation, plan.layout, 1, 1, 0, 0, "image", BRIGGS, run.result_of("density")
+    )
+    with pytest.raises(DamagedError, match=key):
+        list(map(Preparation(runs.store, job), map(SKY.chunk, range(SKY.chunk_count))))
 
 
 def test_a_run_cancelled_in_its_last_step_keeps_the_products_before(client, runs) -> None:

@@ -7,6 +7,7 @@ import secrets
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -31,6 +32,7 @@ from skyfacet.transform.facets import Spread
 
 A = TypeVar("A", FacetAccumulator, DensityShard)
 
+TILE_WRITERS = 8
 NOTHING_TO_IMAGE = (
     "No unflagged sample lies on the grid: use a smaller pixel scale, or wider uv limits."
 )
@@ -134,12 +136,14 @@ class ResidentShard(Resident[DensityShard]):
             sums = self._accumulator.fold()  # it has every unit, so it changes no more
         if sums.max() > np.finfo(np.float32).max:
             raise BadInputError("The sums of the weights overflow: rescale the weights.")
-        tiles: list[Ref | None] = [None] * len(sums)
-
-        def keep(index: int) -> None:
-            key = f"{folder(self._job.run)}density/{self._facet}/{secrets.token_hex(12)}"
-            tiles[index] = tile = write(self._store, key, sums[index].astype("<f4").data.cast("B"))
-            read(self._store, tile)
-
-        list(self._spread(keep, np.flatnonzero(sums.any(axis=1)).tolist()))
+        with ThreadPoolExecutor(TILE_WRITERS, "tiles") as writers:
+            tiles = list(writers.map(self._write, sums))
         return StoredShard(tiles, float(sums.sum()), float(np.vdot(sums, sums))), self.ledger.tally
+
+    def _write(self, sums: NDArray[np.float64]) -> Ref | None:
+        if not sums.any():
+            return None
+        key = f"{folder(self._job.run)}density/{self._facet}/{secrets.token_hex(12)}"
+        tile = write(self._store, key, sums.astype("<f4").data.cast("B"))
+        read(self._store, tile)
+        return tile

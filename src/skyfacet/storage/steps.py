@@ -11,7 +11,7 @@ from skyfacet.storage.records import VISIBILITY_BYTES, Observation, StepKind, St
 from skyfacet.storage.store import Ref
 
 _PIXEL_BYTES = 4
-_DENSITY_EFFORT = 0.5  # of an invert's, roughly
+_DENSITY_EFFORT = 0.25  # of an invert's, roughly
 _AVERAGING_SECONDS = 1e-8  # for a pixel, likewise
 
 

@@ -17,7 +17,7 @@ from skyfacet.transform.layout import MARGIN_QUANTA, Layout, Subgrid
 Array = NDArray[np.complex128]
 
 
-Spread = Callable[[Callable[[Any], None], Iterable[Any]], Iterable[None]]
+Spread = Callable[[Callable[[slice], None], Iterable[slice]], Iterable[None]]
 """`map`, or that of a thread pool, which then shares out the blocks of a fold."""
 
 BLOCK_POINTS = 150_000

@@ -16,7 +16,6 @@ from skyfacet.cluster.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.cluster.passes.base import CONTROL_SECONDS, Context, FacetError, Pass, persist
 from skyfacet.errors import DamagedError
 from skyfacet.planning import Plan
-from skyfacet.science.beam import CUT_OUT, fit_beam
 from skyfacet.sky import Beam
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.images import read_region
@@ -144,6 +143,8 @@ class InvertPass(SummingPass):
     def _beam(self, image: StoredImage) -> Beam | None:
         run = self._fenced.run
         if run.step.kind == "psf":
+            from skyfacet.science.beam import CUT_OUT, fit_beam  # slow, and would delay a failover
+
             size = image.geometry.size
             middle = slice(max(size - CUT_OUT, 0) // 2, (size + CUT_OUT) // 2)
             return fit_beam(read_region(self._store, image, middle, middle), image.geometry.pixel)
