@@ -1,10 +1,16 @@
+from dataclasses import replace
+from functools import partial
+
 import pytest
 
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
 from skyfacet.schemas import NewInvert
 from skyfacet.storage import runs
+from skyfacet.storage.catalog import MOST_KEYS
 from skyfacet.storage.deletion import Deletion
+from skyfacet.storage.records import Observation, decode
+from tests.support.plans import one_pass, plan_of
 from tests.support.service import SIMULATION
 
 IMAGE = SIMULATION.image
@@ -50,6 +56,34 @@ def test_nothing_goes_while_a_run_needs_it_and_all_can_go_after(service, client)
     for place in deletion.trash():
         deletion.empty(place)
     assert (list(service.store.keys("")), deletion.trash()) == ([], [])
+
+
+def test_a_run_of_several_steps_holds_every_observation_in_it_and_its_model(service, client):
+    observations = client.observation("obs"), service.simulate("second")
+    model = upload_model(client, Model(IMAGE, SIMULATION.model), SIMULATION.pointing, None)
+    run = client.invert(["obs", "second"], IMAGE, channels_out=2, psf=True, subtract=model)
+    assert client.users.holdings()["tester"] > len(run.steps) * 4 * IMAGE.size**2
+    deletions = [partial(client.delete_observation, each) for each in observations]
+    for delete in [*deletions, partial(client.delete_model, model)]:
+        with pytest.raises(ConflictError, match=f"{run.id} needs"):
+            delete()
+    client.cancel(run.id)
+    for delete in deletions:
+        delete()
+    assert client.status(run.id).state == "cancelled"
+
+
+def test_a_run_may_need_more_observations_than_one_commit_can_name(service, client):
+    observation = client.observation("obs")
+    record = decode(Observation, service.catalog.get("observations/obs").value)
+    names = [f"copy{number}" for number in range(MOST_KEYS + 1)]
+    copies = [replace(record, name=name, id=name) for name in names]
+    view = replace(record, members=(record, *copies))
+    runs.Runs(service.catalog, service.store).submit(
+        "wide", "tester", "invert", view, one_pass(view, plan_of()), 300
+    )
+    with pytest.raises(ConflictError, match="needs"):
+        client.delete_observation(observation)
 
 
 def test_a_submission_that_overtakes_a_deletion_stops_it(service, client, monkeypatch):

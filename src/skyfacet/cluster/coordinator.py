@@ -71,7 +71,6 @@ class _Entry:
     task: asyncio.Task[None] = field(init=False)
     since: float  # when it last had all the memory that it wants, or none
     wants: Demand | None = None  # until it is admitted, and once its plan has been read
-    cost: float = math.inf  # estimated core-seconds, of all its steps
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
     active: Pass[Any] | None = None
     active_since: float = 0.0
@@ -207,7 +206,7 @@ class Coordinator:
             await persist(fenced.fail, explain(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
-        demand, gridder_bytes, entry.cost = await persist(self._needs_of, fenced.run)
+        demand, gridder_bytes = await persist(self._needs_of, fenced.run)
         entry.reserved = None
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
@@ -232,12 +231,12 @@ class Coordinator:
             self._passes.remove(active)
             self._admit()
 
-    def _needs_of(self, run: Run) -> tuple[Demand, int, float]:
+    def _needs_of(self, run: Run) -> tuple[Demand, int]:
         """The plan is read again on admission, because a long queue's plans would fill memory."""
         plan = self._runs.plan(run)
         facets = range(plan.layout.facet_count)
         demand = Demand(plan.facet_bytes, plan.overhead_bytes, facets, {})
-        return demand, plan.gridder_bytes, float(plan.costs.sum()) / run.step.share
+        return demand, plan.gridder_bytes
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
         """A run that was planned for larger gridders than any here holds nothing while it waits."""
@@ -277,7 +276,8 @@ class Coordinator:
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._deaths.is_suspect(id, entry.reach)
                 shunned = {*demand.shunned, *sluggish}
-                small = is_small(entry.cost, len(self._fleet.gridders))
+                effort = self._sharing.tickets[id].effort
+                small = effort is not None and is_small(effort, len(self._fleet.gridders))
                 demands[id] = replace(demand, shunned=shunned, alone=alone, small=small)
         return demands
 

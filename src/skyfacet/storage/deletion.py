@@ -1,8 +1,12 @@
 """Deleting runs, observations and models: one commit hides a thing, and its objects go later.
 
-Each thing is known here by its folder in the store. A submission expects no `deleted/FOLDER` for
-anything that it needs, and rewrites `used/FOLDER`. A deletion reads that version, sees that no
-run in the queue needs the folder, and expects the version still. So one of the two always loses.
+Each thing is known here by its folder in the store. A submission and a deletion each look for
+the other, and then commit expecting that none has come since they looked, so one of two loses:
+
+              looks for                        expects        rewrites
+submission    `deleted/FOLDER`, for its needs  `deletions`    their `use_key`s
+deletion      a ticket that needs the folder   its `use_key`  `deletions`
+
 The deletion also writes `trash/FOLDER`, which stays until the last object has gone.
 """
 
@@ -13,7 +17,7 @@ from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, Catalog, Change, delete_all
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
-from skyfacet.storage.runs import ACTIVE, Runs, folder, inputs
+from skyfacet.storage.runs import ACTIVE, Runs, folder, inputs, use_key
 from skyfacet.storage.store import Store
 from skyfacet.storage.users import User
 
@@ -75,13 +79,13 @@ class Deletion:
     def _delete(self, place: str, what: str, attempt: Callable[[], Change]) -> None:
         """`attempt` checks the thing itself, and gives the change that hides it."""
         while self._catalog.get(f"deleted/{place}") is None:
-            used = self._catalog.get(f"used/{place}")
+            used = self._catalog.get(use_key(place))
             expect, put, delete = attempt()
             for id, ticket in self._runs.tickets().items():
                 if ticket.needs is None or place in ticket.needs:
                     raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
             self._catalog.commit(
-                {**expect, f"used/{place}": used.version if used else ABSENT},
-                {**put, f"deleted/{place}": b"", f"trash/{place}": b""},
-                [*delete, f"used/{place}"],
+                {**expect, use_key(place): used.version if used else ABSENT},
+                put | dict.fromkeys([f"deleted/{place}", f"trash/{place}", "deletions"], b""),
+                delete,
             )

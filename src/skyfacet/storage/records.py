@@ -20,7 +20,7 @@ unstarted/ID            Run          a copy, so that one scan lists most of the 
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
-used/, deleted/, trash/ (empty)      see `deletion`
+deleted/, trash/        (empty)      see `deletion`, also for `used/` and `deletions`
 """
 
 from dataclasses import dataclass, field, replace
@@ -301,6 +301,7 @@ class Ticket:
     priority: Priority = "normal"
     paused: bool = False
     needs: tuple[str, ...] | None = None  # store folders; None if an old version queued it
+    effort: float | None = None  # estimated core-seconds, of all its steps; likewise
     accepted: int = 0  # the version that the ticket first had, once it has been rewritten
 
 

@@ -64,6 +64,11 @@ def inputs(
     )
 
 
+def use_key(place: str) -> str:
+    """Rewritten by each run that needs the folder. There are only 16, to fit in any commit."""
+    return f"used/{checksum(place.encode())[0]}"
+
+
 def receipt_key(run_id: str, unit: int) -> str:
     return f"predicted/{run_id}/{unit:09d}"
 
@@ -108,14 +113,6 @@ def _ticket(entry: Entry) -> Ticket:
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
 
 
-def _obstacles(id: str, needs: tuple[str, ...]) -> dict[str, str]:
-    """The keys that must be absent for a run to be queued, and what each one means."""
-    taken = f"The id {id} is a model's or a deleted run's: submit the run under a new id."
-    gone = "The run's observation or model has been deleted: name another."
-    obstacles = {f"deleted/{place}": gone for place in needs}
-    return obstacles | dict.fromkeys([f"deleted/{folder(id)}", f"claims/{id}"], taken)
-
-
 class Runs:
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self.catalog = catalog
@@ -138,42 +135,38 @@ class Runs:
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
-            needs = tuple(
-                {
-                    place
-                    for each in drafts
-                    for place in inputs(each.observation, each.model, each.gains)
-                }
-            )
-            self._require_free(id, needs)
+            needs = {place for d in drafts for place in inputs(d.observation, d.model, d.gains)}
+            expect = self._vacancy(id, needs)
             steps = self._write_steps(id, drafts)
             run = Run(
                 id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
             )
             size = sum(draft.result_bytes for draft in drafts)
             run = replace(run, priority=priority, stored_bytes=size)
-            if self._enqueue(run, needs):
+            effort = sum(draft.effort for draft in drafts)
+            ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)
+            put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
+            put |= dict.fromkeys(map(use_key, needs), b"")
+            while self.catalog.commit(expect, put) is None:
+                if self.catalog.get(f"runs/{id}"):
+                    break
+                expect = self._vacancy(id, needs)
+            else:
                 return run
         run = self.get(id)
         if (run.owner, run.kind, run.observation.id) != (owner, kind, observation.id):
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")
         return run
 
-    def _enqueue(self, run: Run, needs: tuple[str, ...]) -> bool:
-        """False if the id has a run already. `deletion` explains the other keys."""
-        key, ticket = f"runs/{run.id}", Ticket(run.owner, run.priority, needs=needs)
-        put = changes(run)[0] | {f"queue/{run.id}": encode(ticket)}
-        put |= {f"used/{place}": b"" for place in needs}
-        expect = dict.fromkeys([key, *_obstacles(run.id, needs)], ABSENT)
-        if self.catalog.commit(expect, put) is not None:
-            return True
-        self._require_free(run.id, needs)
-        return False
-
-    def _require_free(self, id: str, needs: tuple[str, ...]) -> None:
-        for key, sentence in _obstacles(id, needs).items():
-            if self.catalog.get(key):
-                raise ConflictError(sentence)
+    def _vacancy(self, id: str, needs: set[str]) -> dict[str, int]:
+        """What to expect, so that the id is free and nothing needed has gone: see `deletion`."""
+        deletions = self.catalog.get("deletions")
+        if any(map(self.catalog.get, [f"deleted/{folder(id)}", f"claims/{id}"])):
+            raise ConflictError(f"The id {id} is a model's or a deleted run's: choose a new id.")
+        if any(self.catalog.get(f"deleted/{place}") for place in needs):
+            raise ConflictError("The run's observation or model has been deleted: name another.")
+        absent = dict.fromkeys([f"runs/{id}", f"claims/{id}"], ABSENT)
+        return absent | {"deletions": deletions.version if deletions else ABSENT}
 
     def amend(self, id: str, **wishes: Any) -> Run:
         """Set `paused` or `priority`, in the record and the ticket. The run keeps its place."""

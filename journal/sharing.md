@@ -1,0 +1,80 @@
+# Forty users on one cluster
+
+## The problem
+
+There was one token, and a queue in order of arrival. Reading the scheduler showed three ways for a run
+of a second to wait behind one of a day: all 8 places taken, the facets' memory taken, and, least
+obviously, the gridders. A gridder holds two units, and a large run's last a minute. A small run got the
+next free slot, as it should, and then sat in it behind a minute's work, for each of its units in turn.
+
+The decisions were tried in simulated time (`tests/support/simulated_cluster.py`), which drives the real
+schedules with workers that only count seconds. Times below are simulated unless they say otherwise.
+
+## Gridders for a small run
+
+| option | verdict |
+|---|---|
+| shorter units | the planner makes them long to spare the exchange, so every large run would pay, always. Not built |
+| a long unit yields its core between subgrids | both units' workspaces would be in memory, and a large plan fills the gridder. Not built |
+| a reserve of idle gridders | paid for when nobody wants it. Not built |
+| **call long units off, and lend their gridders** | chosen: calling off already existed, for speculation |
+
+A run of 4 units beside a day-long one now ends within 8 s, on 1 gridder or 4. The loss is what those
+units had done, so the gridders that began one last are taken.
+
+Two versions failed the test that a stream of small runs leaves a large one about half:
+
+1. The credit paid only for lent gridders. On one gridder, small runs then also took ordinary turns
+   for free, the credit recovered meanwhile, and each long unit was called off as soon as it began.
+   15 units of a minute had not ended after 2,250 s. Now all the time that borrowers have is charged.
+2. Gridders were divided between *runs*, and a run with nothing under way went first. So one user
+   with 8 small runs could hold nearly all of 4 gridders' 8 slots, whatever the weights; on 12 gridders five runs
+   against one got 1.15 : 1. Now they are divided between owners, and then between an owner's runs.
+
+## Memory
+
+A large run makes way by winding down: it begins no units, saves every facet, and is then suspended.
+A pause is the same thing. Calling its units off would be up to two minutes quicker, but a run that is
+displaced more often than a unit lasts would then never advance. It keeps its place afterwards for as
+long as it was out. Runs of several steps showed a hole: they gave their memory back between steps, and
+another large run could take it for half an hour. They now keep their turn.
+
+## Fair share
+
+A strict order by past use is simplest, but a newcomer with a day-long run would stop a heavy user
+altogether until their use was equal. So use sets weights, as in Slurm, with a floor and with ageing.
+A priority that counts against other users would be set to `high` by everyone, so it counts only
+among one's own runs, apart from the admins' `urgent`.
+
+## Tokens
+
+A read of the catalog for each request would double a chunk's reads. Signed tokens need none, but cannot
+be revoked without a list, which is the same read. So a user's record is trusted for 2 s. Our first
+version trusted it for every request, in which time a stolen token could make another, or a removed
+admin an account. Only reads and uploads are trusted now.
+
+## Listing runs
+
+CPU time of server and client together, on a busy machine, with 5,000 old runs and 60 queued:
+
+| | ms |
+|---|---|
+| every record, as before | 1,240 to 1,870 |
+| the queue and the last 100, from copies under `unstarted/` and `recent/`: three scans | 47 |
+| the same, decoding each copy once | 25 |
+
+We guessed that msgspec was studying the record's type on each call. Keeping its decoder changed
+nothing (29 and 30 ms for 160 records), so the records themselves are kept instead.
+
+## Deleting
+
+The first protocol had a submission expect and rewrite a key for each thing that it needs. A run may
+read 256 observations, and a commit holds 100 keys. Now it expects one key, and rewrites at most 16.
+One key for both directions would do, but a deletion that reads every run would seldom get between
+two submissions.
+
+## Fuzzing
+
+schemathesis found no 5xx, at 100 valid and 100 invalid requests for each route, with real names mixed
+in. Trying extreme values in each field by hand found what it does not draw: half a surrogate pair in a
+telescope's or a preset's name is valid JSON, could not be stored, and gave 500. It is now refused.
