@@ -97,21 +97,18 @@ class UnitSums:
     def _sum(
         self, terms: Terms, chunk: Chunk, model: NDArray[np.complex64], channels: slice
     ) -> None:
-        """A few rows at a time, in double precision."""
+        """A few rows at a time, so that the scratch stays in the cache."""
         sampling, least = chunk.sampling, self._solving.calibration.min_uv
-        all_weights = np.broadcast_to(chunk.weights, sampling.shape)
+        all_weights = chunk.weights[:, channels] if chunk.weights.shape[1] > 1 else chunk.weights
         waves = sampling.frequencies[channels] / SPEED_OF_LIGHT
         step = max(1, BLOCK_SAMPLES // len(waves))
         for rows in (slice(start, start + step) for start in range(0, len(terms), step)):
-            weights, data = all_weights[rows, channels], chunk.visibilities[rows, channels]
+            weights, data = all_weights[rows], chunk.visibilities[rows, channels]
             if least:
                 weights = weights * (np.outer(np.hypot(*sampling.uvw[rows, :2].T), waves) >= least)
-            if not weights.all():
-                data = np.where(weights > 0, data, 0)  # a flagged sample need not be finite
-            expected = model[rows, channels].astype(np.complex128)
-            weighted = expected * weights
-            terms["cross"][rows] += np.vecdot(weighted, data)
-            terms["power"][rows] += np.vecdot(weighted, expected).real
+            cross, power = _along_rows(data, model[rows, channels], weights)
+            terms["cross"][rows] += cross
+            terms["power"][rows] += power
 
     def _deal(self, terms: Terms) -> None:
         shards = terms["interval"] // self._each
@@ -121,6 +118,22 @@ class UnitSums:
         for parts, part in zip(self._terms, np.split(terms, ends[:-1]), strict=False):
             if len(part):
                 parts.append(part)
+
+
+def _along_rows(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
+    """Single precision is enough for one row, unless it overflows or a flagged sample is NaN."""
+    with np.errstate(all="ignore"):
+        cross, power = _products(data, model, weights)
+    if np.isfinite(cross).all() and np.isfinite(power).all():
+        return cross, power
+    return _products(np.where(weights > 0, data, 0), model.astype(np.complex128), weights)
+
+
+def _products(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
+    if weights.shape[1] == 1:
+        return np.vecdot(model, data) * weights[:, 0], np.vecdot(model, model).real * weights[:, 0]
+    weighted = model * weights
+    return np.vecdot(weighted, data), np.vecdot(weighted, model).real
 
 
 class GainShard:
