@@ -259,6 +259,7 @@ class NewSolve(Question):
     observation: str
     model: Identifier = Field(description="The id of a model, or of a complete invert run.")
     calibration: Calibration = Calibration()
+    selection: Selection = EVERYTHING
     residual: bool = Field(default=False, description="Image the data minus the model as well.")
     gains: Identifier | None = Field(default=None, description="A run whose gains correct that.")
     options: RunOptions = Field(default_factory=RunOptions)

@@ -14,6 +14,7 @@ from skyfacet.client import Calibration, Client, RunOptions, Weighting
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.science.calibration import Solving
+from skyfacet.selection import Selection
 from skyfacet.storage.backends import open_store
 from skyfacet.storage.images import write_tile
 from skyfacet.storage.records import Recipe, StoredImage
@@ -82,6 +83,24 @@ def test_each_band_gets_its_own_gains(client: Client) -> None:
     gains = client.gains(solved(client, "rippled", replace(ABSOLUTE, bands=6)))
     np.testing.assert_allclose(gains.gain, referred(RIPPLED.gains()), atol=2e-6)
     np.testing.assert_array_equal(gains.frequency, RIPPLED.frequencies)
+
+
+def test_gains_of_a_selection_correct_its_sub_bands_and_nothing_else(client: Client) -> None:
+    selection = Selection(channels=(1, 5), dumps=(2, 7))
+    id = solved(client, "rippled", replace(ABSOLUTE, bands=4), selection=selection)
+    np.testing.assert_allclose(
+        client.gains(id).gain, referred(RIPPLED.gains())[2:7, 1:5], atol=2e-6
+    )
+    model = Model(RIPPLED.image, RIPPLED.model)
+    run = client.invert(
+        "rippled", RIPPLED.image, selection=selection, channels_out=2, subtract=model, gains=id
+    )
+    products = client.wait(run.id).products
+    assert len(products) == 3
+    assert max(abs(client.image(run.id, product)).max() for product in products) < 1e-6
+    for wider in (replace(selection, channels=(0, 5)), replace(selection, dumps=(2, 8))):
+        with pytest.raises(BadInputError, match="do not cover"):
+            client.invert("rippled", RIPPLED.image, selection=wider, gains=id)
 
 
 def test_phases_agree_with_an_independent_solver(client: Client) -> None:

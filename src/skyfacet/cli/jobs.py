@@ -173,6 +173,11 @@ def predict(
 def solve(
     name: Name,
     model: Sky,
+    spw: selecting.Windows = None,
+    channel_range: selecting.ChannelRange = None,
+    freq_range: selecting.FrequencyRange = None,
+    interval: selecting.Interval = None,
+    time_range: selecting.TimeRange = None,
     mode: gains.Mode = Calibration.mode,
     seconds: gains.Seconds = Calibration.seconds,
     bands: gains.Bands = Calibration.bands,
@@ -186,15 +191,19 @@ def solve(
     ] = None,
     plot: gains.Plot = None,
     detach: Detach = False,
+    priority: Rank = None,
     checkpoint_seconds: CheckpointSeconds = None,
     accuracy: Accuracy = None,
     facets: Facets = None,
 ) -> None:
     """Find the antennas' gains, taking a model for the true sky."""
+    selection = selecting.selection(spw, channel_range, freq_range, interval, time_range)
     calibration = Calibration(
         mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise
     )
-    options = _options(accuracy=accuracy, facets=facets, checkpoint_seconds=checkpoint_seconds)
+    options = _options(
+        accuracy=accuracy, facets=facets, checkpoint_seconds=checkpoint_seconds, priority=priority
+    )
     if table or plot:
         _require_waiting(detach, "the gains")
     gains.check_outputs(table, plot)
@@ -203,7 +212,9 @@ def solve(
         client.observation(name)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
-            run = client.solve(name, sky, calibration, options, progress=update).id
+            run = client.solve(
+                name, sky, calibration, options, selection=selection, progress=update
+            ).id
         if detach:
             _leave(run)
             return

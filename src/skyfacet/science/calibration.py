@@ -1,7 +1,8 @@
 """What a user asks of a solve for antenna gains, and what comes of it. See docs/calibration.md."""
 
 import math
-from collections.abc import Sequence
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from itertools import pairwise
@@ -66,6 +67,13 @@ class Intervals:
     def solutions(self) -> int:
         return len(self) * len(self.antennas)
 
+    def cover(self, contents: Contents, selection: Selection) -> bool:
+        """Whether each time and channel that is selected lies in an interval."""
+        first, last = selection.times_of(contents)
+        times = (time for time in contents.dumps or contents.times if first <= time <= last)
+        channels = (middle for middle, _ in selection.channels_of(contents))
+        return _within(times, self.times) and _within(channels, self.bands)
+
     def dealt(self, shards: int) -> list[range]:
         """Each shard has a run of intervals. The first runs are the longest."""
         each = math.ceil(len(self) / shards)
@@ -127,6 +135,11 @@ def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:
     if any(each.antennas != contents[0].antennas for each in contents):
         raise BadInputError("These observations list different antennas: calibrate each by itself.")
     return contents[0].antennas
+
+
+def _within(values: Iterable[float], spans: Sequence[Span]) -> bool:
+    after = ((value, bisect_right(spans, (value, math.inf))) for value in values)
+    return all(place and value <= spans[place - 1][1] for value, place in after)
 
 
 def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:

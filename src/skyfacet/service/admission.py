@@ -58,11 +58,15 @@ def _drafts(context: Context, new: NewRun) -> tuple[Observation, list[Draft]]:
     if isinstance(new, NewPredict | NewSolve):
         observation = context.observations.get(new.observation)
         model = _model(context, new.model, observation)
-        planner = partial(_plan, context, context.source(observation), model.geometry, new.options)
+        image, options = model.geometry, new.options
         if isinstance(new, NewPredict):
-            return observation, [Draft("predict", "predict", observation, planner(None)[0], model)]
-        step = solving_step(context, new, observation, model, lambda duties: planner(duties)[0])
-        return observation, [step]
+            plan, _ = _plan(context, context.source(observation), image, options, None)
+            return observation, [Draft("predict", "predict", observation, plan, model)]
+        request = PlanRequest(observation=new.observation, image=image, selection=new.selection)
+        portion = Inputs(context, request).whole
+        planner = partial(_plan, context, portion.source, image, options)
+        step = solving_step(context, new, portion, model, lambda duties: planner(duties)[0])
+        return portion.observation, [step]
 
     def plan_for(source: ChunkSource, duties: Duties) -> Plan:
         return _plan(context, source, new.image, new.options, duties)[0]

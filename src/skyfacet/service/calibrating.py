@@ -9,6 +9,7 @@ from skyfacet.planning import Duties, Plan
 from skyfacet.schemas import NewSolve
 from skyfacet.science.calibration import Calibration, Solving, common_antennas
 from skyfacet.service.context import Context
+from skyfacet.service.inputs import Portion
 from skyfacet.storage.gains import gains_of
 from skyfacet.storage.records import Observation, StoredImage
 from skyfacet.storage.steps import Draft
@@ -32,6 +33,11 @@ def gains_to_apply(context: Context, id: str | None, observation: Observation) -
             f"The gains of run {id} are not for the antennas of {observation.name}: "
             "name a run that solved on these data."
         )
+    if not all(intervals.cover(each, observation.selection) for each in contents):
+        raise BadInputError(
+            f"The gains of run {id} do not cover all these times and channels: "
+            "select only what it solved on."
+        )
     if gains.summary.flagged == gains.summary.solutions:
         raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")
     return run.result_of(name)
@@ -40,18 +46,21 @@ def gains_to_apply(context: Context, id: str | None, observation: Observation) -
 def solving_step(
     context: Context,
     new: NewSolve,
-    observation: Observation,
+    portion: Portion,
     model: StoredImage,
     plan_for: Callable[[Duties], Plan],
 ) -> Draft:
     if new.gains and not new.residual:
         raise BadInputError("A solve applies earlier gains only to its residual: ask for that too.")
+    observation, _, picks = portion
     solving = solving_for(context, observation, new.calibration)
     gains = gains_to_apply(context, new.gains, observation)
     duties = Duties(
         subtracting=True, correcting=bool(gains), solving=solving.intervals, imaging=new.residual
     )
-    draft = Draft("gains", "solve", observation, plan_for(duties), model, solve=solving)
+    draft = Draft(
+        "gains", "solve", observation, plan_for(duties), model, picks=picks, solve=solving
+    )
     return replace(draft, name="image", kind="image", gains=gains) if new.residual else draft
 
 
