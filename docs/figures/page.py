@@ -9,6 +9,7 @@ from PIL import Image
 from playwright.sync_api import Page
 
 from skyfacet.client import Client, RunOptions
+from skyfacet.schemas import Priority
 from skyfacet.simulate import Simulation
 from skyfacet.sky import ImageGeometry
 from tests.support.browser import await_sky, browsing
@@ -21,23 +22,32 @@ def main(folder: Path) -> None:
     with (
         tempfile.TemporaryDirectory() as home,
         local_cluster(Path(home), nodes=4) as cluster,
-        browsing(cluster.urls[0]) as page,
+        browsing(cluster.urls[0], height=830) as page,
     ):
         demo = finish_demo(Client(home=home, owner="imaging"))
         page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
         page.goto(f"{cluster.urls[0]}/#/runs/{demo}/image")
         await_sky(page)
-        page.mouse.move(500, 420)
+        page.get_by_label("Low", exact=True).fill("-0.02")
+        page.get_by_label("Curve").select_option("linear")
+        page.get_by_label("High").fill("0.3")
+        page.get_by_label("High").blur()
+        page.mouse.move(496, 425)
         page.get_by_text("Jy/beam").wait_for()
         save(page, folder / "page-viewer.png")
 
-        client = Client(home=home, owner="survey")
-        long = start_long_runs(client)
+        client, transients = (Client(home=home, owner=name) for name in ("survey", "transients"))
+        long = start_long_run(client, "deep-field", "high", psf=True)
+        client.pause(start_long_run(client, "outer-mosaic", "low"))
+        page.set_viewport_size({"width": 1280, "height": 915})
         page.goto(f"{cluster.urls[0]}/#/runs/{long}")
-        wait_for(lambda: client.status(long).progress > 0.3, "progress", seconds=900)
+        wait_for(lambda: client.status(long).progress > 0.62, "progress", seconds=900)
         save(page, folder / "page-run.png")
+        other = start_long_run(transients, "galactic-plane", "normal")
+        page.set_viewport_size({"width": 1280, "height": 835})
         page.goto(f"{cluster.urls[0]}/#/")
-        page.wait_for_timeout(5000)
+        wait_for(lambda: client.status(other).progress, "progress", seconds=900)
+        page.wait_for_timeout(3000)
         save(page, folder / "page-queue.png")
 
 
@@ -45,16 +55,13 @@ def finish_demo(client: Client) -> str:
     client.simulate("demo", "demo", seed=0)
     own = Simulation("demo", 0).image
     finer = ImageGeometry(2 * own.size, own.pixel / 2)
-    return client.wait(client.invert("demo", finer, RunOptions(facets=4)).id).id
+    return client.wait(client.invert("demo", finer, RunOptions(facets=4), psf=True).id).id
 
 
-def start_long_runs(client: Client) -> str:
-    runs = []
-    for seed, name in enumerate(["deep-field", "cluster-mosaic"]):
-        client.simulate("standin", name, seed=seed, options=LONG, streamed=True)
-        image = Simulation("standin", seed, **LONG).image
-        runs.append(client.invert(name, image, RunOptions(facets=16, checkpoint_seconds=20)).id)
-    return runs[0]
+def start_long_run(client: Client, name: str, priority: Priority, psf: bool = False) -> str:
+    client.simulate("standin", name, options=LONG, streamed=True)
+    options = RunOptions(facets=16, checkpoint_seconds=12, priority=priority)
+    return client.invert(name, Simulation("standin", 0, **LONG).image, options, psf=psf).id
 
 
 def save(page: Page, path: Path) -> None:

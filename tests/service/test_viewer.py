@@ -3,7 +3,9 @@ import pytest
 
 from skyfacet.service import viewer
 from skyfacet.storage.deletion import Deletion
+from skyfacet.storage.records import encode
 from skyfacet.storage.runs import Runs, folder
+from tests.support import images
 from tests.support.images import name_as_result, store_image
 
 PIXELS = np.random.default_rng(0).standard_normal((300, 300), np.float32)
@@ -42,3 +44,10 @@ def test_a_run_that_is_deleted_while_its_pyramid_is_made_leaves_nothing(service,
     service.http.get("/runs/made/pyramid/1/0/0")
     assert service.client.runs() == []
     assert list(service.store.keys(folder("made"))) == []
+
+
+def test_an_image_that_was_stored_before_there_were_beams_can_be_viewed(service, monkeypatch):
+    monkeypatch.setattr(images, "encode", lambda it: encode(it).replace(b',"beam":null', b""))
+    image = store_image(service.store, "old", 300, 300, lambda y, x: PIXELS[y, x])
+    name_as_result(Runs(service.catalog, service.store), "old", image)
+    assert service.http.get("/runs/old/pyramid").json()["beam"] is None

@@ -26,7 +26,7 @@ router = APIRouter(prefix="/runs/{id}/pyramid", tags=["results"])
 class PyramidInfo(Answer):
     geometry: ImageGeometry
     pointing: Pointing
-    beam: Beam | None
+    beam: Beam | None = None
     side: int = Field(description="Of every tile, in cells.")
     coarsest: int = Field(description="The last level, which is one tile.")
 

@@ -84,7 +84,7 @@ function steps(run) {
     h(
       "div.step",
       run.products.includes(name)
-        ? h("a.button", { href: `#/runs/${run.id}/${name}` }, name)
+        ? h("a.button", { href: `#/runs/${run.id}/${name}` }, `View ${name}`)
         : h("span", name),
       h("span.quiet", percent(progress)),
       bar(progress),
