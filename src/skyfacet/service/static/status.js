@@ -4,6 +4,7 @@ import { badge, bar, h } from "./dom.js";
 import { duration, si } from "./format.js";
 
 const WINDOW = 60; // seconds of history from which the time left is judged
+const SHORTEST = 15; // with less, it is judged from the whole run so far
 
 const histories = new Map();
 
@@ -18,12 +19,14 @@ export function rate(run) {
 }
 
 /** From how fast the streamed share has lately grown. Units differ too much to count them. */
-export function timeLeft({ id, live, state }) {
-  if (state !== "running" || !live?.rate) return null;
+export function timeLeft({ id, live, started, state }) {
+  if (state !== "running" || !live?.streamed) return null;
   const isUseful = (old) => old.updated > live.updated - WINDOW && old.streamed <= live.streamed;
   const history = [...(histories.get(id) ?? []).filter(isUseful), live];
   histories.set(id, history);
-  const pace = (live.streamed - history[0].streamed) / (live.updated - history[0].updated);
+  const [first] = history;
+  const since = live.updated - first.updated < SHORTEST ? { streamed: 0, updated: started } : first;
+  const pace = (live.streamed - since.streamed) / (live.updated - since.updated);
   return pace > 0 ? duration((1 - live.streamed) / pace) : null;
 }
 
