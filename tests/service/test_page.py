@@ -35,6 +35,21 @@ def colour_at(page, x, y):
     return Image.open(io.BytesIO(shot)).convert("RGB").getpixel((0, 0))
 
 
+def bright_spot(page):
+    """Where on the screen the one white thing in the sky is, away from the buttons."""
+    await_sky(page)
+    clip = {"x": 100, "y": 60, "width": 880, "height": 600}
+
+    def spot():
+        shades = np.asarray(Image.open(io.BytesIO(page.screenshot(clip=clip))).convert("L"))
+        rows, columns = np.nonzero(shades > 200)
+        if len(rows) and np.ptp(rows) < 40 and np.ptp(columns) < 40:
+            return clip["x"] + round(columns.mean()), clip["y"] + round(rows.mean())
+        return None
+
+    return wait_for(spot, "one bright spot", seconds=30)
+
+
 def check_cursor(page, x, y, pixels, wcs):
     """Point at the screen, hold the readout to NumPy and astropy, and give the pixel."""
     page.mouse.move(x, y)
@@ -162,21 +177,25 @@ def test_a_faint_source_is_seen_from_afar_and_lies_where_the_cursor_says(service
         for x, y in [(130, 60), (860, 60), (130, 790), (860, 790)]:
             check_cursor(page, x, y, pixels, wcs)
 
-        def bright_spot():
-            await_sky(page)
-            clip = frame | {"x": 100, "width": frame["width"] - 100, "height": 600}
-            rows, columns = np.nonzero(
-                np.asarray(Image.open(io.BytesIO(page.screenshot(clip=clip))).convert("L")) > 200
-            )
-            assert len(rows) and np.ptp(rows) < 40 and np.ptp(columns) < 40
-            return clip["x"] + round(columns.mean()), clip["y"] + round(rows.mean())
-
-        x, y = bright_spot()
+        x, y = bright_spot(page)
         assert x < frame["width"] / 2 and y < frame["height"] / 2  # north is up, east is left
         for _ in range(5):
             page.mouse.dblclick(x, y)
-            x, y = bright_spot()
+            x, y = bright_spot(page)
         assert check_cursor(page, x, y, pixels, wcs) == source
+
+
+def test_a_negative_source_is_seen_from_afar_among_the_troughs(service):
+    pixels = np.random.default_rng(0).standard_normal((2000, 2000), np.float32)
+    pixels[1500, 300] = -9
+    with browsing(service.url) as page:
+        open_image(page, service, pixels, 1e-5)
+        page.get_by_label("Colours").select_option("grey")
+        page.get_by_label("From afar").select_option("troughs")
+        expect(page.get_by_label("High")).to_have_value(re.compile("^-"))
+        page.get_by_label("Low", exact=True).fill("-7")
+        page.get_by_label("High").fill("-8")
+        assert bright_spot(page) == pytest.approx((234, 239), abs=3)
 
 
 def test_each_curve_gives_its_shade_without_fetching_anything(service):

@@ -38,7 +38,8 @@ export class Sky {
     });
     this.viewer.addHandler("tile-invalidated", async (event) => {
       const data = await event.getData(CELLS);
-      if (data) await event.setData(this.#paint(data), "context2d");
+      // The tile may have been unloaded meanwhile.
+      if (data && event.tile.tiledImage) await event.setData(this.#paint(data), "context2d");
     });
     this.viewer.addHandler("canvas-key", (event) => {
       event.preventDefaultAction ||= TURNING_KEYS.includes(event.originalEvent.key.toLowerCase());
