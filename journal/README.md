@@ -10,6 +10,7 @@ and what we guessed wrong.
 | **A pass** | [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md) |
 | **Imaging** | [runs of several steps](steps.md), [weights, the beam and residuals](weighting.md) |
 | **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md) |
+| **The page** | [the viewer's pyramid](viewer-pyramid.md) |
 | **Operators** | [draining, metrics, and the recipes that were run](operators.md) |
 | **Storage** | [catalogs](catalog-backends.md), [chunks](chunk-storage.md), [SeaweedFS](seaweedfs.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [writing MODEL_DATA](model-column-swap.md), [the simulator](simulator-speed.md), [`karoo`'s chunks](karoo-chunks.md) |

@@ -44,10 +44,7 @@ export function facetMap(outline, activity, whole) {
     h(
       "p.legend",
       nodes.length <= NODE_COLOURS.length && nodes.map((node) => swatch(colour(node), node)),
-      h(
-        "span.quiet",
-        nodes.length ? "Solid is saved; faint is in memory." : `${side ** 2} in all.`,
-      ),
+      h("span.quiet", nodes.length ? "Solid is saved; faint is in memory." : "None is in memory."),
     ),
   ];
 }

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { bar, card, facts, figure, h, update } from "./dom.js";
-import { count, digits, duration, moment, percent, si } from "./format.js";
+import { angle, count, digits, duration, moment, percent, si } from "./format.js";
 import { drawCoverage, facetMap, uvLegend } from "./maps.js";
 import { actions, holdUp, isActive, progress, rate, state, streamed, timeLeft } from "./status.js";
 
@@ -107,10 +107,12 @@ function settings({ provenance: { settings, version } }) {
     value?.constructor === Object
       ? Object.entries(value).flatMap(([key, inner]) => leaves(inner, [...path, key]))
       : [[path.slice(-2).join(" ").replaceAll("_", " "), value]];
-  const given = leaves({ ...settings, version }, []).filter(
-    ([, value]) => value !== null && `${value}`,
-  );
-  return columns("Settings", given);
+  const shown = ([name, value]) => [
+    name.replace(/^options /, ""),
+    name === "image pixel" ? angle(value) : value,
+  ];
+  const given = leaves({ ...settings, version }, []).filter(([, value]) => `${value ?? ""}`);
+  return columns("Settings", given.map(shown));
 }
 
 function statistics(run) {
@@ -120,5 +122,5 @@ function statistics(run) {
     const plain = Number.isInteger(value) ? value.toLocaleString("en") : digits(value);
     return [name.replaceAll("_", " "), formats[unit]?.(value) ?? plain];
   };
-  return columns("Statistics", Object.entries(run.statistics).map(shown));
+  return columns("Statistics of the last pass", Object.entries(run.statistics).map(shown));
 }
