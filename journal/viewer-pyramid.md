@@ -4,7 +4,7 @@ An image is stored as whole facets, of up to 8,192 pixels a side: 268 MB under o
 viewer wants 256 by 256 cells at any of nine levels, within tens of milliseconds. Its very first
 tile, the whole image, depends on all 17 GB.
 
-Everything here was measured on a machine that other work kept at a load of 20 to 46 on 32 cores.
+Everything here was measured on a machine that other work kept at a load of 19 to 46 on 32 cores.
 S3 is SeaweedFS on that machine. Lists are repeats.
 
 ## When to make it
@@ -72,8 +72,8 @@ OpenSeadragon are whole applications, so its one minified file is kept in the tr
 - We first left out the two coarsest levels, so that the overview would appear piece by piece. That
   drew 1,024 cells on 948 pixels of screen, which skips one row and one column in 13, and the
   sources in them. Now a cell is never smaller than a pixel of the screen.
-- Four requests for the overview were meant to keep both builders busy. It took over 30 s, because
-  a browser makes like requests wait for one another unless its cache is turned off.
+- Four requests for the overview were meant to keep both builders busy. It took over 30 s, most
+  likely because a browser makes like requests wait for one another; its cache is now turned off.
 - We put north up by turning and mirroring OpenSeadragon's view. A test that double-clicks on a
   source lost it: the double-click ignores the mirror. Tiles are now flipped as they are coloured.
 - Limits that reached to the brightest cell left a field of 2,560 sources nearly black. They now
