@@ -8,6 +8,7 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 from skyfacet import errors
 from skyfacet.contents import Contents
 from skyfacet.science.calibration import Calibration, GainSummary, Solving
+from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing, Stokes
@@ -186,6 +187,7 @@ class ImageInfo(Answer):
     dtype: PixelType
     tiles: list[str | None] = Field(description="Row by row, each tile's checksum; null for zeros.")
     beam: Beam | None = Field(default=None, description="Fitted to the run's PSF, if it has one.")
+    unit: str = Field(default="Jy/beam", examples=["Jy/beam", "Jy/pixel"])
 
 
 class ModelInfo(Answer):
@@ -243,6 +245,18 @@ class PlanRequest(Question):
 class NewInvert(PlanRequest):
     kind: Literal["invert"] = "invert"
     owner: Owner
+    cleaning: Cleaning | None = Field(default=None, description="`image` is then the restored one.")
+    mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
+
+    @model_validator(mode="after")
+    def _check_cleaning(self) -> Self:
+        if self.cleaning and (self.channels_out > 1 or len(self.stokes) > 1):
+            raise errors.BadInputError(
+                "A run cleans one image: give each sub-band or Stokes parameter a run of its own."
+            )
+        if self.mask and not self.cleaning:
+            raise errors.BadInputError("A mask is for cleaning: give --niter too.")
+        return self
 
 
 class NewPredict(Question):
@@ -283,7 +297,8 @@ class StepInfo(Answer):
     """One pass of a run. They are done in order."""
 
     name: str
-    kind: str = Field(examples=["density", "psf", "image", "predict", "solve"])
+    kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
+    discarded: bool = Field(default=False, description="It diverged, so nothing builds on it.")
     share: float = Field(description="Of the run's progress.")
     progress: float = Field(description="0 to 1, durable work only. It is 1 only once done.")
     statistics: dict[str, float]

@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import display, gains, outputs, parsing, selecting, weights
+from skyfacet.cli import cleaning, display, gains, outputs, parsing, selecting, weights
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
-from skyfacet.client import Calibration, RunOptions
+from skyfacet.client import Calibration, Cleaning, RunOptions
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import Priority
 from skyfacet.sky import ImageGeometry
@@ -76,6 +76,16 @@ def invert(
         str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
     ] = None,
     applied: gains.Applied = None,
+    niter: cleaning.Niter = 0,
+    nmiter: cleaning.Nmiter = Cleaning.nmiter,
+    gain: cleaning.Gain = Cleaning.gain,
+    mgain: cleaning.Mgain = Cleaning.mgain,
+    threshold: cleaning.Threshold = "0Jy",
+    auto_threshold: cleaning.AutoThreshold = None,
+    auto_mask: cleaning.AutoMask = None,
+    mask: cleaning.Mask = None,
+    multiscale: cleaning.Multiscale = False,
+    negative: cleaning.Negative = True,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
     with_psf: Annotated[
@@ -88,7 +98,7 @@ def invert(
     facets: Facets = None,
     subgrids: Subgrids = None,
 ) -> None:
-    """Make the dirty image of one or more observations."""
+    """Make the dirty image of one or more observations, or with --niter the cleaned one."""
     image = ImageGeometry(size, parsing.angle(scale))
     selection = selecting.selection(spw, channel_range, freq_range, interval, time_range)
     weighting = weights.weighting(weight, taper, min_uv, max_uv)
@@ -99,13 +109,17 @@ def invert(
         checkpoint_seconds=checkpoint_seconds,
         priority=priority,
     )
+    levels = parsing.flux(threshold), auto_threshold, auto_mask
+    clean = Cleaning(niter, nmiter, gain, mgain, *levels, multiscale, negative) if niter else None
     files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
     for product, path in files.items():
         _require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
     if output and psf and output.resolve() == psf.resolve():
         raise BadInputError("The image and the PSF would overwrite each other: name two files.")
-    sky = None if subtract is None else _model(subtract)
+    if clean and output:
+        cleaning.check_outputs(output)
+    sky, window = (None if each is None else _model(each) for each in (subtract, mask))
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)
         ensure_workers()
@@ -121,6 +135,8 @@ def invert(
                 psf=with_psf or bool(psf),
                 subtract=sky,
                 gains=applied,
+                cleaning=clean,
+                mask=window,
                 progress=update,
             ).id
         if detach:
@@ -131,6 +147,10 @@ def invert(
         follow(client, run, ensure_workers)
         for product, path in files.items():
             outputs.write_image(client, run, path, product)
+        if clean and output:
+            cleaning.write_outputs(client, run, output)
+        if clean:
+            cleaning.report(client, run)
 
 
 def predict(

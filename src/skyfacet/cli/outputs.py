@@ -35,7 +35,9 @@ def check_ms_output(client: Client, observation: str, path: Path) -> None:
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
     """Of several images, or PSFs, each gets WSClean's name: OUT.fits gives OUT-0000-image.fits."""
-    names = [step.name for step in client.status(run).steps if step.kind == product]
+    steps = client.status(run).steps
+    cleaned = steps[-1].kind == "restored"  # its many images are cycles, and not sub-bands
+    names = [step.name for step in steps if step.kind == product and not cleaned]
     places = {product: path}
     if len(names) > 1:
         suffix = path.suffix if path.suffix.lower() in (".fits", ".zarr") else ""

@@ -36,6 +36,17 @@ def angle(text: str) -> float:
         ) from None
 
 
+def flux(text: str) -> float:
+    """In Jy, which is also what a bare number means."""
+    number, _, prefix = text.removesuffix("/beam").removesuffix("Jy").rpartition(" ")
+    number += prefix
+    try:
+        scale = {"m": 1e-3, "u": 1e-6}.get(number[-1:], 1)
+        return float(number.rstrip("mu")) * scale
+    except ValueError:
+        raise BadInputError(f"{text!r} is not a flux: write it like 0.5mJy.") from None
+
+
 def angle_text(radians: float) -> str:
     """With digits enough that the phase at the corner of a large image is kept."""
     return f"{radians / _RADIANS_IN['asec']:.15g}asec"

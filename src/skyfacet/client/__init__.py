@@ -5,6 +5,7 @@ from skyfacet.client.api import new_id
 from skyfacet.client.client import Client
 from skyfacet.schemas import RunOptions, RunStatus
 from skyfacet.science.calibration import Calibration
+from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.selection import Selection
 from skyfacet.sky import ImageGeometry, Pointing
@@ -12,6 +13,7 @@ from skyfacet.sky import ImageGeometry, Pointing
 __all__ = [
     "Address",
     "Calibration",
+    "Cleaning",
     "Client",
     "ImageGeometry",
     "Pointing",

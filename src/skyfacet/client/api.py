@@ -191,6 +191,9 @@ class Api:
         path = f"{_run(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
+    def source_rows(self, run: str, facet: int) -> bytes:
+        return self._request("GET", f"{_run(run)}/sources/{facet}", BULK).content
+
     def gains_info(self, run: str, product: str | None = None) -> GainsInfo:
         """Of one of the run's `gain_tables`, by default the last."""
         query = f"?product={escape(product)}" if product else ""

@@ -37,6 +37,7 @@ from skyfacet.schemas import (
     SimulationRecipe,
 )
 from skyfacet.science.calibration import Calibration
+from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import ImageGeometry, Stokes, stokes_in, stokes_name
@@ -45,6 +46,7 @@ from skyfacet.storage.store import checksum
 if TYPE_CHECKING:
     import numpy as np
     import xarray
+    from astropy.table import QTable
     from numpy.typing import NDArray
 
     from skyfacet.chunks import Chunk
@@ -196,6 +198,8 @@ class Client(Api):
         psf: bool = False,
         subtract: Model | str | None = None,
         gains: str | None = None,
+        cleaning: Cleaning | None = None,
+        mask: Model | str | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that makes the dirty image, and return without waiting for it.
@@ -203,14 +207,17 @@ class Client(Api):
         With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
         run, to take from the data first; `progress` follows its upload. `gains` is a run whose
         gains correct the data. Several observations are imaged together. `channels_out`, or
-        `stokes` such as "IQUV", gives a product for each.
+        `stokes` such as "IQUV", gives a product for each. With `cleaning`, `image` is the restored
+        image, and there are `dirty`, `psf`, `model` and `residual` too.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
-        if subtract is not None:
-            if not isinstance(subtract, str):
-                image.require_pixels_of(subtract.geometry)
-            subtract = self._model_id(name, subtract, options, progress)
+
+        def stored(model: Model | str | None) -> str | None:
+            if model is not None and not isinstance(model, str):
+                image.require_pixels_of(model.geometry)
+            return None if model is None else self._model_id(name, model, options, progress)
+
         new = NewInvert(
             owner=self.owner,
             observation=name,
@@ -218,7 +225,9 @@ class Client(Api):
             options=options,
             weighting=weighting,
             psf=psf,
-            subtract=subtract,
+            subtract=stored(subtract),
+            cleaning=cleaning,
+            mask=stored(mask),
             gains=gains,
             combined=combined,
             selection=selection,
@@ -334,6 +343,12 @@ class Client(Api):
         from skyfacet.client.results import all_predicted
 
         return all_predicted(self, run)
+
+    def sources(self, run: str) -> QTable:
+        """The source list of a run that has cleaned, brightest first."""
+        from skyfacet.client.results import fetch_sources
+
+        return fetch_sources(self, run)
 
     def export_image(
         self, run: str, path: str | Path, progress: Progress | None = None, product: str = "image"

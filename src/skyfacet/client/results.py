@@ -15,10 +15,12 @@ from skyfacet.client.parallel import in_threads
 from skyfacet.errors import BadInputError, DamagedError
 from skyfacet.formats.output import Label
 from skyfacet.science.gain_table import SOLUTION
+from skyfacet.science.sources import SOURCE
 from skyfacet.storage.store import checksum
 
 if TYPE_CHECKING:
     import xarray
+    from astropy.table import QTable
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
@@ -41,7 +43,11 @@ class RemoteImage:
 
     def label(self) -> Label:
         provenance = self._api.status(self._run).provenance.model_dump()
-        return Label(self.info.beam, {"run": self._run, "product": self._product} | provenance)
+        return Label(
+            self.info.beam,
+            {"run": self._run, "product": self._product} | provenance,
+            self.info.unit,
+        )
 
     def tile(self, row: int, column: int) -> NDArray[np.floating]:
         """Padded with zeros beyond the image's edge."""
@@ -83,6 +89,16 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
     attributes |= {"calibration": asdict(info.solving.calibration)}
     attributes |= api.status(run).provenance.model_dump()
     return gain_dataset(info.solving.intervals, np.frombuffer(data, SOLUTION), attributes)
+
+
+def fetch_sources(api: Api, run: str) -> "QTable":
+    from skyfacet.formats.sources import source_table
+
+    info = RemoteImage(api, run).info
+    rows = in_threads(partial(api.source_rows, run), range(len(info.tiles)), _TRANSFERS_AT_ONCE)
+    sources = np.frombuffer(b"".join(rows), SOURCE)
+    assert info.beam
+    return source_table(sources, info.geometry, info.pointing, info.beam)
 
 
 def all_predicted(api: Api, run: str) -> Iterator[Chunk]:

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
+from skyfacet.cluster.cleaner import Cleaned, FacetCleaner, Materials, Restored
 from skyfacet.cluster.machine import usable_cores
 from skyfacet.cluster.means import mean_tile
 from skyfacet.cluster.messages import (
@@ -38,6 +39,7 @@ from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
 from skyfacet.cluster.resident import Resident, ResidentFacet, ResidentShard
 from skyfacet.cluster.solver import ResidentSolver
 from skyfacet.planning.memory import FOLD_THREADS
+from skyfacet.science.cleaning import Orders, Survey
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import StoredImage
 from skyfacet.storage.store import Ref
@@ -62,6 +64,7 @@ class _State:
     credit: Budget
     facets: dict[Incarnation, Resident[Any]] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
+    cleaners: dict[Incarnation, FacetCleaner] = field(default_factory=dict)
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     deliveries: SimpleQueue[tuple[int, Delivery]] = field(default_factory=SimpleQueue)
 
@@ -69,20 +72,24 @@ class _State:
 class FacetWorker(Actor[_State]):
     ROLE = "facet_worker"
     THREADS = 8  # loading, saving and finishing
-    GROUPS = (("control", 2), ("collect", 8), ("serve", 8))
+    GROUPS = (("control", 2), ("collect", 8), ("serve", 8), ("clean", 8))
 
     def __init__(self, store_url: str) -> None:
         super().__init__(store_url)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
 
     def _new_state(self, job: Job) -> _State:
-        return _State(job, Budget(job.facet_credit_bytes))
+        state = _State(job, Budget(job.facet_credit_bytes))
+        if job.kind in ("model", "restored"):
+            state.threads = ThreadPoolExecutor(job.slots)
+        return state
 
     @ray.method(concurrency_group="control")
     def drop(self, job: str, incarnation: Incarnation) -> None:
         if state := self._jobs.get(job):
             state.facets.pop(incarnation, None)
             state.models.pop(incarnation, None)
+            state.cleaners.pop(incarnation, None)
 
     @ray.method(concurrency_group="control")
     def probe(self) -> float:
@@ -152,6 +159,24 @@ class FacetWorker(Actor[_State]):
             finally:
                 state.credit.give(size)
         state.deliveries.put((ticket, delivery))
+
+    # Cleaning
+
+    @ray.method(concurrency_group="clean")
+    def survey(self, job: Job, incarnation: Incarnation, materials: Materials) -> list[Survey]:
+        """Make the facet's residual and model resident, with their margins."""
+        state = self._open(job)
+        cleaner = FacetCleaner(self._store, job, incarnation.facet, materials, state.threads)
+        state.cleaners[incarnation] = cleaner
+        return cleaner.survey()
+
+    @ray.method(concurrency_group="clean")
+    def clean(self, job: str, incarnation: Incarnation, orders: Orders) -> Cleaned:
+        return _resident(self._state(job).cleaners, incarnation).clean(orders)
+
+    @ray.method(concurrency_group="clean")
+    def restore_image(self, job: str, incarnation: Incarnation, noise: float) -> Restored:
+        return _resident(self._state(job).cleaners, incarnation).restore(noise)
 
     # Predict
 

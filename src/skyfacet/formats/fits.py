@@ -81,7 +81,7 @@ def write_image(
     size, stored = geometry.size, np.dtype(dtype).newbyteorder(">")
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
     header.update(sky_keywords(geometry, pointing), NAXIS1=size, NAXIS2=size)
-    header.update(beam_keywords(label.beam))
+    header.update(beam_keywords(label.beam), BUNIT=label.unit.upper())
     for line in _history("", label.provenance):
         header.add_history(line)
     head = header.tostring().encode("ascii")

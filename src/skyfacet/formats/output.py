@@ -23,6 +23,7 @@ class Label:
 
     beam: Beam | None = None
     provenance: dict[str, Any] = field(default_factory=dict)  # as JSON
+    unit: str = "Jy/beam"
 
 
 UNLABELLED = Label()

@@ -88,7 +88,7 @@ def _create_group(
         fill_value=0,
         dimension_names=["m", "l"],
         attributes={
-            "units": "Jy/beam",
+            "units": label.unit,
             "wcs": {**sky_keywords(geometry, pointing), **beam_keywords(label.beam)},
         },
         **bare,

@@ -1,13 +1,24 @@
 """Whether a run may join the queue, and with what plan."""
 
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
+from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.planning.strays import without_strays
-from skyfacet.schemas import NewPredict, NewRun, NewSolve, PlanRequest, Priority, RunOptions
+from skyfacet.schemas import (
+    NewInvert,
+    NewPredict,
+    NewRun,
+    NewSolve,
+    PlanRequest,
+    Priority,
+    RunOptions,
+)
 from skyfacet.service.calibrating import gains_to_apply, solving_step
+from skyfacet.service.cleaning import major_cycles, restoring
 from skyfacet.service.context import Context
 from skyfacet.service.cubes import invert_steps
 from skyfacet.service.inputs import Inputs, same_centre
@@ -19,6 +30,7 @@ from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
 from skyfacet.storage.sources import ChunkSource
 from skyfacet.storage.steps import Draft
+from skyfacet.storage.store import Ref
 from skyfacet.storage.users import User
 
 
@@ -77,7 +89,33 @@ def _drafts(context: Context, new: NewRun) -> tuple[Observation, list[Draft]]:
     if sky:
         new.image.require_pixels_of(sky.geometry)
     gains = gains_to_apply(context, new.gains, observation)
+    if new.cleaning:
+        return observation, _cleaning_drafts(context, new, inputs, sky, gains)
     return observation, invert_steps(new, inputs, sky, plan_for, gains)
+
+
+def _cleaning_drafts(
+    context: Context, new: NewInvert, inputs: Inputs, sky: StoredImage | None, gains: Ref | None
+) -> list[Draft]:
+    """One plan serves every pass, so that all the run's images have the same tiles."""
+    assert new.cleaning
+    observation, source, _ = inputs.whole
+    mask = _model(context, new.mask, observation) if new.mask else None
+    if mask:
+        new.image.require_pixels_of(mask.geometry)
+    duties = replace(duties_of(new), subtracting=True)
+    plan, resources = _plan(context, source, new.image, new.options, duties)
+    tiles = (tile.size for image in (sky, mask) if image for tile in image.tiles if tile)
+    on_facets = for_cleaning(plan, resources, new.cleaning.multiscale, max(tiles, default=0))
+    with_psf = new.model_copy(update={"psf": True})
+    *first, dirty = invert_steps(with_psf, inputs, sky, lambda *_: plan, gains)
+    cycles = major_cycles(dirty, new.cleaning, mask, on_facets, range(1, new.cleaning.nmiter + 1))
+    return [
+        *first,
+        replace(dirty, name="dirty"),
+        *cycles,
+        restoring(dirty, new.cleaning, on_facets),
+    ]
 
 
 def _plan(
@@ -125,7 +163,8 @@ def _model(context: Context, id: str, observation: Observation) -> StoredImage:
     model = context.models.find(id)
     if model is None:
         with suppress(NotFoundError):
-            model = context.runs.manifest(context.runs.get(id)).image
+            run = context.runs.get(id)
+            model = context.runs.manifest(run, "model" if run.latest("model") else "image").image
     if model is None:
         raise NotFoundError(f"There is no model {id}: name a FITS file or a complete invert run.")
     if model.pointing.stokes != (stokes := observation.pointing.stokes):

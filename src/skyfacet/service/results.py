@@ -43,6 +43,17 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
     return Download(context.downloads, context.limits, ref.size, lambda: [read(context.store, ref)])
 
 
+@router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)
+def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
+    """Those on one tile of the restored image. Each is packed little-endian: float64 y and x in
+    pixels, then float32 flux in Jy, peak in Jy/beam and width in pixels."""
+    lists = context.runs.manifest(context.runs.get(id)).sources
+    if facet >= len(lists):
+        raise NotFoundError(f"Run {id} has no list of sources {facet}: clean with --niter.")
+    ref = lists[facet]
+    return Download(context.downloads, context.limits, ref.size, lambda: [read(context.store, ref)])
+
+
 @router.get("/predicted")
 def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
     """The chunks that can be read, also while the run is going. The list only ever grows."""

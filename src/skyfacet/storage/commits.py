@@ -31,6 +31,7 @@ from skyfacet.storage.records import (
     encode,
 )
 from skyfacet.storage.runs import ACTIVE, Runs, changes, ended, miscounts, receipt_key
+from skyfacet.storage.sequels import revised
 from skyfacet.storage.store import Ref, read
 
 MOST_RECEIPTS = MOST_KEYS - 2
@@ -138,9 +139,9 @@ class FencedRun:
         def change(run: Run) -> Run:
             steps = list(run.steps)
             steps[self._step] = replace(run.step, manifest=manifest, statistics=statistics)
-            run = replace(_advanced(run, run.worth(1)), lost_progress=0.0, steps=tuple(steps))
-            if run.steps_done < len(steps):
-                return replace(run, checkpoints={})
+            run = revised(replace(run, lost_progress=0.0, steps=tuple(steps)))
+            if run.steps_done < len(run.steps):
+                return replace(_advanced(run, run.worth(0)), checkpoints={})
             run = ended(run, "complete")
             return replace(run, progress=1.0, statistics=statistics, off_grid=counted.off_grid)
 

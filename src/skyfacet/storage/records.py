@@ -31,6 +31,7 @@ import msgspec
 
 from skyfacet.chunks import Tally
 from skyfacet.science.calibration import GainSummary, Solving
+from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing
@@ -39,7 +40,7 @@ from skyfacet.storage.store import Bytes, Ref
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
 RunKind = Literal["invert", "predict", "solve"]
-StepKind = Literal["density", "psf", "image", "predict", "solve"]
+StepKind = Literal["density", "psf", "image", "predict", "solve", "model", "restored"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
 VISIBILITY_BYTES = 8
@@ -127,6 +128,7 @@ class StoredImage:
     dtype: Literal["float32", "float64"]
     tiles: tuple[Ref | None, ...]
     beam: Beam | None = None  # fitted to the PSF, if the run made one
+    unit: str = "Jy/beam"
 
 
 @dataclass(frozen=True)
@@ -180,11 +182,13 @@ class Manifest:
     image: StoredImage | None = None
     density: StoredDensity | None = None
     gains: StoredGains | None = None
+    sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
 
     @property
     def tiles(self) -> list[Ref]:
         results = self.image, self.density, self.gains
-        return [tile for result in results if result for tile in result.tiles if tile]
+        tiles = [tile for result in results if result for tile in result.tiles if tile]
+        return [*tiles, *self.sources]
 
 
 @dataclass(frozen=True)
@@ -204,6 +208,11 @@ class Step:
     solve: Ref | None = None  # the encoded Solving, if it finds gains against its model
     averages: tuple[str, ...] = ()  # earlier steps whose mean it is, if it reads no visibilities
     may_be_empty: bool = False  # and then gives zeros, as a sub-band that is all flagged does
+    cleaning: Cleaning | None = None
+    mask: Ref | None = None  # the encoded StoredImage, outside which nothing is cleaned
+    cleaned: bool = False  # its model is the latest that the run has made, if it has made any
+    series: str = ""  # the cycles that it is dropped with, if they end early: see `sequels`
+    discarded: bool = False  # it diverged
     manifest: Ref | None = None  # set in the commit that ends the step
     statistics: dict[str, float] = field(default_factory=dict)
 
@@ -260,7 +269,13 @@ class Run:
     @property
     def products(self) -> list[str]:
         """The images that can be read."""
-        return [each.name for each in self.steps if each.manifest and each.kind in ("psf", "image")]
+        kinds = "psf", "image", "model", "restored"
+        return [each.name for each in self.steps if each.manifest and each.kind in kinds]
+
+    def latest(self, kind: StepKind) -> Step | None:
+        """Of the finished steps that did not diverge."""
+        sound = (each for each in reversed(self.steps) if each.manifest and not each.discarded)
+        return next((each for each in sound if each.kind == kind), None)
 
     @property
     def gain_tables(self) -> list[str]:
@@ -268,7 +283,13 @@ class Run:
         return [each.name for each in self.steps if each.manifest and each.solve]
 
     def product_meant_by(self, name: str) -> str:
-        """Among several images, `image` means the first over the whole band; and so for `psf`."""
+        """Among several images, `image` means the first over the whole band; and so for `psf`.
+
+        In a run that cleans, `model` and `residual` mean the latest.
+        """
+        if name in ("model", "residual") and any(each.cleaning for each in self.steps):
+            latest = self.latest("model" if name == "model" else "image")
+            return latest.name if latest else name
         alike = [each for each in self.steps if name == each.name] or [
             each for each in self.steps if name == each.kind and not each.may_be_empty
         ]

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import lru_cache
+from functools import cache, lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -136,6 +136,7 @@ class Runs:
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
             needs = {place for d in drafts for place in inputs(d.observation, d.model, d.gains)}
+            needs |= {place for d in drafts for place in inputs(d.observation, d.mask)}
             expect = self._vacancy(id, needs)
             steps = self._write_steps(id, drafts)
             run = Run(
@@ -249,7 +250,10 @@ class Runs:
         return Plan.decode(bytes(read(self.store, (step or run.step).plan)))
 
     def model(self, run: Run, step: Step | None = None) -> StoredImage | None:
-        ref = (step or run.step).model
+        step = step or run.step
+        if step.cleaned and (latest := run.latest("model")):
+            return self.manifest(run, latest.name).image
+        ref = step.model
         return decode(StoredImage, read(self.store, ref)) if ref else None
 
     def manifest(self, run: Run, product: str = "image") -> Manifest:
@@ -324,8 +328,8 @@ class Runs:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
             for step in run.steps:
-                refs = step.plan, step.model, step.solve, step.manifest, step.observation.table
-                named |= {ref.key for ref in refs if ref}
+                refs = step.plan, step.model, step.mask, step.solve, step.manifest
+                named |= {ref.key for ref in (*refs, step.observation.table) if ref}
             for key in [key for key in self.store.keys(folder(id)) if key not in named]:
                 self.store.delete(key)
         self.catalog.commit({}, {}, [f"sweep/{id}"])
@@ -333,15 +337,16 @@ class Runs:
     def _write_steps(self, id: str, drafts: Sequence[Draft]) -> tuple[Step, ...]:
         plans = {draft.plan for draft in drafts}  # steps often share one
         refs = {plan: self.write_document(id, "plan", plan.encode()) for plan in plans}
-        steps = []
+        steps, document = [], cache(partial(self.write_document, id))
         for draft, share in zip(drafts, shares(drafts), strict=True):
-            model = self.write_document(id, "model", encode(draft.model)) if draft.model else None
-            stored: dict[str, Any] = {"plan": refs[draft.plan], "model": model, "share": share}
-            if draft.solve:
-                stored["solve"] = self.write_document(id, "solve", encode(draft.solve))
+            stored: dict[str, Any] = {"plan": refs[draft.plan], "share": share}
+            for name in ("model", "mask", "solve"):
+                if value := getattr(draft, name):
+                    stored[name] = document(name, encode(value))
             fields = vars(draft) | stored
+            del fields["chance"]
             if picks := fields.pop("picks"):
-                table = self.write_document(id, "picks", picks)
+                table = document("picks", picks)
                 fields["observation"] = replace(draft.observation, table=table)
             steps.append(Step(**fields))
         return tuple(steps)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from skyfacet.planning import Plan
 from skyfacet.science.calibration import Solving
+from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.gain_table import SOLUTION
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.storage.records import VISIBILITY_BYTES, Observation, StepKind, StoredImage
@@ -13,6 +14,7 @@ from skyfacet.storage.store import Ref
 _PIXEL_BYTES = 4
 _DENSITY_EFFORT = 0.25  # of an invert's, roughly
 _AVERAGING_SECONDS = 1e-8  # for a pixel, likewise
+_CLEANING_SECONDS = 1e-6
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,11 @@ class Draft:
     solve: Solving | None = None
     averages: tuple[str, ...] = ()
     may_be_empty: bool = False
+    cleaning: Cleaning | None = None
+    mask: StoredImage | None = None
+    cleaned: bool = False
+    series: str = ""
+    chance: float = 1.0  # that it is not dropped
     picks: bytes | None = None  # if the observation is a view: what is to be its table
 
     @property
@@ -38,10 +45,12 @@ class Draft:
         """Estimated core-seconds."""
         if self.averages:
             return len(self.averages) * self.plan.layout.image.size**2 * _AVERAGING_SECONDS
+        if self.cleaning:
+            return self.plan.layout.image.size**2 * _CLEANING_SECONDS
         seconds = float(self.plan.costs.sum())
         if self.kind == "density":
             return seconds * _DENSITY_EFFORT
-        return seconds * (2 if self.kind == "image" and self.model else 1)
+        return seconds * (2 if self.kind == "image" and (self.model or self.cleaned) else 1)
 
     @property
     def result_bytes(self) -> int:
@@ -55,5 +64,5 @@ class Draft:
 
 def shares(drafts: Sequence[Draft]) -> list[float]:
     """How much of the run's progress each step is worth."""
-    total = sum(draft.effort for draft in drafts)
-    return [draft.effort / total for draft in drafts]
+    efforts = [draft.chance * draft.effort for draft in drafts]
+    return [effort / sum(efforts) for effort in efforts]

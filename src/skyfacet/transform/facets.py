@@ -61,11 +61,10 @@ class _Facet:
         planes = {subgrid.plane for subgrid in subgrids}
         y, x = self._y.bins, self._x.bins
         for plane in sorted(planes, key=lambda plane: (plane not in self._spectra, plane)):
-            own = [
-                pair for pair in zip(subgrids, contributions, strict=True) if pair[0].plane == plane
-            ]
-            firsts = [(s.y.first_bin - y.start, s.x.first_bin - x.start) for s, _ in own]
-            arrays = [contribution for _, contribution in own]
+            own = [index for index, subgrid in enumerate(subgrids) if subgrid.plane == plane]
+            bands = ((subgrids[index].y, subgrids[index].x) for index in own)
+            firsts = [(up.first_bin - y.start, across.first_bin - x.start) for up, across in bands]
+            arrays = [contributions[index] for index in own]
             step(spectrum_of(plane)[:, : len(x)], self._layout.padded_size, arrays, firsts)
 
     def _in_blocks(self, lines: int, step: Callable[[slice], None], coarser: int = 4) -> None:

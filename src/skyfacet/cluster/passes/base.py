@@ -124,6 +124,10 @@ class Pass(ABC, Generic[S]):
     def _manifest(self) -> Manifest:
         """Once the schedule is done. It is called off the loop, so it may read the store."""
 
+    def _findings(self) -> dict[str, float]:
+        """Figures of the result, for the step's statistics and for what is decided from them."""
+        return {}
+
     async def run(self) -> None:
         """Returns when the step is done. However it ends, the workers free what it held."""
         try:
@@ -137,6 +141,7 @@ class Pass(ABC, Generic[S]):
             peaks = await self._end_job()
         ref = await persist(self._fenced.write_manifest, await persist(self._manifest))
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
+        statistics |= self._findings()
         await self._discard(await persist(self._fenced.complete, ref, statistics))
         self._log.info("Run %s has finished a pass", self.job.run)
 

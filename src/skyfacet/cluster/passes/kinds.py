@@ -4,6 +4,7 @@ from typing import Any
 
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.passes.base import Context, Pass, persist
+from skyfacet.cluster.passes.cleaning import MinorCyclesPass, RestoringPass, gather
 from skyfacet.cluster.passes.density import DensityPass
 from skyfacet.cluster.passes.invert import InvertPass, ResidualPass
 from skyfacet.cluster.passes.mean import MeanPass
@@ -21,6 +22,9 @@ async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any]
         return DensityPass(context, fenced, plan)
     if run.step.averages:
         return MeanPass(context, fenced, plan)
+    if run.step.cleaning:
+        kind = MinorCyclesPass if run.step.kind == "model" else RestoringPass
+        return kind(context, fenced, plan, *await persist(gather, runs, run, plan))
     model = await persist(runs.model, run)
     if model is None:
         return InvertPass(context, fenced, plan)

@@ -15,7 +15,7 @@ class _Whole(InvertSchedule):
         super().__init__(plan, range(plan.layout.facet_count), seconds, now)
 
 
-class MeanPass(InvertPass):
+class FacetsOnlyPass(InvertPass):
     """An invert whose facets have every unit from the start. So nothing is gridded or saved."""
 
     SCHEDULE = _Whole
@@ -23,6 +23,8 @@ class MeanPass(InvertPass):
     async def _load(self, incarnation: Incarnation) -> None:
         self.schedule.loaded(incarnation, np.ones(self.job.unit_count, bool))
 
+
+class MeanPass(FacetsOnlyPass):
     async def _finish(self, incarnation: Incarnation) -> None:
         run = self._fenced.run
         arguments = self.job, incarnation.facet, list(map(run.result_of, run.step.averages))

@@ -1,0 +1,112 @@
+"""A facet's part in cleaning and restoring. It reads only finished steps, so it can be repeated."""
+
+import math
+import secrets
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from skyfacet.cluster.messages import Job
+from skyfacet.cluster.resident import write_facet_tile
+from skyfacet.science.cleaning import Cleaning, Orders, Survey
+from skyfacet.science.minor_cycles import Box, Pixels, Region, Scene, boxes, widest_box, within
+from skyfacet.science.restoring import find_sources, restore
+from skyfacet.sky import Beam
+from skyfacet.storage.images import read_region
+from skyfacet.storage.records import StoredImage
+from skyfacet.storage.runs import folder
+from skyfacet.storage.store import Ref, Store, read, write
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Materials:
+    cleaning: Cleaning
+    residual: StoredImage
+    model: StoredImage | None
+    mask: StoredImage | None
+    psf: Ref  # its middle, as a bare float32 square as wide as the widest box
+    beam: Beam
+
+
+class Cleaned(NamedTuple):
+    tile: Ref | None
+    iterations: int
+    reached: bool  # the threshold, in every box
+
+
+class Restored(NamedTuple):
+    tile: Ref
+    sources: Ref
+
+
+class FacetCleaner:
+    def __init__(
+        self, store: Store, job: Job, facet: int, materials: Materials, threads: Executor
+    ) -> None:
+        """`threads` are the job's, and so bound how many boxes a worker has in hand."""
+        self._store, self._job, self._materials, self._threads = store, job, materials, threads
+        layout, beam = job.layout, materials.beam
+        self._facet = Box.around(layout.facet_region(facet), layout.image.size)
+        self._beam_width = math.sqrt(beam.major * beam.minor) / layout.image.pixel
+        self._mask = self._read(materials.mask) != 0 if materials.mask else None
+        self._residual, self._model = self._read(materials.residual), self._read(materials.model)
+
+    def survey(self) -> list[Survey]:
+        negative = self._materials.cleaning.negative
+        return [found for _, found in self._each_box(lambda scene: scene.survey(negative))]
+
+    def clean(self, orders: Orders) -> Cleaned:
+        """Write the facet's model, with what one round of minor cycles adds to it."""
+        layout, cleaning = self._job.layout, self._materials.cleaning
+        side = widest_box(layout.facet_size, layout.image.size)
+        psf = (
+            np.frombuffer(read(self._store, self._materials.psf), "<f4").reshape(side, side).copy()
+        )
+        model, total, all_reached = self._model[self._facet.inner].copy(), 0, True
+        results = self._each_box(lambda scene: scene.clean(psf, cleaning, orders))
+        for place, (components, iterations, reached) in results:
+            model[place] += components
+            total, all_reached = total + iterations, all_reached and reached
+        return Cleaned(self._write(model) if model.any() else None, total, all_reached)
+
+    def restore(self, noise: float) -> Restored:
+        def work(scene: Scene) -> tuple[Pixels, bytes]:
+            pixels = restore(scene, self._materials.beam, self._job.layout.image.pixel)
+            found = find_sources(scene, pixels, noise)
+            return pixels[scene.box.inner].copy(), found.tobytes()
+
+        image, rows = np.empty_like(self._residual[self._facet.inner]), []
+        for place, (pixels, found) in self._each_box(work):
+            image[place] = pixels
+            rows.append(found)
+        sources = write(
+            self._store, f"{folder(self._job.run)}sources/{secrets.token_hex(12)}", *rows
+        )
+        read(self._store, sources)
+        return Restored(self._write(image), sources)
+
+    def _each_box(self, work: Callable[[Scene], T]) -> Iterator[tuple[Region, T]]:
+        """With each result, the place of the box's core in the facet."""
+
+        def on(box: Box) -> tuple[Region, T]:
+            place = within(box.whole, self._facet.whole)
+            mask = None if self._mask is None else self._mask[place]
+            scene = Scene(box, self._residual[place], self._model[place], mask, self._beam_width)
+            return within(box.core, self._facet.core), work(scene)
+
+        return self._threads.map(on, boxes(self._facet.core, self._job.layout.image.size))
+
+    def _read(self, image: StoredImage | None) -> Pixels:
+        if image is None:
+            return np.zeros([side.stop - side.start for side in self._facet.whole], np.float32)
+        return read_region(self._store, image, *self._facet.whole).astype(np.float32, copy=False)
+
+    def _write(self, pixels: Pixels) -> Ref:
+        tile = write_facet_tile(self._store, self._job, pixels)
+        read(self._store, tile)
+        return tile

@@ -1,0 +1,126 @@
+"""Carrying out a round of minor cycles, or restoring. Neither reads visibilities.
+
+Every facet is surveyed first, because one threshold must hold for them all.
+"""
+
+import asyncio
+import math
+from dataclasses import replace
+from functools import cached_property
+from typing import Any
+
+from skyfacet.cluster.cleaner import Materials
+from skyfacet.cluster.messages import Incarnation
+from skyfacet.cluster.passes.base import Context
+from skyfacet.cluster.passes.mean import FacetsOnlyPass
+from skyfacet.errors import BadInputError
+from skyfacet.planning import Plan
+from skyfacet.science.cleaning import Orders, Survey, noise_of, orders_for
+from skyfacet.science.minor_cycles import far_sidelobe, widest_box
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.images import read_region
+from skyfacet.storage.records import Manifest, Run, StoredImage, decode
+from skyfacet.storage.runs import Runs
+from skyfacet.storage.store import read
+
+
+def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float]:
+    """What the step works from, the manifest of its residual, and the PSF's far sidelobe."""
+    step, residual, size = run.step, run.latest("image"), plan.layout.image.size
+    assert step.cleaning and step.psf and residual
+    imaged, psf = runs.manifest(run, residual.name), runs.manifest(run, step.psf).image
+    if not (imaged.image and psf and psf.beam):
+        raise BadInputError("There is no beam to clean with: check the flags and the selection.")
+    side = widest_box(plan.layout.facet_size, size)
+    middle = slice((size - side) // 2, (size + side) // 2)
+    pixels = read_region(runs.store, psf, middle, middle)
+    cut_out = runs.write_document(run.id, "psf", pixels.astype("<f4").tobytes())
+    mask = decode(StoredImage, read(runs.store, step.mask)) if step.mask else None
+    materials = Materials(step.cleaning, imaged.image, runs.model(run), mask, cut_out, psf.beam)
+    return materials, imaged, far_sidelobe(pixels)
+
+
+class _SurveyingPass(FacetsOnlyPass):
+    def __init__(
+        self,
+        context: Context,
+        fenced: FencedRun,
+        plan: Plan,
+        materials: Materials,
+        imaged: Manifest,
+        sidelobe: float,
+    ) -> None:
+        super().__init__(context, fenced, plan)
+        self._materials, self._imaged, self._sidelobe = materials, imaged, sidelobe
+        self._by_facet: dict[int, list[Survey]] = {}
+        self._surveyed = asyncio.Event()
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        arguments = self.job, incarnation, self._materials
+        self._by_facet[incarnation.facet] = await self._call_host(incarnation, "survey", *arguments)
+        if len(self._by_facet) == self.job.layout.facet_count:
+            self._surveyed.set()
+        await super()._load(incarnation)
+
+    @property
+    def _surveys(self) -> list[Survey]:
+        return [each for facet in sorted(self._by_facet) for each in self._by_facet[facet]]
+
+    async def _have(self, incarnation: Incarnation, method: str, argument: object) -> None:
+        result = await self._call_host(incarnation, method, self.job.id, incarnation, argument)
+        self.schedule.finished(incarnation, result, self._imaged.counted[0])
+
+    def _stored(self, results: tuple[Any, ...]) -> StoredImage:
+        tiles, side = tuple(each.tile for each in results), self.job.layout.facet_size
+        return replace(self._materials.residual, tile=side, tiles=tiles, beam=self._materials.beam)
+
+    def _findings(self) -> dict[str, float]:
+        """Of the residual and the model that the step began with."""
+        return {
+            "noise": noise_of(self._surveys),
+            "peak": max(each.peak for each in self._surveys),
+            "model_flux": sum(each.model_flux for each in self._surveys),
+        }
+
+
+class MinorCyclesPass(_SurveyingPass):
+    @cached_property
+    def _orders(self) -> Orders:
+        run = self._fenced.run
+        earlier = [
+            each.statistics
+            for each in run.steps[: run.steps_done]
+            if each.kind == "model" and each.series == run.step.series
+        ]
+        done = int(sum(each["iterations"] for each in earlier))
+        before = earlier[-1]["noise"] if earlier else math.inf
+        return orders_for(self._materials.cleaning, self._surveys, self._sidelobe, done, before)
+
+    async def _finish(self, incarnation: Incarnation) -> None:
+        await self._surveyed.wait()
+        await self._have(incarnation, "clean", self._orders)
+
+    def _manifest(self) -> Manifest:
+        results, tallies = self._finished()
+        model = replace(self._stored(results), beam=None, unit="Jy/pixel")
+        return Manifest(self._imaged.accepted, tallies, model)
+
+    def _findings(self) -> dict[str, float]:
+        results, orders = self._finished()[0], self._orders
+        reached = all(each.reached for each in results)
+        return super()._findings() | {
+            "threshold": orders.threshold,
+            "iterations": sum(each.iterations for each in results),
+            "converged": float(orders.last and reached),
+        }
+
+
+class RestoringPass(_SurveyingPass):
+    async def _finish(self, incarnation: Incarnation) -> None:
+        await self._surveyed.wait()
+        await self._have(incarnation, "restore_image", noise_of(self._surveys))
+
+    def _manifest(self) -> Manifest:
+        results, tallies = self._finished()
+        sources = tuple(each.sources for each in results)
+        return Manifest(self._imaged.accepted, tallies, self._stored(results), sources=sources)

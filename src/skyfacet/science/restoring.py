@@ -1,0 +1,66 @@
+"""From a model and its residual to the restored image, and to a list of sources."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import fft, ndimage
+
+from skyfacet.science.minor_cycles import MARGIN, Pixels, Scene
+from skyfacet.science.sources import SOURCE
+from skyfacet.sky import Beam
+
+FAINTEST_SOURCE = 5.0
+"""In sigmas, at its peak in the restored image."""
+
+_HALF_POWER = 4 * math.log(2)
+_REACH = 3  # widths of the beam, where it is 1e-11
+
+
+def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
+    """With a peak of 1 in the middle."""
+    reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
+    north, west = np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel
+    along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
+    across = north * math.sin(beam.angle) + west * math.cos(beam.angle)
+    return np.exp(-_HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
+
+
+def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
+    """residual + model * beam, in Jy/beam, margin included."""
+    if not scene.model.any():
+        return scene.residual
+    kernel = beam_pixels(beam, pixel)
+    reach, (height, width) = len(kernel) // 2, scene.model.shape
+    shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
+    spectrum = fft.rfft2(scene.model.astype(np.float64), shape) * fft.rfft2(kernel, shape)
+    smooth = fft.irfft2(spectrum, shape)[reach : reach + height, reach : reach + width]
+    return (smooth + scene.residual).astype(np.float32)
+
+
+def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.void]:
+    """Components within about a beam of each other make one source.
+
+    A source belongs to the box whose core has its peak. Its flux is that of its components, and
+    what cleaning has left at that peak.
+    """
+    islands, _ = ndimage.label(ndimage.maximum_filter(scene.modelled, int(scene.beam / 2) * 2 + 1))
+    inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
+    found = []
+    for label, region in enumerate(ndimage.find_objects(islands), start=1):
+        own = islands[region] == label
+        places = np.argwhere(own) + [side.start for side in region]
+        components, heights = scene.model[region][own].astype(np.float64), restored[region][own]
+        top = np.abs(heights).argmax()
+        ours = all(
+            side.start <= at < side.stop for side, at in zip(inner, places[top], strict=True)
+        )
+        if ours and abs(heights[top]) > FAINTEST_SOURCE * noise:
+            weights = np.maximum(components * np.sign(heights[top]), 0)
+            weights[top] += 1e-30
+            middle = np.average(places, axis=0, weights=weights)
+            variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
+            flux = components.sum() + scene.residual[tuple(places[top])]
+            width = math.sqrt(2 * _HALF_POWER * variance)
+            found.append((*(middle + corner), flux, heights[top], width))
+    return np.array(found, SOURCE)

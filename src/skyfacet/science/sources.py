@@ -1,0 +1,13 @@
+"""A row of a source list."""
+
+import numpy as np
+
+SOURCE = np.dtype(
+    [
+        ("y", "<f8"),  # the centroid of its components, in 0-based pixels
+        ("x", "<f8"),
+        ("flux", "<f4"),  # Jy
+        ("peak", "<f4"),  # in the restored image, Jy/beam
+        ("width", "<f4"),  # of a round Gaussian with its components' spread: FWHM, in pixels
+    ]
+)

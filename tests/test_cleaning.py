@@ -1,0 +1,137 @@
+"""Cleaning through the service: against the true sky, against WSClean, and under faults."""
+
+import math
+import signal
+
+import numpy as np
+import pytest
+from astropy.coordinates import SkyCoord
+from astropy.io import fits
+from astropy.wcs import WCS
+
+from skyfacet import reference
+from skyfacet.client import Cleaning, Client, ImageGeometry, RunOptions
+from skyfacet.client.models import Model
+from skyfacet.formats.ms import write_simulation
+from skyfacet.science.weighting import Weighting
+from skyfacet.simulate import Simulation
+from tests.support.clusters import local_cluster, wait_for
+from tests.support.commands import Shell
+from tests.support.wsclean import wsclean
+
+pytestmark = pytest.mark.filterwarnings("ignore::astropy.wcs.FITSFixedWarning")
+
+SIZE = 768
+OPTIONS = {"antennas": 40, "dumps": 24, "channels": 8, "size": SIZE, "field": 2.0, "reach": 0.45}
+SIMULATION = Simulation("standin", 3, **OPTIONS, sources=12, extended=0, noise=0.3)
+IMAGE: ImageGeometry = SIMULATION.image
+SIXTEEN = RunOptions(facets=16, checkpoint_seconds=0.5)
+DEEP = Cleaning(auto_threshold=1, auto_mask=5)
+SKY = SIMULATION.model(slice(0, SIZE), slice(0, SIZE))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with local_cluster(tmp_path_factory.mktemp("home"), nodes=2) as cluster:
+        with Client(home=cluster.home) as client:
+            options = OPTIONS | {"sources": 12, "extended": 0, "noise": 0.3}
+            client.simulate("standin", "points", seed=3, options=options)
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(home=cluster.home) as client:
+        yield client
+
+
+def submit(client, cleaning=DEEP, **keywords):
+    weighting = Weighting("briggs", 0.0)
+    return client.invert(
+        "points", IMAGE, SIXTEEN, weighting=weighting, cleaning=cleaning, **keywords
+    ).id
+
+
+def near(image, y, x, reach=6):
+    return image[max(y - reach, 0) : y + reach + 1, max(x - reach, 0) : x + reach + 1]
+
+
+def test_each_source_is_found_once_and_the_same_when_workers_and_the_leader_die(cluster, client):
+    run = client.wait(submit(client))
+    assert not client.verify(run.id) and not run.warnings
+    assert 1 < sum(step.kind == "model" for step in run.steps) < DEEP.nmiter
+    assert sum(step.share for step in run.steps) == pytest.approx(1)
+    noise, model = run.steps[-1].statistics["noise"], client.image(run.id, "model")
+    assert noise < 2 * 0.3 / math.sqrt(SIMULATION.visibilities)
+
+    sources, places = client.sources(run.id), np.argwhere(SKY)
+    assert any(y % 192 in (0, 191) and 0 < y < SIZE - 1 for y, _ in places), "none is on a seam"
+    assert len(sources) == len(places)
+    for y, x in places:
+        (row,) = sources[np.hypot(sources["y"] - y, sources["x"] - x) < 1]
+        assert row["flux"].value == pytest.approx(SKY[y, x], rel=0.005, abs=8 * noise)
+        assert near(model, y, x).sum() == pytest.approx(SKY[y, x], rel=0.005, abs=8 * noise)
+
+    again, seen = submit(client), [0.0]
+    for name, role in (("model-1", "facet_worker"), ("model-2", "coordinator")):
+
+        def reached(name=name):
+            status = client.status(again)
+            seen.append(status.progress)
+            names = [step.name for step in status.steps]
+            return status.steps[names.index(name) - 1].progress == 1
+
+        wait_for(reached, name)
+        cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+    client.wait(again)
+    assert seen == sorted(seen)
+    assert np.abs(client.image(again) - client.image(run.id)).max() < noise
+
+
+def test_nothing_is_cleaned_outside_a_mask_or_beyond_the_iterations(client):
+    mask = np.zeros((SIZE, SIZE), np.float32)
+    mask[:400] = 1
+    cleaning = Cleaning(niter=150, negative=False)
+    run = client.wait(submit(client, cleaning, mask=Model.from_array(mask, IMAGE.pixel)))
+    model = client.image(run.id, "model")
+    assert SKY[400:].max() > 0.1 * SKY.max() and not model[400:].any()
+    assert model.min() == 0 < model.max()
+    assert 100 < sum(step.statistics.get("iterations", 0) for step in run.steps) <= 150
+
+
+@pytest.mark.parametrize("multiscale", ["", "-multiscale"], ids=["Hogbom", "multiscale"])
+def test_fluxes_and_residual_agree_with_wsclean(cluster, tmp_path, multiscale):
+    size = 384
+    options = OPTIONS | {"size": size, "extended": 2 * bool(multiscale), "noise": 0.3}
+    simulation = Simulation("standin", 4, **options)
+    pixel, sky = simulation.image.pixel, simulation.model(slice(0, size), slice(0, size))
+    write_simulation(simulation, tmp_path / "obs.ms")
+    shared = f"-niter 100000 -mgain 0.8 -auto-mask 5 -auto-threshold 1 {multiscale}"
+    wsclean(tmp_path, size, pixel, f"-weight briggs 0 -weighting-rank-filter 0 {shared} obs.ms")
+    shell, name = Shell(cluster.home, tmp_path), f"beside{multiscale}"
+    shell.run(f"ingest obs.ms --name {name}")
+    geometry = f"--size {size} --scale {pixel!r}rad --facets 4"
+    flags = f" {shared}".replace(" -", " --")
+    shell.run(f"invert {name} {geometry} --weight briggs:0 {flags} -o ours-image.fits")
+
+    def both(product):
+        return (fits.getdata(tmp_path / f"{w}-{product}.fits")[0, 0] for w in ("ours", "theirs"))
+
+    for product in ("dirty", "psf"):
+        assert reference.error(*both(product)) < 1e-4
+    ours, theirs = both("residual")
+    assert ours.std() == pytest.approx(theirs.std(), rel=0.03)
+    noise, (ours, theirs) = float(theirs.std()), both("model")
+    assert ours.sum() == pytest.approx(theirs.sum(), rel=0.02)
+    assert fits.getval(tmp_path / "ours-model.fits", "BUNIT") == "JY/PIXEL"
+    y, x = np.unravel_index(sky.argmax(), sky.shape)
+    assert near(ours, y, x).sum() == pytest.approx(near(theirs, y, x).sum(), rel=0.01)
+    # WSClean restores a source in a corner to twice its own model, so the edges are left out.
+    ours, theirs = (each[16:-16, 16:-16] for each in both("image"))
+    assert ours.max() == pytest.approx(theirs.max(), rel=0.01, abs=5 * noise)
+
+    rows = [line.split(",") for line in (tmp_path / "ours-sources.txt").read_text().splitlines()]
+    points = [row for row in rows[1:] if row[1] == "POINT"]
+    listed = SkyCoord(points[0][2], points[0][3].replace(".", ":", 2), unit="hour,deg", frame="fk5")
+    wcs = WCS(fits.getheader(tmp_path / "theirs-image.fits")).celestial
+    assert listed.separation(wcs.pixel_to_world(x, y)).rad < 0.2 * pixel
