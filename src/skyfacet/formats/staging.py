@@ -117,7 +117,8 @@ class Bundle:
     def read(self) -> Iterator[tuple[int, Chunk]]:
         heads, labels, visibilities, weights = self._load()
         first = self.bands[0].start
-        members = [np.flatnonzero(heads["group"] == group) for group in self.groups]
+        order = np.argsort(heads["group"], kind="stable")
+        members = np.split(order, heads["group"].take(order).searchsorted(self.groups[1:]))
         for index, (rows, band) in zip(self.indices, product(members, self.bands), strict=True):
             head, label = heads.take(rows), labels.take(rows)
             place = self.frequencies[band], head["row"], band.start, self.window
