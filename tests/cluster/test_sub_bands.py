@@ -16,7 +16,7 @@ from skyfacet.service.inputs import Inputs
 from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
 from skyfacet.storage.backends import open_store
-from tests.support.clusters import local_cluster, wait_for
+from tests.support.clusters import local_cluster
 
 OPTIONS = {"antennas": 20, "channels": 100, "dumps": 8, "size": 256, "flagged": 0.1}
 SKY = Simulation("standin", 3, **OPTIONS)
@@ -69,14 +69,15 @@ def test_sub_bands_with_unlike_facets_are_averaged_whatever_is_killed(cluster):
     runs = context.runs
     runs.submit("unlike", "me", "invert", inputs.whole.observation, drafts, 0.05)
     seen = []
-    for done, role in enumerate(["gridder", "facet_worker", "coordinator"]):
+    for done, role in [(0, "gridder"), (1, "coordinator"), (3, "facet_worker")]:
         victim = cluster.process(cluster.leader().node, role)
-        wait_for(lambda done=done: runs.get("unlike").steps_done >= done, "a sub-band")
+        while (run := runs.get("unlike")).steps_done < done:  # without a pause: steps are short
+            assert run.error is None
         victim.kill()
         seen.append(runs.get("unlike").progress)
     with Client(home=cluster.home) as client:
         assert_right(client, "unlike", [0, 33, 66, 100])
-    assert seen == sorted(seen)
+    assert seen == sorted(seen) and seen[1] < 1
 
     run = runs.get("unlike")
     *bands, mean = (runs.manifest(run, step.name) for step in run.steps)
