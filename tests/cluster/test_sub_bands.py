@@ -73,6 +73,7 @@ def test_sub_bands_with_unlike_facets_are_averaged_whatever_is_killed(cluster):
         victim = cluster.process(cluster.leader().node, role)
         while (run := runs.get("unlike")).steps_done < done:  # without a pause: steps are short
             assert run.error is None
+            victim = cluster.process(cluster.leader().node, role)  # a failover replaces workers
         victim.kill()
         seen.append(runs.get("unlike").progress)
     with Client(home=cluster.home) as client:
