@@ -40,7 +40,6 @@ from skyfacet.cluster.messages import (
 )
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.read_ahead import ReadAhead
-from skyfacet.cluster.reserve import Reserve
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.science.density import DensityUnit
 from skyfacet.storage.records import Receipt
@@ -69,6 +68,7 @@ class _State:
     outbox: dict[int, Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     running: set[int] = field(default_factory=set)
+    workspace: Workspace = field(default_factory=Workspace)
 
 
 class _Turn:
@@ -95,21 +95,15 @@ class Gridder(Actor[_State]):
     THREADS = 4  # two units, and two that were called off and are giving up
     GROUPS = (("control", 2), ("serve", 2))
 
-    def __init__(self, store_url: str, cap: int) -> None:
+    def __init__(self, store_url: str) -> None:
         super().__init__(store_url, cache_puts=False)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)
         self._writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._unwritten = Budget(IO_BYTES)
-        self._reserve = Reserve(cap)
-        self._tidy_soon()
 
     def _new_state(self, job: Job) -> _State:
-        # So that the job's peak is its own. An abandoned attempt may hold the core for long.
-        if not self._jobs and self._core.acquire(timeout=0.1):
-            self._reserve.workspace(job.layout)
-            self._core.release()
         return _State(open_source(self._store, job.observation), Preparation(self._store, job))
 
     def grid(
@@ -129,7 +123,7 @@ class Gridder(Actor[_State]):
             sizes = [(index, state.source.most_bytes(index)) for index in chunks]
             with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
                 turn, waited = _Turn(), 0.0
-                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
+                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(state)
                 gridding: Gridding
                 if job.kind == "density":
                     stream = map(state.prepare.corrected, stream)
@@ -174,7 +168,7 @@ class Gridder(Actor[_State]):
             with self._core:
                 turn = _Turn()
                 check()
-                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(job))
+                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(state))
                 model = _degrid(job, unit, hosts, check)
                 writes = []
                 for index, visibilities in zip(chunks, unit.visibilities(), strict=True):
@@ -208,18 +202,12 @@ class Gridder(Actor[_State]):
         finally:
             state.running.discard(attempt)
 
-    def _return_memory(self) -> None:
-        if self._jobs:
-            return super()._return_memory()
-        with self._core:
-            return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
-
-    def _sole_workspace(self, job: Job) -> Workspace:
-        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
-        for id, other in list(self._jobs.items()):
-            if id != job.id:
-                other.prepare.release()
-        return self._reserve.workspace(job.layout)
+    def _sole_workspace(self, state: _State) -> Workspace:
+        """The coordinator leaves room for one job's workspace at a time."""
+        for other in list(self._jobs.values()):
+            if other is not state:
+                other.workspace.release()
+        return state.workspace
 
     def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
         data = np.ascontiguousarray(values, "<c8").data.cast("B")

@@ -31,6 +31,7 @@ _VAST = 200_000
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
 _IMAGE_SHARE = 0.12
+_MOST_SCRATCH = 640 * MIB  # however much room a gridder has
 
 
 def make_plan(
@@ -202,7 +203,7 @@ class _Search:
         return seconds, best
 
     def _tower_excess(self, layout: Layout) -> float:
-        return memory.tower_bytes(layout) / min(_TOWER_SHARE * self._room, memory.MOST_SCRATCH)
+        return memory.tower_bytes(layout) / min(_TOWER_SHARE * self._room, _MOST_SCRATCH)
 
     def _cutter(self, layout: Layout) -> Cutter:
         # Units must leave room for the images of the largest chunk, which cannot be divided.

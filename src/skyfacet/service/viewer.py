@@ -27,6 +27,7 @@ class PyramidInfo(Answer):
     geometry: ImageGeometry
     pointing: Pointing
     beam: Beam | None = None
+    unit: str
     side: int = Field(description="Of every tile, in cells.")
     coarsest: int = Field(description="The last level, which is one tile.")
 

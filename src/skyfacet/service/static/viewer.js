@@ -38,7 +38,7 @@ export async function showViewer({ main, signal, report }, run, product) {
   };
   controls.fields.keep.addEventListener("change", ({ target }) => show(target.value).catch(report));
   describe(find(".about"), pyramid);
-  followCursor(find(".readout"), sky, report);
+  followCursor(find(".readout"), sky, pyramid.unit, report);
   const zooms = {
     in: () => (sky.magnification *= 2),
     out: () => (sky.magnification /= 2),
@@ -88,7 +88,7 @@ class Controls {
 }
 
 /** The value is always the pixel's own, even when the screen shows the peak of many. */
-function followCursor(readout, sky, report) {
+function followCursor(readout, sky, unit, report) {
   const [ra, dec, place, value] = readout.querySelectorAll("dd");
   let latest;
   sky.element.addEventListener("pointermove", (event) => {
@@ -101,7 +101,7 @@ function followCursor(readout, sky, report) {
     value.textContent = "…";
     const fetchValue = async () => {
       const found = await sky.pyramid.value(...pixel, sky.keep, sky.signal);
-      if (pixel === latest) value.textContent = si(found, "Jy/beam", 5);
+      if (pixel === latest) value.textContent = si(found, unit, 5);
     };
     setTimeout(() => pixel === latest && fetchValue().catch(report), DWELL);
   });
