@@ -203,10 +203,11 @@ class Gridder(Actor[_State]):
             state.running.discard(attempt)
 
     def _sole_workspace(self, state: _State) -> Workspace:
-        """The coordinator leaves room for one job's workspace at a time."""
+        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
         for other in list(self._jobs.values()):
             if other is not state:
                 other.workspace.release()
+                other.prepare.release()
         return state.workspace
 
     def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
