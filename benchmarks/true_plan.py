@@ -5,7 +5,7 @@ import resource
 import time
 
 from skyfacet.allocator import peak_memory, reset_peak_memory, return_memory
-from skyfacet.cli.display import print_figures
+from skyfacet.client.display import print_figures
 from skyfacet.planning import Resources, capacity, make_plan
 from skyfacet.simulate import Simulation
 

@@ -44,6 +44,7 @@ class Contents:
     dumps: tuple[float, ...]  # each distinct time, ascending; none if there are too many
     antennas: tuple[str, ...]  # names, by number
     field: str = ""  # its name
+    dish: float = 0.0  # the smallest antenna's diameter, in metres; 0 if it is not known
 
     def __post_init__(self) -> None:
         if not 0 < len({window.number for window in self.windows}) == len(self.windows):
@@ -55,6 +56,8 @@ class Contents:
             raise BadInputError("Give finite times, with dumps that ascend from first to last.")
         if not 0 < len(self.antennas) <= MOST_ANTENNAS:
             raise BadInputError(f"Name from 1 to {MOST_ANTENNAS} antennas.")
+        if not 0 <= self.dish < math.inf:
+            raise BadInputError("Give the dishes' diameter in metres, or 0.")
 
     def window(self, number: int) -> Window | None:
         return next((window for window in self.windows if window.number == number), None)

@@ -6,15 +6,16 @@ import signal
 import pytest
 import trustme
 
-from skyfacet.cli.parsing import angle_text
 from skyfacet.client import Client
 from skyfacet.errors import UnavailableError
+from skyfacet.quantities import angle
 from tests.support.clusters import LocalCluster, wait_for
 from tests.support.commands import Shell
 from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
 
 SIMULATE = "simulate standin --name obs " + " ".join(f"--set {k}={v}" for k, v in SMALL.items())
-INVERT = f"invert obs --size {SIMULATION.image.size} --scale {angle_text(SIMULATION.image.pixel)}"
+SCALE = angle.text(SIMULATION.image.pixel, "asec")
+INVERT = f"invert obs --size {SIMULATION.image.size} --scale {SCALE}"
 
 
 @pytest.fixture

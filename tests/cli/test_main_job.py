@@ -13,9 +13,9 @@ from astropy.io import fits
 from casacore.tables import table
 
 from skyfacet import reference
-from skyfacet.cli.parsing import angle_text
 from skyfacet.client import Client, ImageGeometry
 from skyfacet.cluster.processes import in_use
+from skyfacet.quantities import angle
 from skyfacet.storage.store import checksum
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell, finish
@@ -23,7 +23,7 @@ from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
 
 SIZE, PIXEL = SIMULATION.image.size, SIMULATION.image.pixel
 SIMULATE = "simulate standin --seed 1 " + " ".join(f"--set {k}={v}" for k, v in SMALL.items())
-IMAGE = f"--size {SIZE} --scale {angle_text(PIXEL)}"
+IMAGE = f"--size {SIZE} --scale {angle.text(PIXEL, 'asec')}"
 
 
 def expected_image(pixel=PIXEL):

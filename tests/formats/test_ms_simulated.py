@@ -1,4 +1,4 @@
-from dataclasses import astuple
+from dataclasses import astuple, replace
 
 import numpy as np
 import pytest
@@ -29,7 +29,7 @@ def test_a_simulation_reads_back_as_itself(tmp_path, flagged):
     np.testing.assert_array_equal(in_row_order(read, (198, 70)), in_row_order(made, (198, 70)))
     ours, theirs = astuple(source.pointing), astuple(simulation.pointing)
     assert ours[:-2] == pytest.approx(theirs[:-2], rel=1e-12) and ours[-2:] == theirs[-2:]
-    assert source.contents == simulation.contents
+    assert source.contents == replace(simulation.contents, dish=13.5)
     assert labels_by_row(read) == labels_by_row(made)
     check_model_target(tmp_path / "a.ms", [chunk.sampling for chunk in made])
     with table(str(tmp_path / "a.ms"), ack=False) as main:

@@ -20,26 +20,6 @@ def assert_opens_as(path, pixels):
     assert (image.attrs["wcs"]["CTYPE1"], image.attrs["wcs"]["CRPIX1"]) == ("RA---SIN", 21)
 
 
-@pytest.mark.parametrize("dtype", ["float32", "float64"])
-def test_bare_tiles_and_metadata_make_a_group(tmp_path, dtype):
-    objects = zarr.metadata(GEOMETRY, POINTING, 32, dtype)
-    padded = np.pad(PIXELS, (0, 24)).astype(dtype)
-    padded[32:, :32] = 0  # that tile is left out
-    for row, column in [(0, 0), (0, 1), (1, 1)]:
-        tile = padded[32 * row : 32 * row + 32, 32 * column : 32 * column + 32]
-        objects[zarr.tile_key(row, column)] = tile.tobytes()
-    for key, data in objects.items():
-        (tmp_path / key).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / key).write_bytes(data)
-    assert_opens_as(tmp_path, padded[:40, :40])
-
-
-def test_tile_keys():
-    assert zarr.tile_position(zarr.tile_key(3, 12)) == (3, 12)
-    for key in ("image/zarr.json", "l/c/0", "image/c/-1/0", "image/c/1/2/3"):
-        assert zarr.tile_position(key) is None
-
-
 def test_a_group_is_written_whole_and_once(tmp_path):
     path, pieces = tmp_path / "image.zarr", [(0, 0, PIXELS[:25]), (25, 0, PIXELS[25:])]
     with pytest.raises(ValueError, match="pieces hold"):

@@ -4,8 +4,8 @@ from dataclasses import replace
 import pytest
 from pydantic import ValidationError
 
-from skyfacet.cli.selecting import selection
 from skyfacet.client import Selection
+from skyfacet.client.wording import selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.storage.runs import Runs
 from tests.support.service import NEW, SIMULATION

@@ -9,7 +9,18 @@ from collections.abc import Callable
 import typer
 from pydantic import ValidationError
 
-from skyfacet.cli import cluster, drains, jobs, observations, queue, runs, selecting, users
+from skyfacet.cli import (
+    cluster,
+    drains,
+    jobs,
+    observations,
+    queue,
+    runs,
+    selecting,
+    settings,
+    sizing,
+    users,
+)
 from skyfacet.errors import SkyfacetError
 from skyfacet.schemas import explain
 
@@ -25,10 +36,19 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         observations.ingest,
         observations.observations,
         selecting.describe,
+        sizing.suggest,
         observations.abandon,
     ],
     "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve],
-    "Runs": [runs.runs, runs.status, runs.wait, runs.cancel, runs.verify, runs.export],
+    "Runs": [
+        runs.runs,
+        runs.status,
+        runs.wait,
+        runs.cancel,
+        runs.verify,
+        runs.export,
+        settings.settings,
+    ],
     "The queue": [queue.pause, queue.resume, queue.prioritise, queue.delete],
 }
 for panel, commands in _PANELS.items():

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from skyfacet import quantities
 from skyfacet.errors import BadInputError
 
 _SMALLEST_CAP = 256 * 2**20
@@ -156,12 +157,7 @@ def _start_no_blas_threads() -> None:
 def _bytes(size: str | None) -> int | None:
     if size is None:
         return None
-    from pydantic import ByteSize, TypeAdapter, ValidationError
-
-    try:
-        count = int(TypeAdapter(ByteSize).validate_python(size))
-    except ValidationError:
-        count = 0
+    count = quantities.byte_size(size)
     if count < _SMALLEST_CAP:
         raise BadInputError(f"Give a memory cap of 256MiB or more, such as 900MB, not {size!r}.")
     return count

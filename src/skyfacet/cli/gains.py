@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from skyfacet import quantities
 from skyfacet.client import Client
 
 Applied = Annotated[
@@ -13,14 +14,28 @@ Applied = Annotated[
 Mode = Annotated[
     Literal["phase", "amplitude"], typer.Option(help="Phase only, or amplitude and phase.")
 ]
-Seconds = Annotated[float, typer.Option(help="Of a solution's interval. 0 is each dump.")]
+Seconds = Annotated[
+    float,
+    typer.Option(
+        parser=quantities.duration,
+        metavar="TIME",
+        help="A solution's interval, such as 5min. 0 is each dump.",
+    ),
+]
 Bands = Annotated[int, typer.Option(help="Solve in this many parts of the band.")]
 Reference = Annotated[
     str | None, typer.Option(metavar="ANTENNA", help="Whose phase is 0. Default: the first.")
 ]
 MinSnr = Annotated[float, typer.Option(help="Flag solutions of lower signal to noise.")]
 MinBaselines = Annotated[int, typer.Option(help="Flag antennas that have fewer.")]
-MinUv = Annotated[float, typer.Option(help="Leave out shorter baselines, in wavelengths.")]
+MinUv = Annotated[
+    float,
+    typer.Option(
+        parser=quantities.wavelengths,
+        metavar="UV",
+        help="Leave out shorter baselines, such as 2klambda.",
+    ),
+]
 Normalise = Annotated[bool, typer.Option(help="Keep the data's flux scale, and not the model's.")]
 Table = Annotated[
     Path | None, typer.Option("--gains", metavar="GAINS.zarr", help="Write the gains.")

@@ -7,20 +7,17 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, display, gains, outputs, parsing, selecting, weights
+from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing, weights
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
-from skyfacet.client import Calibration, Cleaning, RunOptions
+from skyfacet.client import Calibration, Cleaning, display, wording
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import Priority
-from skyfacet.sky import ImageGeometry
 
 if TYPE_CHECKING:
     from skyfacet.client.models import Model
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
-Size = Annotated[int, typer.Option(help="Pixels along each side of the image.")]
-Scale = Annotated[str, typer.Option(metavar="ANGLE", help="A pixel's width, such as 2.5asec.")]
 Sky = Annotated[str, typer.Option(help="MODEL.fits in Jy/pixel, or a complete invert run's id.")]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
 Accuracy = Annotated[float | None, typer.Option(help="The relative error. Default: 1e-6.")]
@@ -28,14 +25,14 @@ Facets = Annotated[int | None, typer.Option(help="In all; a square. Default: pla
 Subgrids = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
 Rank = Annotated[Priority | None, typer.Option(help="Among your own runs. Default: normal.")]
 CheckpointSeconds = Annotated[
-    float | None, typer.Option(help="How often work is saved. Default: 300.")
+    str | None, typer.Option(metavar="TIME", help="How often work is saved. Default: 5min.")
 ]
 
 
 def plan(
     name: Name,
-    size: Size,
-    scale: Scale,
+    size: sizing.Size = None,
+    scale: sizing.Scale = None,
     weight: weights.Weight = "natural",
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
     accuracy: Accuracy = None,
@@ -44,11 +41,11 @@ def plan(
     json: Json = False,
 ) -> None:
     """Show how a run would be laid out and what an invert would need here, without running it."""
-    image = ImageGeometry(size, parsing.angle(scale))
-    weighting = weights.weighting(weight, None, None, None)
-    options = _options(accuracy=accuracy, facets=facets, subgrids=subgrids)
+    weighting = wording.weighting(weight)
+    options = wording.run_options(accuracy=accuracy, facets=facets, subgrids=subgrids)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
+        image = sizing.geometry(client, name, size, scale)
         ensure_workers()
         summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)
     if json:
@@ -59,8 +56,8 @@ def plan(
 
 def invert(
     names: selecting.Names,
-    size: Size,
-    scale: Scale,
+    size: sizing.Size = None,
+    scale: sizing.Scale = None,
     spw: selecting.Windows = None,
     channel_range: selecting.ChannelRange = None,
     freq_range: selecting.FrequencyRange = None,
@@ -80,7 +77,7 @@ def invert(
     nmiter: cleaning.Nmiter = Cleaning.nmiter,
     gain: cleaning.Gain = Cleaning.gain,
     mgain: cleaning.Mgain = Cleaning.mgain,
-    threshold: cleaning.Threshold = "0Jy",
+    threshold: cleaning.Threshold = Cleaning.threshold,
     auto_threshold: cleaning.AutoThreshold = None,
     auto_mask: cleaning.AutoMask = None,
     mask: cleaning.Mask = None,
@@ -97,19 +94,19 @@ def invert(
     accuracy: Accuracy = None,
     facets: Facets = None,
     subgrids: Subgrids = None,
+    file: settings.File = None,
 ) -> None:
     """Make the dirty image of one or more observations, or with --niter the cleaned one."""
-    image = ImageGeometry(size, parsing.angle(scale))
-    selection = selecting.selection(spw, channel_range, freq_range, interval, time_range)
-    weighting = weights.weighting(weight, taper, min_uv, max_uv)
-    options = _options(
+    selection = wording.selection(spw, channel_range, freq_range, interval, time_range)
+    weighting = wording.weighting(weight, taper, min_uv, max_uv)
+    options = wording.run_options(
         accuracy=accuracy,
         facets=facets,
         subgrids=subgrids,
         checkpoint_seconds=checkpoint_seconds,
         priority=priority,
     )
-    levels = parsing.flux(threshold), auto_threshold, auto_mask
+    levels = threshold, auto_threshold, auto_mask
     clean = Cleaning(niter, nmiter, gain, mgain, *levels, multiscale, negative) if niter else None
     files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
     for product, path in files.items():
@@ -122,6 +119,7 @@ def invert(
     sky, window = (None if each is None else _model(each) for each in (subtract, mask))
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)
+        image = sizing.geometry(client, names, size, scale, stokes)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             run = client.invert(
@@ -163,9 +161,10 @@ def predict(
     accuracy: Accuracy = None,
     facets: Facets = None,
     subgrids: Subgrids = None,
+    file: settings.File = None,
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
-    options = _options(
+    options = wording.run_options(
         accuracy=accuracy,
         facets=facets,
         subgrids=subgrids,
@@ -215,13 +214,15 @@ def solve(
     checkpoint_seconds: CheckpointSeconds = None,
     accuracy: Accuracy = None,
     facets: Facets = None,
+    subgrids: Subgrids = None,
+    file: settings.File = None,
 ) -> None:
     """Find the antennas' gains, taking a model for the true sky."""
-    selection = selecting.selection(spw, channel_range, freq_range, interval, time_range)
+    selection = wording.selection(spw, channel_range, freq_range, interval, time_range)
     calibration = Calibration(
         mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise
     )
-    options = _options(
+    options = wording.run_options(
         accuracy=accuracy, facets=facets, checkpoint_seconds=checkpoint_seconds, priority=priority
     )
     if table or plot:
@@ -248,10 +249,6 @@ def _model(text: str) -> "Model | str":
 
     names_a_file = Path(text).exists() or not text.replace("-", "").isalnum()
     return Model.from_fits(text) if names_a_file else text
-
-
-def _options(**given: float | str | None) -> RunOptions:
-    return RunOptions.model_validate({k: value for k, value in given.items() if value is not None})
 
 
 def _require_waiting(detach: bool, option: str) -> None:

@@ -8,9 +8,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import display, parsing
+from skyfacet import quantities
+from skyfacet.cli import parsing
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
+from skyfacet.client import display
 from skyfacet.errors import BadInputError
 from skyfacet.sky import stokes_name
 
@@ -110,7 +112,7 @@ def simulate(
     if model:
         _write_true_sky(simulation, model)
     display.print_figures(simulation.describe())
-    scale = parsing.angle_text(simulation.image.pixel)
+    scale = quantities.angle.text(simulation.image.pixel, "asec")
     print(f"To image it: skyfacet invert {name} --size {simulation.image.size} --scale {scale}")
 
 

@@ -5,8 +5,8 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli.display import progress_bar
 from skyfacet.client import Client
+from skyfacet.client.display import progress_bar
 
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")

@@ -1,6 +1,5 @@
 """Commands that change a run's turn, and that clear old work away."""
 
-import re
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -9,13 +8,12 @@ from typing import Annotated
 
 import typer
 
+from skyfacet import quantities
 from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import Client
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.schemas import Priority
-
-_SECONDS_IN = {"s": 1, "min": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
 
 Target = tuple[str, Callable[[], None]]
 """What something is called, and how to delete it."""
@@ -61,7 +59,7 @@ def delete(
         raise BadInputError("Either name what to delete, or give --older-than.")
     with connect() as client:
         if older_than:
-            before = time.time() - _seconds(older_than)
+            before = time.time() - quantities.age(older_than)
             targets = list(_old(client, before, owner, with_observations))
         else:
             targets = list(_named(client, runs or [], observation or [], model or []))
@@ -107,10 +105,3 @@ def _old(client: Client, before: float, owner: str | None, observations: bool) -
     for each in client.observations() if observations else ():
         if is_old(each.owner, each.created) and each.name not in in_use:
             yield f"observation {each.name}", partial(client.delete_observation, each)
-
-
-def _seconds(age: str) -> float:
-    match = re.fullmatch(rf"(\d+\.?\d*)({'|'.join(_SECONDS_IN)})", age)
-    if not match:
-        raise BadInputError(f"{age!r} is not an age: write it like 12h, 30d or 8w.")
-    return float(match[1]) * _SECONDS_IN[match[2]]

@@ -6,11 +6,10 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import display, gains, outputs
+from skyfacet.cli import gains, outputs
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
-from skyfacet.client import Client, RunStatus
+from skyfacet.client import Client, RunStatus, display
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
-from skyfacet.schemas import StepInfo
 
 RunId = Annotated[str, typer.Argument(metavar="RUN", help="The run's id.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
@@ -64,7 +63,7 @@ def runs(
                 display.state(run),
                 run.priority,
                 run.place or "",
-                _saved(run),
+                display.saved(run),
                 display.time_text(run.submitted),
             ]
             for run in found
@@ -85,7 +84,7 @@ def status(run: RunId, json: Json = False) -> None:
         "state": display.state(found),
         "priority": found.priority,
         "place": found.place,
-        "saved": _saved(found),
+        "saved": display.saved(found),
         "steps": _steps(found) if len(found.steps) > 1 else None,
         "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
         "now": display.activity(found) if found.live else None,
@@ -152,13 +151,11 @@ def export(
 
 def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None:
     """Show a run's progress until it is complete; raise if it ends in another way."""
-    with display.progress_bar(f"Run {run}: saved") as update:
+    with display.watching(run) as show:
 
         def watch(seen: RunStatus | None) -> None:
-            if seen is None:
-                update(None, 1, "waiting for the service to come back")
-            elif not seen.ended:
-                update(seen.progress, 1, display.activity(seen))
+            show(seen)
+            if seen and not seen.ended:
                 ensure_workers()
 
         try:
@@ -166,14 +163,9 @@ def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None
         except KeyboardInterrupt:
             print(f"Run {run} is kept: `skyfacet wait` or `cancel` it.", file=sys.stderr)
             raise
-    for warning in ended.warnings:
-        print(warning, file=sys.stderr)
+    display.print_warnings(ended)
     print(display.outcome(ended))
 
 
-def _saved(run: RunStatus | StepInfo) -> str:
-    return f"{int(run.progress * 100)}%"  # rounded down, so as never to overstate
-
-
 def _steps(run: RunStatus) -> str:
-    return ", ".join(f"{step.name} {_saved(step)}" for step in run.steps)
+    return ", ".join(f"{step.name} {display.saved(step)}" for step in run.steps)

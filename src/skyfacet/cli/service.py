@@ -13,9 +13,9 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from skyfacet.cli.display import aside
 from skyfacet.client import Address, Client
 from skyfacet.client.address import default_home
+from skyfacet.client.display import aside
 from skyfacet.cluster.processes import in_use, sole_use
 from skyfacet.errors import ConflictError
 

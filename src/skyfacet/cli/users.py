@@ -3,12 +3,12 @@
 from typing import Annotated, Any
 
 import typer
-from pydantic import ByteSize, TypeAdapter, ValidationError
 
-from skyfacet.cli import display
+from skyfacet import quantities
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
-from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.client import display
+from skyfacet.errors import NotFoundError
 from skyfacet.user_schemas import UserSettings
 
 users = typer.Typer(help="Add, list, change and remove users.")
@@ -143,14 +143,10 @@ def _settings(
 ) -> UserSettings:
     given: dict[str, Any] = {"admin": admin, "share": share}
     given = {name: value for name, value in given.items() if value is not None}
-    for name, text, kind in (("most_runs", most_runs, int), ("most_bytes", most_bytes, ByteSize)):
+    for name, text, read in (
+        ("most_runs", most_runs, str),
+        ("most_bytes", most_bytes, quantities.byte_size),
+    ):
         if text is not None:
-            given[name] = None if text == "none" else _number(text, kind)
+            given[name] = None if text == "none" else read(text)
     return UserSettings(**given)
-
-
-def _number(text: str, kind: type[int]) -> int:
-    try:
-        return int(TypeAdapter(kind).validate_python(text))
-    except ValidationError:
-        raise BadInputError(f"Give a quota such as 20, 50TB or none, not {text!r}.") from None

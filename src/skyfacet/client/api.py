@@ -4,6 +4,7 @@ import secrets
 import time
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
+from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
 
 from pydantic import TypeAdapter
@@ -30,6 +31,7 @@ from skyfacet.schemas import (
     RunStatus,
     Verdict,
 )
+from skyfacet.science.suggestion import Extent
 from skyfacet.storage.store import Bytes
 
 if TYPE_CHECKING:
@@ -80,6 +82,10 @@ class Api:
         """The spectral windows, times and antennas of a sealed observation."""
         answer = self._request("GET", f"{_observation(name)}/contents", LABORIOUS)
         return TypeAdapter(Contents).validate_json(answer.content)
+
+    def extent(self, name: str) -> Extent:
+        answer = self._request("GET", f"{_observation(name)}/extent", LABORIOUS)
+        return TypeAdapter(Extent).validate_json(answer.content)
 
     def open(self, name: str, new: NewObservation) -> ObservationInfo:
         """Begin or resume an ingest. If it has already ended, the answer says "sealed"."""
@@ -193,6 +199,12 @@ class Api:
 
     def source_rows(self, run: str, facet: int) -> bytes:
         return self._request("GET", f"{_run(run)}/sources/{facet}", BULK).content
+
+    def patch(self, run: str, row: int, column: int, product: str = "image") -> bytes | None:
+        """A tile of the finest level of the image's pyramid, or None if it is still being made."""
+        path = f"{_run(run)}/pyramid/0/{row}/{column}?product={escape(product)}"
+        answer = self._request("GET", path, BULK)
+        return None if answer.status_code == HTTPStatus.ACCEPTED else answer.content
 
     def gains_info(self, run: str, product: str | None = None) -> GainsInfo:
         """Of one of the run's `gain_tables`, by default the last."""

@@ -38,6 +38,7 @@ from skyfacet.schemas import (
 )
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.suggestion import Suggestion, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import ImageGeometry, Stokes, stokes_in, stokes_name
@@ -165,6 +166,18 @@ class Client(Api):
         source = ingest.Source.from_recipe(recipe, index, shards)
         processes = processes or ingest.suitable_processes(simulation.visibilities // shards)
         return ingest.ingest(self, {name: new}, source, processes, progress)[0]
+
+    def suggest(
+        self,
+        names: str | Sequence[str],
+        size: int | None = None,
+        pixel: float | None = None,
+        stokes: str | None = None,
+    ) -> Suggestion:
+        """An image that suits the observations, with whichever of `size` and `pixel` is given."""
+        if size is not None and pixel is not None:
+            return Suggestion(ImageGeometry(size, pixel), ())
+        return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
 
     def plan(
         self,
@@ -321,16 +334,14 @@ class Client(Api):
         """The whole [y, x] image of a complete invert run, in Jy/beam."""
         from skyfacet.client.results import RemoteImage
 
-        return RemoteImage(self, run, product).array()
+        return RemoteImage(self, run, product).region(slice(None), slice(None))
 
     def open_image(self, run: str, product: str = "image") -> xarray.Dataset:
-        """The image, lazily: only the tiles that are looked at are fetched."""
-        import xarray
-
+        """The image, lazily: only the parts that are used are fetched."""
+        from skyfacet.client.lazy import lazy_dataset
         from skyfacet.client.results import RemoteImage
-        from skyfacet.client.zarr_view import ZarrView
 
-        return xarray.open_zarr(ZarrView(RemoteImage(self, run, product)), chunks=None)
+        return lazy_dataset(RemoteImage(self, run, product))
 
     def gains(self, run: str, product: str | None = None) -> xarray.Dataset:
         """One of the run's `gain_tables`, by default the last, as [time, frequency, antenna]."""

@@ -1,9 +1,11 @@
 """Reading what runs have made, a piece at a time, each piece checked against its checksum."""
 
 import math
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import asdict
 from functools import partial
+from itertools import product
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -16,6 +18,8 @@ from skyfacet.errors import BadInputError, DamagedError
 from skyfacet.formats.output import Label
 from skyfacet.science.gain_table import SOLUTION
 from skyfacet.science.sources import SOURCE
+from skyfacet.storage.images import Overlap, overlaps
+from skyfacet.storage.pyramids import SIDE
 from skyfacet.storage.store import checksum
 
 if TYPE_CHECKING:
@@ -24,6 +28,7 @@ if TYPE_CHECKING:
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
+_PATCH_COST = 8  # of a pixel in a patch, against one in a whole tile
 
 
 class RemoteImage:
@@ -68,15 +73,42 @@ class RemoteImage:
             y, x = row * side, column * side
             return y, x, self.tile(row, column)[: size - y, : size - x]
 
-        width = min(_TRANSFERS_AT_ONCE, 1 + _BYTES_AT_ONCE // (side**2 * self._dtype.itemsize))
-        return in_threads(piece, range(len(self.info.tiles)), width)
+        return in_threads(piece, range(len(self.info.tiles)), self._at_once(side))
 
-    def array(self) -> NDArray[np.floating]:
-        size = self.info.geometry.size
-        image = np.empty((size, size), self._dtype)
-        for y, x, pixels in self.pieces():
-            image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
-        return image
+    def region(self, y: slice, x: slice) -> NDArray[np.floating]:
+        """What `pixels[y, x]` would give, for slices that ascend.
+
+        A stored tile may have 256 MB, so a small region is made of the viewer's patches instead.
+        Those are float32, and so are exact for all that runs make.
+        """
+        rows, columns = (range(self.info.geometry.size)[each] for each in (y, x))
+
+        def pixels_fetched(side: int) -> int:
+            return math.prod(side * len([*overlaps(each, side)]) for each in (rows, columns))
+
+        side, fetch = self.info.tile, self.tile
+        if self.info.dtype == "float32" and _PATCH_COST * pixels_fetched(SIDE) < pixels_fetched(
+            side
+        ):
+            side, fetch = SIDE, self._patch
+        region = np.empty((len(rows), len(columns)), self._dtype)
+
+        def fill(place: tuple[Overlap, Overlap]) -> None:
+            (row, from_y, to_y), (column, from_x, to_x) = place
+            region[to_y, to_x] = fetch(row, column)[from_y, from_x]
+
+        places = product(overlaps(rows, side), overlaps(columns, side))
+        deque(in_threads(fill, places, self._at_once(side)), maxlen=0)
+        return region
+
+    def _patch(self, row: int, column: int) -> NDArray[np.floating]:
+        """Each request that is put off has done some of the work."""
+        while (data := self._api.patch(self._run, row, column, self._product)) is None:
+            pass
+        return np.frombuffer(data, "<f4").reshape(SIDE, SIDE)
+
+    def _at_once(self, side: int) -> int:
+        return min(_TRANSFERS_AT_ONCE, 1 + _BYTES_AT_ONCE // (side**2 * self._dtype.itemsize))
 
 
 def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":

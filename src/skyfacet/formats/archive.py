@@ -28,6 +28,7 @@ class Field(NamedTuple):
     frame: str
     telescope: str
     antennas: tuple[str, ...]
+    diameters: tuple[float, ...]  # in metres, of as many as it gives
 
 
 class Archive(ABC):

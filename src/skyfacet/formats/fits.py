@@ -69,6 +69,17 @@ def _history(name: str, value: Any) -> Iterator[str]:
         yield f"{json.dumps(name)[1:-1]} = {json.dumps(value)}"  # so that it is all ASCII
 
 
+def image_header(
+    geometry: ImageGeometry, pointing: Pointing, dtype: str, label: Label
+) -> fits.Header:
+    header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
+    header.update(sky_keywords(geometry, pointing), NAXIS1=geometry.size, NAXIS2=geometry.size)
+    header.update(beam_keywords(label.beam), BUNIT=label.unit.upper())
+    for line in _history("", label.provenance):
+        header.add_history(line)
+    return header
+
+
 def write_image(
     path: str | Path,
     geometry: ImageGeometry,
@@ -79,12 +90,7 @@ def write_image(
 ) -> None:
     """Write pieces that cover the image once, in any order. The file appears only when whole."""
     size, stored = geometry.size, np.dtype(dtype).newbyteorder(">")
-    header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
-    header.update(sky_keywords(geometry, pointing), NAXIS1=size, NAXIS2=size)
-    header.update(beam_keywords(label.beam), BUNIT=label.unit.upper())
-    for line in _history("", label.provenance):
-        header.add_history(line)
-    head = header.tostring().encode("ascii")
+    head = image_header(geometry, pointing, dtype, label).tostring().encode("ascii")
     records = math.ceil(size**2 * stored.itemsize / _RECORD_BYTES)
     with atomic_output(path, replace=True) as draft, draft.open("wb") as file:
         file.write(head)

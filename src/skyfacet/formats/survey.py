@@ -65,6 +65,7 @@ class Survey:
             dumps=() if self._too_many_dumps else dumps,
             antennas=field.antennas,
             field=field.name,
+            dish=min((each for each in field.diameters if 0 < each < math.inf), default=0.0),
         )
         spectrum = band(channel for window in contents.windows for channel in window.channels)
         pointing = Pointing(*field.direction, *spectrum, dumps[0], field.telescope, self._stokes[0])

@@ -1,14 +1,9 @@
-"""Images as Zarr v3 groups that xarray opens.
+"""Images as Zarr v3 groups that xarray opens."""
 
-The image's chunks are uncompressed little-endian tiles, byte for byte those of a stored image,
-so a group can be served from the store by adding only `metadata`.
-"""
-
-import re
 import warnings
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import zarr
@@ -19,24 +14,19 @@ from skyfacet.formats.fits import beam_keywords, sky_keywords
 from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
 from skyfacet.sky import ImageGeometry, Pointing
 
+if TYPE_CHECKING:
+    import xarray
 
-def metadata(
+
+def blank_dataset(
     geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str, label: Label = UNLABELLED
-) -> dict[str, bytes]:
-    """Every object of the group but the image's tiles, by key."""
-    objects: dict[str, Any] = {}
-    _create_group(MemoryStore(objects), geometry, pointing, tile, dtype, label)
-    return {key: buffer.to_bytes() for key, buffer in objects.items()}
+) -> "xarray.Dataset":
+    """The group's coordinates and attributes, around an image of zeros that takes no memory."""
+    import xarray  # slow, and writing does not need it
 
-
-def tile_key(row: int, column: int) -> str:
-    return f"image/c/{row}/{column}"
-
-
-def tile_position(key: str) -> tuple[int, int] | None:
-    """The (row, column) that a key names, or None if it is not a tile's key."""
-    match = re.fullmatch(r"image/c/([0-9]{1,9})/([0-9]{1,9})", key)
-    return (int(match[1]), int(match[2])) if match else None
+    store = MemoryStore()
+    _create_group(store, geometry, pointing, tile, dtype, label)
+    return xarray.open_zarr(store, chunks=None)
 
 
 def write_image(

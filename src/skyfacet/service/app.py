@@ -7,6 +7,7 @@ from skyfacet.schemas import NodeInfo, Problem
 from skyfacet.service import (
     deletion,
     drains,
+    extents,
     gains,
     maps,
     metrics,
@@ -74,7 +75,7 @@ def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None
         app.include_router(router)
     for router in (users.router, deletion.router, drains.router, metrics.router, gains.router):
         app.include_router(router)
-    for router in (page.router, maps.router, viewer.router):
+    for router in (page.router, maps.router, viewer.router, extents.router):
         app.include_router(router)
     answer_errors_with_problems(app)
     app.add_middleware(Gatekeeper, callers=Callers(Users(catalog), token), limits=limits)

@@ -12,6 +12,8 @@ from skyfacet.errors import BadInputError
 from skyfacet.storage.records import StoredImage
 from skyfacet.storage.store import Ref, Store, read, write
 
+Overlap = tuple[int, slice, slice]
+
 
 def write_tile(
     store: Store,
@@ -38,7 +40,7 @@ def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray
     tiles_per_axis = -(-size // tile)
     region = np.zeros((len(rows), len(columns)), image.dtype)
     for (row, from_y, to_y), (column, from_x, to_x) in product(
-        _overlaps(rows, tile), _overlaps(columns, tile)
+        overlaps(rows, tile), overlaps(columns, tile)
     ):
         if ref := image.tiles[row * tiles_per_axis + column]:
             pixels = np.frombuffer(read(store, ref), _little_endian(image.dtype))
@@ -46,15 +48,14 @@ def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray
     return region
 
 
-def _overlaps(wanted: range, tile: int) -> Iterator[tuple[int, slice, slice]]:
+def overlaps(wanted: range, tile: int) -> Iterator[Overlap]:
     """Along one axis: each tile that is wanted, which part of it, and where that part goes."""
-    start = wanted.start
-    while start < wanted.stop:
-        index, offset = divmod(start, tile)
-        length = min(tile - offset, wanted.stop - start)
-        done = start - wanted.start
-        yield index, slice(offset, offset + length), slice(done, done + length)
-        start += length
+    done = 0
+    while rest := wanted[done:]:
+        index, offset = divmod(rest.start, tile)
+        part = range(offset, tile, rest.step)[: len(rest)]
+        yield index, slice(offset, part.stop, part.step), slice(done, done + len(part))
+        done += len(part)
 
 
 def _little_endian(dtype: str) -> np.dtype[Any]:

@@ -39,7 +39,16 @@ def read_field(main: Table, number: int) -> Field:
     with open_subtable(main, "FIELD") as fields:
         right_ascension, declination = fields.getcell("PHASE_DIR", number).ravel()[:2].tolist()
         name, frame = fields.getcell("NAME", number), _direction_frame(fields, number)
-    return Field(name, (right_ascension, declination), frame, _telescope(main), _antennas(main))
+    direction = right_ascension, declination
+    return Field(name, direction, frame, _telescope(main), _antennas(main), _diameters(main))
+
+
+def _diameters(main: Table) -> tuple[float, ...]:
+    if "ANTENNA" not in main.keywordnames():
+        return ()
+    with open_subtable(main, "ANTENNA") as antennas:
+        given = antennas.nrows() and "DISH_DIAMETER" in antennas.colnames()
+        return tuple(antennas.getcol("DISH_DIAMETER").tolist()) if given else ()
 
 
 def _antennas(main: Table) -> tuple[str, ...]:

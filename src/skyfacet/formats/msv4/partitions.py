@@ -76,6 +76,11 @@ class Partition:
             raise BadInputError(f"{self.path} does not count time in seconds from 1970 or MJD 0.")
         return self.values("time") + _EPOCHS[attributes["format"]]
 
+    def diameters(self) -> list[float]:
+        """Of the dishes, which the schema lets a file leave out."""
+        name = "antenna_xds/ANTENNA_DISH_DIAMETER"
+        return self.values(name).tolist() if (self.path / name).exists() else []
+
     def window_name(self) -> str:
         return self.attributes("frequency")["spectral_window_name"]
 

@@ -67,12 +67,13 @@ class ProcessingSet(Archive):
             partitions = [self._partitions[key] for key in self.setups]
             centres = {each.phase_centre(self._field) for each in partitions}
             telescope = partitions[0].attributes("antenna_xds").get("overall_telescope_name", "")
+            diameters = tuple(size for each in partitions for size in each.diameters())
         if len(centres) > 1:
             raise BadInputError(
                 f"Field {self._field} has several phase centres in {self.path}: "
                 "ingest its partitions one by one."
             )
-        return Field(self._field_name, *centres.pop(), telescope, self._antennas)
+        return Field(self._field_name, *centres.pop(), telescope, self._antennas, diameters)
 
     def segments(self, setup: int) -> list[range]:
         first, dumps, baselines = self._grids[setup]

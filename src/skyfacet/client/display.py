@@ -1,4 +1,4 @@
-"""What commands show. Results go to standard output; progress and asides, to a terminal only."""
+"""What users are shown. Results go to standard output; progress and asides, only to a person."""
 
 import json
 import re
@@ -9,7 +9,7 @@ from datetime import datetime
 
 from pydantic import BaseModel
 
-from skyfacet.schemas import RunStatus
+from skyfacet.schemas import RunStatus, StepInfo
 
 _WIDE = 10_000
 
@@ -22,7 +22,7 @@ def aside(sentence: str) -> None:
 @contextmanager
 def progress_bar(title: str) -> Iterator[Callable[..., None]]:
     """Gives `update(done, total, note="")`. The bar, and its thread, start at the first update."""
-    if not sys.stderr.isatty():
+    if not (sys.stderr.isatty() or "ipykernel" in sys.modules):
         yield lambda *_: None
         return
     from rich.console import Console
@@ -40,6 +40,25 @@ def progress_bar(title: str) -> Iterator[Callable[..., None]]:
         yield update
     finally:
         bar.stop()
+
+
+@contextmanager
+def watching(run: str) -> Iterator[Callable[[RunStatus | None], None]]:
+    """Gives a `watch` for `Client.wait`, which shows the run's progress."""
+    with progress_bar(f"Run {run}: saved") as update:
+
+        def watch(seen: RunStatus | None) -> None:
+            if seen is None:
+                update(None, 1, "waiting for the service to come back")
+            elif not seen.ended:
+                update(seen.progress, 1, activity(seen))
+
+        yield watch
+
+
+def print_warnings(status: RunStatus) -> None:
+    for warning in status.warnings:
+        print(warning, file=sys.stderr)
 
 
 def print_json(answer: BaseModel | Sequence[BaseModel]) -> None:
@@ -89,6 +108,10 @@ def time_text(unix_time: float) -> str:
 
 def state(status: RunStatus) -> str:
     return "paused" if status.paused else status.state
+
+
+def saved(run: RunStatus | StepInfo) -> str:
+    return f"{int(run.progress * 100)}%"  # rounded down, so as never to overstate
 
 
 def activity(status: RunStatus) -> str:

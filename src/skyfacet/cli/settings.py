@@ -1,0 +1,136 @@
+"""A job's options from a TOML file, and a past run's options as such a file."""
+
+import difflib
+import tomllib
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from skyfacet import quantities
+from skyfacet.cli.runs import RunId
+from skyfacet.cli.service import connect
+from skyfacet.client import wording
+from skyfacet.errors import BadInputError
+
+_NOT_OPTIONS = ("kind", "owner", "observation", "combined")
+_RENAMED = {
+    "psf": "make-psf",
+    "windows": "spw",
+    "channels": "channel-range",
+    "frequencies": "freq-range",
+    "dumps": "interval",
+    "times": "time-range",
+}
+
+
+def _load(context: typer.Context, path: Path | None) -> None:
+    """The file's values become the options' defaults, so flags overrule them, and check them."""
+    if path is None:
+        return
+    try:
+        table = tomllib.loads(path.read_text("utf-8"))
+    except ValueError as error:
+        raise BadInputError(f"{path} is not TOML: correct it ({error}).") from None
+    options = _options(context.command)
+    context.default_map = {}
+    for key, value in table.items():
+        if key not in options:
+            near = difflib.get_close_matches(key, options, 1)
+            remedy = f"write {near[0]}" if near else "remove it"
+            raise BadInputError(
+                f"{path} sets {key!r}, which is no option of {context.info_name}: {remedy}."
+            )
+        if isinstance(value, dict):
+            raise BadInputError(f"{path} makes {key} a table: write it as {key} = VALUE.")
+        context.default_map[options[key]] = _as_typed(value)
+
+
+File = Annotated[
+    Path | None,
+    typer.Option(
+        "--settings",
+        metavar="FILE.toml",
+        callback=_load,
+        is_eager=True,
+        help="Take options from this file. Flags overrule it.",
+    ),
+]
+
+
+def settings(run: RunId) -> None:
+    """Print the options of a run as TOML, to be changed and given to --settings."""
+    import tomli_w
+
+    with connect() as client:
+        status = client.status(run)
+    request = status.provenance.settings
+    if not request:
+        raise BadInputError(f"Run {run} is from a version that did not keep its settings.")
+    stokes = "".join(request.get("stokes", ""))
+    names = [request["observation"], *request.get("combined", ())]
+    if stokes:  # which finds NAME.Q and the others from NAME
+        names = [*dict.fromkeys(name.removesuffix(f".{name[-1].upper()}") for name in names)]
+    print(f"# Run {run}, by Skyfacet {status.provenance.version}. To repeat it:")
+    print(f"# skyfacet {status.kind} {' '.join(names)} --settings THIS-FILE")
+    print(tomli_w.dumps(as_options(request | {"stokes": stokes or None})), end="")
+
+
+def as_options(request: Mapping[str, Any]) -> dict[str, Any]:
+    found: dict[str, Any] = {}
+    for name, value in _flattened(request):
+        key = _RENAMED.get(name, name.replace("_", "-"))
+        if key in found:
+            raise BadInputError(f"The run set {key} twice, which only the Python client can do.")
+        found[key] = value
+    return found
+
+
+def _options(command: Any) -> dict[str, str]:
+    """The parameter that each key sets."""
+    return {
+        flag[2:]: parameter.name
+        for parameter in command.params
+        for flag in parameter.opts
+        if flag.startswith("--") and not parameter.is_eager
+    }
+
+
+def _as_typed(value: object) -> str | list[str]:
+    return list(map(str, value)) if isinstance(value, list) else str(value)
+
+
+def _angle(radians: float) -> str:
+    """In arcseconds, unless that would lose the last digit."""
+    text = quantities.angle.text(radians, "asec")
+    return text if quantities.angle(text) == radians else f"{radians!r}rad"
+
+
+def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """A field has its option's name and value, unless it is singled out here."""
+    for name, value in group.items():
+        if value is None or name in _NOT_OPTIONS or (name == "residual" and not value):
+            continue
+        match name:
+            case "pixel":
+                yield "scale", _angle(value)
+            case "taper":
+                yield name, _angle(value)
+            case "scheme":
+                yield "weight", f"briggs:{group['robust']}" if value == "briggs" else value
+            case "robust":
+                pass
+            case "min_uvw_metres" | "max_uvw_metres":
+                yield f"{name[:3]}_uv", quantities.length.text(value, "m")
+            case "windows":
+                yield name, ",".join(map(str, value))
+            case "frequencies":  # in hertz, since a channel may lie exactly at an end
+                yield name, [f"{each!r}Hz" for each in value]
+            case "times":
+                ends = value[0] + wording.TIME_SLACK, value[1] - wording.TIME_SLACK
+                yield name, list(map(wording.date_text, ends))
+            case _ if isinstance(value, dict):
+                yield from _flattened(value)
+            case _:
+                yield name, value

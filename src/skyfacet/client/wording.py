@@ -1,0 +1,101 @@
+"""From settings as people write them, in a command, a file or a notebook, to what is submitted.
+
+Each argument has the name of the command's option.
+"""
+
+import re
+from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+from skyfacet import quantities
+from skyfacet.errors import BadInputError
+from skyfacet.quantities import Written
+from skyfacet.schemas import RunOptions
+from skyfacet.science.weighting import Weighting
+from skyfacet.selection import Selection
+
+_MJD_ZERO = datetime(1858, 11, 17, tzinfo=UTC)
+TIME_SLACK = 0.0005
+"""Seconds beyond each end of a range, so that a time from `date_text` selects its dump."""
+
+
+def run_options(**given: object) -> RunOptions:
+    """Those that are None keep their defaults."""
+    chosen: dict[str, Any] = {name: value for name, value in given.items() if value is not None}
+    if "checkpoint_seconds" in chosen:
+        chosen["checkpoint_seconds"] = quantities.duration(chosen["checkpoint_seconds"])
+    return RunOptions(**chosen)
+
+
+def weighting(
+    weight: str = "natural",
+    taper: "Written | None" = None,
+    min_uv: "Written | None" = None,
+    max_uv: "Written | None" = None,
+) -> Weighting:
+    fields: dict[str, Any] = {"scheme": weight}
+    if briggs := re.fullmatch(rf"briggs:({quantities.NUMBER})", weight):
+        fields = {"scheme": "briggs", "robust": float(briggs[1])}
+    elif weight not in ("natural", "uniform"):
+        raise BadInputError(
+            f"There is no weighting {weight!r}: use natural, uniform or briggs:R, as in briggs:0.5."
+        )
+    if taper is not None:
+        fields["taper"] = quantities.angle(taper)
+    return Weighting(**fields, **_limit("min", min_uv), **_limit("max", max_uv))
+
+
+def selection(
+    spw: str | Sequence[int] | None = None,
+    channel_range: tuple[int, int] | None = None,
+    freq_range: "tuple[Written, Written] | None" = None,
+    interval: tuple[int, int] | None = None,
+    time_range: tuple[object, object] | None = None,
+) -> Selection:
+    hertz = quantities.frequency
+    return Selection(
+        windows=None if spw is None else _windows(spw) if isinstance(spw, str) else tuple(spw),
+        channels=channel_range,
+        frequencies=None if freq_range is None else (hertz(freq_range[0]), hertz(freq_range[1])),
+        dumps=interval,
+        times=time_range
+        and (_seconds(time_range[0]) - TIME_SLACK, _seconds(time_range[1]) + TIME_SLACK),
+    )
+
+
+def date_text(seconds: float) -> str:
+    """From seconds since MJD 0."""
+    time = _MJD_ZERO + timedelta(seconds=round(seconds, 3))
+    return time.replace(tzinfo=None).isoformat(timespec="milliseconds")
+
+
+def _limit(end: str, written: "Written | None") -> dict[str, Any]:
+    if written is None:
+        return {}
+    in_metres = str(written).rstrip().endswith("m")  # so as not to ask astropy
+    if in_metres or (waves := quantities.wavelengths.read(written)) is None:
+        return {f"{end}_uvw_metres": quantities.length(written)}
+    return {f"{end}_uv": waves}
+
+
+def _windows(text: str) -> tuple[int, ...]:
+    """A range includes its end, as in CASA."""
+    spans = [re.fullmatch(r"\s*(\d{1,4})(?:[~-](\d{1,4}))?\s*", part) for part in text.split(",")]
+    ranges = [range(int(span[1]), int(span[2] or span[1]) + 1) if span else () for span in spans]
+    if not all(ranges):
+        raise BadInputError(
+            f"{text!r} is not a list of spectral windows: write it like 0,2~4, "
+            "and choose channels with --channel-range."
+        )
+    return tuple(sorted({number for each in ranges for number in each}))
+
+
+def _seconds(written: object) -> float:
+    """Since MJD 0, from ISO 8601, CASA's 2024/03/21/02:30:00, a datetime or astropy's Time."""
+    text = str(written.utc.isot if hasattr(written, "utc") else written)
+    try:
+        time = datetime.fromisoformat(re.sub(r"^(\d{4})/(\d\d)/(\d\d)/", r"\1-\2-\3T", text))
+    except ValueError:
+        raise BadInputError(f"{text!r} is not a time: write it like 2024-03-21T02:30:00.") from None
+    return (time.replace(tzinfo=time.tzinfo or UTC) - _MJD_ZERO).total_seconds()

@@ -1,0 +1,134 @@
+"""Where a notebook submits its jobs."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self, TypeAlias, Unpack
+
+from skyfacet import quantities
+from skyfacet.client import Client, display, wording
+from skyfacet.client.models import Model
+from skyfacet.formats.recordings import open_recording
+from skyfacet.notebook import options
+from skyfacet.notebook.runs import Run
+from skyfacet.quantities import Written
+from skyfacet.schemas import ObservationInfo
+from skyfacet.science.suggestion import Suggestion
+
+Sky: TypeAlias = Run | Model | Path | str
+"""A complete run's image, a model, or the path of a FITS file."""
+
+
+class Cluster:
+    """A connection to a cluster. Its jobs return at once, with a `Run` to wait for.
+
+    Whatever has a unit may be an astropy quantity or text, such as `"2.5asec"`.
+    """
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        """For all that is not here, such as users and predicted chunks."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.client.close()
+
+    def __repr__(self) -> str:
+        nodes = self.client.nodes()
+        cores = sum(node.cores for node in nodes)
+        return f"<Cluster: {len(nodes)} nodes, {cores} cores, as {self.client.users.me().name}>"
+
+    def ingest(
+        self,
+        path: str | Path,
+        name: str,
+        *,
+        column: str = "DATA",
+        field: str | None = None,
+        stokes: str = "I",
+    ) -> ObservationInfo:
+        """Send a Measurement Set or an MSv4, and wait. After an interruption, call it again."""
+        recording = open_recording(path, column, field, stokes)
+        with display.progress_bar("Ingesting") as update:
+            return self.client.ingest(recording, name, progress=update)
+
+    def suggest(
+        self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
+    ) -> Suggestion:
+        """The size and scale that suit the data, and why. Give one to have the other fit it."""
+        return self.client.suggest(names, size, _pixel(scale))
+
+    def invert(
+        self,
+        names: str | Sequence[str],
+        size: int | None = None,
+        scale: "Written | None" = None,
+        *,
+        channels_out: int = 1,
+        stokes: str | None = None,
+        make_psf: bool = False,
+        subtract: Sky | None = None,
+        gains: Run | None = None,
+        mask: Sky | None = None,
+        **keywords: Unpack[options.Imaging],
+    ) -> Run:
+        """Image one or more observations, and with `niter` clean the image.
+
+        A size or a scale that is left out is as `suggest` gives it.
+        """
+        selecting, weighing, deconvolving, running = options.grouped(
+            keywords, options.Selecting, options.Weighing, options.Deconvolving, options.Running
+        )
+        with display.progress_bar("Sending the model") as update:
+            status = self.client.invert(
+                names,
+                self.client.suggest(names, size, _pixel(scale), stokes).image,
+                wording.run_options(**running),
+                selection=wording.selection(**selecting),
+                channels_out=channels_out,
+                stokes=stokes,
+                weighting=wording.weighting(**weighing),
+                psf=make_psf,
+                subtract=None if subtract is None else _model(subtract),
+                gains=gains.id if gains else None,
+                cleaning=options.cleaning(deconvolving),
+                mask=None if mask is None else _model(mask),
+                progress=update,
+            )
+        return Run(self.client, status.id)
+
+    def predict(self, name: str, model: Sky, **keywords: Unpack[options.Running]) -> Run:
+        """Predict the visibilities that a model in Jy/pixel would give in an observation."""
+        [running] = options.grouped(keywords, options.Running)
+        with display.progress_bar("Sending the model") as update:
+            status = self.client.predict(
+                name, _model(model), wording.run_options(**running), update
+            )
+        return Run(self.client, status.id)
+
+    def solve(self, name: str, model: Sky, **keywords: Unpack[options.Solving]) -> Run:
+        """Find the antennas' gains, taking a model for the true sky."""
+        selecting, calibrating, running = options.grouped(keywords, options.Selecting, options.Calibrating, options.Running)
+        settings = options.calibration(calibrating), wording.run_options(**running)
+        with display.progress_bar("Sending the model") as update:
+            status = self.client.solve(name, _model(model), *settings, selection=wording.selection(**selecting), progress=update)
+        return Run(self.client, status.id)
+
+    def run(self, id: str) -> Run:
+        """A run that was submitted earlier, by anyone and in any way."""
+        return Run(self.client, self.client.status(id).id)
+
+    def runs(self) -> list[Run]:
+        """The queue and the last 100 runs to end, oldest first."""
+        return [Run(self.client, each.id) for each in self.client.runs(recent=True)]
+
+
+def _pixel(scale: "Written | None") -> float | None:
+    return None if scale is None else quantities.angle(scale)
+
+
+def _model(sky: Sky) -> Model | str:
+    if isinstance(sky, Run):
+        return sky.id
+    return sky if isinstance(sky, Model) else Model.from_fits(sky)

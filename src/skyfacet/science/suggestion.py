@@ -1,0 +1,97 @@
+"""A size and a scale for an image, from what the data can resolve and how far out they can see."""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from skyfacet.errors import BadInputError
+from skyfacet.quantities import angle
+from skyfacet.sky import SMALLEST_IMAGE, ImageGeometry
+
+PIXELS_PER_FRINGE = 4
+SIZES = (256, 65_536)  # the least and the most that are suggested
+WIDEST_FIELD = 1.0  # in direction cosines, which leaves the corners above the horizon
+
+_FIRST_NULL = 1.22  # the radius of an evenly lit dish's main lobe, in wavelengths over diameters
+_SMEARING = 0.5  # turns across a channel, which leave 64% of a fringe
+
+
+@dataclass(frozen=True)
+class Extent:
+    """What an observation's layout and channels allow."""
+
+    reach: float  # the greatest |u| or |v| of an unflagged sample, in wavelengths
+    wavelength: float  # the longest, in metres
+    channel_width: float  # the greatest, as a share of its frequency; 0 if it is not known
+    dish: float  # the smallest diameter, in metres; 0 if it is not known
+
+
+@dataclass(frozen=True)
+class Suggestion:
+    image: ImageGeometry
+    reasons: tuple[str, ...]
+
+    @property
+    def options(self) -> str:
+        return f"--size {self.image.size} --scale {angle.text(self.image.pixel, 'asec')}"
+
+    def __repr__(self) -> str:
+        return "\n".join([*self.reasons, self.options])
+
+
+def suggest(
+    extents: Sequence[Extent], size: int | None = None, pixel: float | None = None
+) -> Suggestion:
+    """For observations that are imaged together. A size or a pixel that is given is kept."""
+    reach = max(each.reach for each in extents)
+    if not reach:
+        raise BadInputError("No unflagged baseline has any length: give --size and --scale.")
+    if pixel is not None:
+        ImageGeometry(SMALLEST_IMAGE, pixel)  # refuses one that is no use at any size
+    reasons = []
+    if pixel is None:
+        pixel = _rounded_down(1 / (PIXELS_PER_FRINGE * reach))
+        reasons.append(
+            f"The baselines reach {reach:,.0f} wavelengths in u or v, for a finest fringe of "
+            f"{_brief(1 / reach)}; pixels of {_brief(pixel)} put {PIXELS_PER_FRINGE} across it."
+        )
+    if size is None:
+        limits = sorted(_fields(extents, reach))
+        size = _round_size(limits[0][0] / pixel, min(SIZES[1], WIDEST_FIELD / pixel))
+        reasons += [reason for _, reason in limits if reason]
+        reasons.append(f"So {size} pixels, which are {_brief(size * pixel)} across.")
+    return Suggestion(ImageGeometry(size, pixel), tuple(reasons))
+
+
+def _fields(extents: Sequence[Extent], reach: float) -> Iterator[tuple[float, str]]:
+    """Each width beyond which an image would gain little, and why."""
+    yield WIDEST_FIELD, ""
+    if all(each.dish for each in extents):
+        widest = max(extents, key=lambda each: each.wavelength / each.dish)
+        lobe = 2 * _FIRST_NULL * widest.wavelength / widest.dish
+        dishes = f"At the lowest frequency, a dish of {widest.dish:g} m"
+        yield lobe, f"{dishes} has {_brief(lobe)} between its first nulls."
+    else:
+        yield math.inf, "The dishes' size is not known, so the primary beam sets no limit."
+    if width := max(each.channel_width for each in extents):
+        sharp = 2 * _SMEARING / (width * reach)
+        yield sharp, f"The channels' width smears sources outside a field of {_brief(sharp)}."
+
+
+def _round_size(wanted: float, most: float) -> int:
+    """The first of 256, 384, 512, 768, ... that covers what is wanted, or the last that may be."""
+    sizes = [SIZES[0] * factor // 2 << power for power in range(9) for factor in (2, 3)]
+    allowed = [size for size in sizes if size <= most] or sizes[:1]
+    return next((size for size in allowed if size >= wanted), allowed[-1])
+
+
+def _rounded_down(radians: float) -> float:
+    """To two digits of arcseconds, exactly as they would be typed."""
+    arcseconds = radians / angle("1asec")
+    power = math.floor(math.log10(arcseconds)) - 1
+    return angle(f"{math.floor(arcseconds / 10**power)}e{power}asec")
+
+
+def _brief(radians: float) -> str:
+    large = (unit for unit in ("deg", "amin", "asec") if radians >= angle(f"2{unit}"))
+    return angle.text(radians, next(large, "asec"), digits=3)

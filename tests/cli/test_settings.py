@@ -1,0 +1,79 @@
+import numpy as np
+import pytest
+
+from skyfacet.client.wording import date_text
+from skyfacet.formats.fits import write_image
+from skyfacet.formats.ms import write_simulation
+from tests.support.commands import Shell
+from tests.support.service import SIMULATION, TOKEN, running_service
+
+TIMES = " ".join(map(date_text, SIMULATION.contents.times))
+SKY = f"--size 128 --scale {SIMULATION.image.pixel!r}rad"
+RUNNING = "--priority low --checkpoint-seconds 2min --accuracy 1e-5 --facets 4"
+
+
+@pytest.fixture(scope="module")
+def place(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("settings")
+    write_simulation(SIMULATION, folder / "obs.ms")
+    pixels = np.ones((128, 128), np.float32)
+    write_image(folder / "sky.fits", SIMULATION.image, SIMULATION.pointing, [(0, 0, pixels)])
+    with running_service(folder) as service:
+        service.add_node()
+        for name in ("obs", "other"):
+            service.client.ingest(folder / "obs.ms", name)
+        yield service.client, Shell(folder, folder, SKYFACET_URL=service.url, SKYFACET_TOKEN=TOKEN)
+
+
+def submitted(place, line):
+    client, shell = place
+    run = shell.run(f"{line} --detach").strip()
+    return run, client.status(run).provenance.settings
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "invert obs",
+        "invert obs other --size 64 --scale 1.3amin --weight briggs:-0.5 --taper 0.1deg --make-psf "
+        "--min-uv 10m --max-uv 2klambda --spw 0 --channel-range 2 100 --freq-range 1.1GHz 1.3GHz "
+        f"--interval 0 3 --time-range {TIMES} --channels-out 2 --stokes I {RUNNING}",
+        "invert obs --niter 50 --nmiter 2 --gain 0.2 --mgain 0.5 --threshold 3mJy --auto-mask 4 "
+        f"--auto-threshold 1 --multiscale --no-negative --mask sky.fits --subtract sky.fits {SKY}",
+        f"predict obs --model sky.fits {RUNNING}",
+        "solve obs --model sky.fits --mode amplitude --seconds 90min --bands 2 --reference A0003 "
+        "--min-snr 1 --min-baselines 3 --min-uv 0.05klambda --no-normalise",
+    ],
+    ids=["suggested", "invert", "clean", "predict", "solve"],
+)
+def test_a_run_s_settings_repeat_it(place, line):
+    _, shell = place
+    run, first = submitted(place, line)
+    text = shell.run(f"settings {run}")
+    (shell.folder / "THIS-FILE").write_text(text)
+    assert submitted(place, text.splitlines()[1].removeprefix("# skyfacet "))[1] == first
+
+
+def test_flags_overrule_the_file(place):
+    (place[1].folder / "a.toml").write_text('size = 64\nscale = "1amin"\nweight = "uniform"')
+    _, sent = submitted(place, "invert obs --size 96 --settings a.toml")
+    assert (sent["image"]["size"], sent["weighting"]["scheme"]) == (96, "uniform")
+
+
+@pytest.mark.parametrize(
+    ("text", "hint"),
+    [
+        ("channels_out = 2", "write channels-out"),
+        ("settings = 'b.toml'", "no option"),
+        ("[weight]\nrobust = 0", "table"),
+        ("scale = 2.5asec", "not TOML"),
+        ("scale = 2.5", "with a unit"),
+        ("size = 64.5", "--size"),
+        ("size = [64]", "--size"),
+        ("scale = ['1amin']", "not an angle"),
+        ("interval = 12", "--interval"),
+    ],
+)
+def test_a_bad_file_gets_one_sentence(place, text, hint):
+    (place[1].folder / "bad.toml").write_text(text)
+    assert hint in place[1].refusal("invert obs --detach --settings bad.toml")
