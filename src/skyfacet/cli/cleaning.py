@@ -16,7 +16,9 @@ Niter = Annotated[int, typer.Option(help="Clean, with at most this many minor it
 Nmiter = Annotated[int, typer.Option(help="The most major cycles.")]
 Gain = Annotated[float, typer.Option(help="Of a minor iteration.")]
 Mgain = Annotated[float, typer.Option(help="How much of the peak a major cycle takes away.")]
-Threshold = Annotated[float, typer.Option(parser=quantities.flux, metavar="FLUX", help="Stop there, such as 0.5mJy.")]
+Threshold = Annotated[
+    float, typer.Option(parser=quantities.flux, metavar="FLUX", help="Stop there, such as 0.5mJy.")
+]
 AutoThreshold = Annotated[
     float | None, typer.Option(metavar="SIGMAS", help="Stop at this many times the noise.")
 ]

@@ -109,10 +109,18 @@ class Cluster:
 
     def solve(self, name: str, model: Sky, **keywords: Unpack[options.Solving]) -> Run:
         """Find the antennas' gains, taking a model for the true sky."""
-        selecting, calibrating, running = options.grouped(keywords, options.Selecting, options.Calibrating, options.Running)
+        selecting, calibrating, running = options.grouped(
+            keywords, options.Selecting, options.Calibrating, options.Running
+        )
         settings = options.calibration(calibrating), wording.run_options(**running)
         with display.progress_bar("Sending the model") as update:
-            status = self.client.solve(name, _model(model), *settings, selection=wording.selection(**selecting), progress=update)
+            status = self.client.solve(
+                name,
+                _model(model),
+                *settings,
+                selection=wording.selection(**selecting),
+                progress=update,
+            )
         return Run(self.client, status.id)
 
     def run(self, id: str) -> Run:

@@ -12,7 +12,11 @@ from skyfacet.errors import BadInputError
 from skyfacet.quantities import Written
 from skyfacet.schemas import Priority
 
-_DIMENSIONS = {"threshold": quantities.flux, "seconds": quantities.duration, "min_uv": quantities.wavelengths}
+_DIMENSIONS = {
+    "threshold": quantities.flux,
+    "seconds": quantities.duration,
+    "min_uv": quantities.wavelengths,
+}
 
 
 class Running(TypedDict, total=False):
