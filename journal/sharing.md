@@ -78,3 +78,24 @@ two submissions.
 schemathesis found no 5xx, at 100 valid and 100 invalid requests for each route, with real names mixed
 in. Trying extreme values in each field by hand found what it does not draw: half a surrogate pair in a
 telescope's or a preset's name is valid JSON, could not be stored, and gave 500. It is now refused.
+
+## Forty users, for real
+
+    python -m benchmarks.sharing standin --set dumps=8 --set size=2048 --nodes 2 --cores-per-node 2 --seconds 20
+
+One user queues two large runs, four keep eight small ones queued each, and 35 submit one now and then.
+All ask for a status twice a second and list the queue every five, with 5,000 old runs in the catalog.
+The whole cluster, APIs and catalog included, had four cores of a machine that was busy with other work.
+
+| load average of 32 cores | 13 (`dumps=4`, before listings were cached) | 46 (`--seconds 15`) | 48 |
+|---|---|---|---|
+| runs, all complete and checked; worst error | 108; 7e-8 | 69; 7e-8 | 83; 6e-8 |
+| light users' runs: median, worst, s | 2.8, 6.1 | 33.5, 44.8 | 9.7, 21.1 |
+| busy users' runs | 11.1, 21.3 | 63.1, 75.4 | 29.7, 48.9 |
+| the two large runs | 19, 21 | 91, 94 | 56, 59 |
+| status calls: median, 99%, ms | 113, 524 | 314, 2,086 | 216, 625 |
+| listings: median, 99%, ms | 592, 1,397 | 1,189, 3,931 | 1,120, 1,844 |
+
+Nobody starved, and light users waited a quarter to a half as long as busy ones. **The aim of 200 ms for
+the slowest 1% of status calls was missed here.** A status costs 3.5 ms of CPU, client included, and each
+read of a local catalog 1.2 ms more, so most of those times are waiting for a core or for the GIL.
