@@ -27,16 +27,17 @@ All these runs are of generated `karoo`, on nodes of one core, with 64 facets:
 | 0f1b61d | 62 | about 16 | 0.37 to 0.46 | 0.40, 0.38 | 16 and 15 s |
 | 1a3f739 | 67 | about 16 | 0.30 to 0.35 | 0.33 | 28 s |
 | 1a3f739 | 507 | about 140 | 0.87 to 1.07 | 0.53, 0.61 | 158 and 125 s |
-| 2a1a74a | 503 | about 70 | 0.56 to 0.63 | 0.47 | **stalled, and cancelled** after three minutes |
+| 2a1a74a | 503 | about 70 | 0.56 to 0.63 | 0.46 | **stalled, and cancelled** after three minutes |
 
 The last changes were made together, so we cannot say what each gave. Halving the units probably gave
 most: at 8 ms a unit the coordinator is no cheaper for each than before. Memory limits them now.
 
 ## What went wrong
 
-- In all three runs on 500, the network lost links to four or five machines, different ones each time.
-  All the gridding was done in a minute, but some facets had next to nothing, and were moved only once
-  the gridders stood idle. A facet worker that lags should be moved before that.
+- In all three runs on 500, the gridding was done in a minute, but some facets had next to nothing, and
+  were moved only once the gridders stood idle. In the second the network reported lost links to four
+  machines. We left those out of the third, and it lost links to five others.
+  A facet worker that lags should be moved before that.
 - In the last run the status said "the store" for half a minute, until we cancelled it. One machine had
   lost its link to the only gateway that we had given it. Loading or saving a facet is repeated on the
   same host for as long as the store is unavailable, which would explain it. That is not fixed.

@@ -6,11 +6,18 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 import numpy as np
 
-from benchmarks.capacity import WANTED_RATE, read_records
+from benchmarks.at_scale import Record
+from benchmarks.capacity import read_inverts
 
 SMOOTHING = 5  # reports
+WANTED_RATE = 2.5e9  # visibilities/s
 
-inverts = [run for run in read_records() if run.kind == "invert"]
+
+def share(runs: list[Record], state: str) -> float:
+    return float(np.median([run.statistics[f"gridder_{state}_fraction"] for run in runs]))
+
+
+inverts = read_inverts()
 figure, (left, right) = plt.subplots(1, 2, figsize=(11, 3.8), layout="constrained")
 
 karoo = max(inverts, key=lambda run: run.plan["visibilities"])
@@ -36,7 +43,7 @@ for nodes, group in groupby(stored, lambda run: run.nodes):
         f" | {runs[0].plan['facets']:.0f} | {runs[0].plan['core_seconds'] / runs[0].cores:.1f}"
         f" | {', '.join(f'{run.seconds:.1f}' for run in runs)} | {medians[nodes]:.0f}"
         f" | {medians[nodes] / medians[min(medians)]:.0%}"
-        f" | {np.median([run.statistics['gridder_busy_fraction'] for run in runs]):.0%} |"
+        f" | {share(runs, 'busy'):.0%} | {share(runs, 'awaiting_store'):.0%} |"
     )
 right.plot(list(medians), list(medians.values()), color="C0")
 right.axhline(40, color="grey", linestyle=":")
