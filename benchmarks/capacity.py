@@ -15,7 +15,7 @@ from benchmarks.at_scale import Record
 from skyfacet.planning import capacity
 
 RECORDS = Path("docs/figures/scaling.jsonl")
-FITTED_NODES = 64
+FITTED_NODES = 32
 """Stored runs on more nodes than this are kept out of the fit, to check it."""
 
 

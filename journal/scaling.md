@@ -12,7 +12,21 @@ The results are in [docs/scaling.md](../docs/scaling.md). These are all the runs
 | 4 to 64 machines | 8153526 | `standin` from S3, three times at each of five sizes | all right, 1.2e-7 at worst |
 | 503 machines | 8153526 | `karoo` at 16,384 pixels | 104 s, 5.2e-8 |
 
-The three repeats of a size share one seed. The destroyed machines ran no volume server. The large
+Then, with faster gridding, and the changes in [reading-from-s3.md](reading-from-s3.md) and
+[coordinator-load.md](coordinator-load.md), which list their own rehearsals:
+
+| where | code | run | outcome |
+|---|---|---|---|
+| 507 machines | 1a3f739 | `karoo` at 16,384 pixels, twice | 158 and 125 s; only some facets checked |
+| 503 machines | 2a1a74a | the same | **stalled**, and cancelled |
+| 4 to 64 machines of 4 cores | 3b537fb | `standin` from S3 at 4,096 pixels, three times at each size | all right, 1.3e-7 at worst |
+| 123 machines of 4 cores, one destroyed | 3b537fb | `karoo` at 65,536 pixels | **unfinished** after 350 s, at 41%: two facets began again, for want of checkpoints |
+
+Our own time limit killed half of the 64 machines' servers during their ingest. They were restarted,
+and the ingest resumed. We had meant to read from 123 machines as well, for 20 GB/s, and ran out of time.
+These runs took 507 core-hours, of which 67 were charged for two starts that found no machines.
+
+The rest of this page is about the first table. The three repeats of a size share one seed. The destroyed machines ran no volume server. The large
 predict shared its cores with the invert's check. It all took 307 core-hours.
 
 ## 100 nodes on one machine
@@ -41,7 +55,7 @@ seconds; and a pass on 64 nodes ends about 2 s later, a tenth of the weak-scalin
 
 Not tried: sending a unit's release with the next unit, and offers as arrays instead of objects.
 
-## What is still wrong
+## What was still wrong
 
 - A facet worker passed the plan's figure by 133 MiB at 65,536 pixels, and by up to 58 MiB on 64
   nodes. The plan counts nothing for each peer, of which it had 450 to 530, nor for the parts of an

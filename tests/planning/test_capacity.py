@@ -10,7 +10,7 @@ RUNS = read_inverts(Path(__file__).parents[2] / RECORDS)
 
 def test_users_are_shown_the_factors_that_fit_the_recorded_runs():
     fitted = fit(list(filter(is_fitted, RUNS)))
-    assert capacity.SECONDS_FOR_EACH == pytest.approx(fitted, rel=0.01, abs=0)
+    assert pytest.approx(fitted, rel=0.01, abs=0) == capacity.SECONDS_FOR_EACH
 
 
 def test_only_chunks_from_a_remote_store_cost_time_on_the_network():

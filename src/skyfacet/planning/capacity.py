@@ -4,7 +4,6 @@ The seconds are a sum of terms, whose factors benchmarks/capacity.py fits to rec
 docs/scaling.md says how well they fit. They leave out planning, other runs and faults.
 """
 
-import math
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
@@ -16,12 +15,10 @@ Source = Literal["generated", "folder", "network"]
 
 class Terms(NamedTuple):
     gridding: float  # the plan's core-seconds, for each gridder
-    generating: float  # visibilities that each gridder makes for itself
     fetching: float  # bytes that each node reads over the network
-    finishing: float  # pixels of the node that has the most facets
 
 
-SECONDS_FOR_EACH = Terms(gridding=1.5, generating=0.0, fetching=3e-9, finishing=1e-7)
+SECONDS_FOR_EACH = Terms(gridding=1.4, fetching=2.86e-09)
 
 
 def source_of(streamed: bool, remote: bool) -> Source:
@@ -32,9 +29,7 @@ def terms(plan: Mapping[str, float], nodes: int, gridders: int, source: Source) 
     """`plan` is a `Plan.summary`."""
     return Terms(
         gridding=plan["core_seconds"] / gridders,
-        generating=(source == "generated") * plan["visibilities"] / gridders,
         fetching=(source == "network") * VISIBILITY_BYTES * plan["visibilities"] / nodes,
-        finishing=math.ceil(plan["facets"] / nodes) * plan["facet_pixels"] ** 2,
     )
 
 
