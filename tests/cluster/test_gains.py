@@ -15,7 +15,6 @@ from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.science.calibration import Solving
 from skyfacet.selection import Selection
-from skyfacet.storage.backends import open_store
 from skyfacet.storage.images import write_tile
 from skyfacet.storage.records import Recipe, StoredImage
 from skyfacet.storage.runs import Runs
@@ -46,18 +45,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
             for name, recipe in RECIPES.items():
                 client.simulate(recipe.preset, name, seed=recipe.seed, options=recipe.options)
         yield up
-
-
-@pytest.fixture
-def client(cluster: LocalCluster) -> Iterator[Client]:
-    cluster.await_engine(cluster.nodes())
-    with Client(home=cluster.home) as connected:
-        yield connected
-
-
-@pytest.fixture
-def runs(cluster: LocalCluster) -> Runs:
-    return Runs(cluster.catalog, open_store(str(cluster.home / "store")))
 
 
 def solved(client: Client, name: str, calibration: Calibration, scale: float = 1, **more) -> str:

@@ -18,7 +18,6 @@ from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFound
 from skyfacet.planning import Plan
 from skyfacet.schemas import NewInvert
 from skyfacet.service.steps import imaging_steps
-from skyfacet.storage.backends import open_store
 from skyfacet.storage.images import write_tile
 from skyfacet.storage.records import Recipe, StoredImage
 from skyfacet.storage.runs import Runs
@@ -43,18 +42,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
         with Client(home=up.home) as client:
             client.simulate(CORED.preset, "sky", seed=CORED.seed, options=CORED.options)
         yield up
-
-
-@pytest.fixture
-def client(cluster: LocalCluster) -> Iterator[Client]:
-    cluster.await_engine(cluster.nodes())
-    with Client(home=cluster.home) as connected:
-        yield connected
-
-
-@pytest.fixture
-def runs(cluster: LocalCluster) -> Runs:
-    return Runs(cluster.catalog, open_store(str(cluster.home / "store")))
 
 
 def assert_right(client: Client, runs: Runs, id: str, true: dict[str, np.ndarray]) -> None:
