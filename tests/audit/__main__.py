@@ -1,10 +1,11 @@
 """Record what users see under faults, and judge it. Exits 0 only if every promise was kept."""
 
 import json
+import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from fnmatch import fnmatch
 from pathlib import Path
 from random import Random
@@ -13,9 +14,10 @@ from types import SimpleNamespace
 import typer
 
 from skyfacet.storage.backends import open_catalog, open_store
-from tests.audit.judge import Judge
-from tests.audit.outsider import Outsider
-from tests.audit.users import Load, Record
+from tests.audit.outsider import Outsider, family, send
+from tests.audit.team import Team
+from tests.audit.team_judge import TeamJudge
+from tests.audit.users import Line, Load, Record
 
 SETTLE_SECONDS = 300
 
@@ -29,19 +31,29 @@ def signals(
     seconds: float = 300,
     rest: float = 12,
     imagers: int = 3,
+    astronomers: int = 3,
+    cores: int = 1,
     facet_memory: str = "3GiB",
 ) -> None:
     """Plain `skyfacet up`, with nothing of ours inside it, and signals from outside."""
     record = Record(folder)
-    outsider = Outsider(folder.absolute() / "home", f"--facet-memory={facet_memory}")
+    flags = f"--facet-memory={facet_memory}", f"--cores-per-node={cores}"
+    outsider = Outsider(folder.absolute() / "home", *flags)
     outsider.up()
     try:
         home, dice = outsider.home, Random(seed)
         urls = json.loads((home / "cluster.json").read_text())["urls"]
         catalog, store = open_catalog(f"sqlite://{home}/catalog.sqlite"), open_store(home / "store")
-        load = Load(record, urls, (home / "token").read_text().strip(), catalog, store)
+        load = Team(record, urls, (home / "token").read_text().strip(), catalog, store)
+
+        def strike() -> str:
+            if dice.random() < 0.2:
+                return load.drain(dice, lambda node: send(family(node["pid"]), signal.SIGKILL))
+            return outsider.strike(dice, record)
+
         load.start(seed, imagers)
-        _campaign(load, seed, seconds, rest, [lambda: outsider.strike(dice, record)])
+        load.start_team(seed, astronomers)
+        _campaign(load, seed, seconds, rest, [strike])
     finally:
         outsider.cluster.terminate()
         if survivors := outsider.survivors(20):
@@ -57,18 +69,24 @@ def network(
     rest: float = 12,
     store: str = "directory",
     imagers: int = 3,
+    astronomers: int = 3,
+    cores: int = 1,
     only: str = "[!d]*",
     bug: str = "",
+    strand: str = "",
 ) -> None:
-    """Nodes and etcd in network namespaces, with the injectors of `tests.faults`, two at once."""
+    """Nodes and etcd in network namespaces, with drains and two faults of `tests.faults` at once.
+
+    With `--store seaweed`, `--strand leader` or `worker` cuts one node from the store for good.
+    """
     from tests.faults import clusters, faults, sandbox
 
     sandbox.enter()
     record = Record(folder)
-    setup = clusters.Setup(store, chunk_delay=0.1, bug=bug)
-    with clusters.make_cluster(folder / "cluster", setup) as site:
+    setup = clusters.Setup(store, cores=cores, chunk_delay=0.1, bug=bug)
+    with clusters.make_cluster(folder / "cluster", setup) as site, ExitStack() as cuts:
         address = site.locate()
-        load = Load(record, address.urls, address.token, open_catalog(site.catalog_url), site.store)
+        load = Team(record, address.urls, address.token, open_catalog(site.catalog_url), site.store)
         blackouts = SimpleNamespace(add=lambda event: record.note("blackout", start=event.start))
         workload = SimpleNamespace(history=blackouts)
 
@@ -92,8 +110,26 @@ def network(
 
             return strike
 
+        def restart(node: Line) -> None:
+            send(site.node_processes(node["name"]), signal.SIGKILL)
+            time.sleep(1)
+            site.start_nodes()
+
+        def drain() -> str:
+            time.sleep(2 * rest)
+            return load.drain(dice, restart)
+
+        dice = Random(seed)
         load.start(seed, imagers)
-        _campaign(load, seed, seconds, rest, [lane(False), lane(True)], site.start_nodes)
+        load.start_team(seed, astronomers)
+        if strand:
+            load.midway.wait(60)
+            name = next(n for n in site.names if (n == site.leader()) == (strand == "leader"))
+            host, gateways = site.nodes[name].host, [each.host for each in site.gateways]
+            cuts.enter_context(site.network.parted([host], gateways))
+            load.urls = [url for url in load.urls if f"/{host.address}:" not in url]
+            record.note("fault", kind=f"strand-{strand}")
+        _campaign(load, seed, seconds, rest, [lane(False), lane(True), drain], site.start_nodes)
     judge(folder)
 
 
@@ -108,7 +144,7 @@ def commands(folder: Path, seed: int) -> None:
 @app.command()
 def judge(folder: Path) -> None:
     """Judge a record that was made earlier."""
-    found = Judge(folder)
+    found = TeamJudge(folder)
     verdict = {name: getattr(found, name) for name in ("problems", "worst", "faults", "evidence")}
     (folder / "verdict.json").write_text(text := json.dumps(verdict, indent=1))
     print(text if len(text) < 9000 else f"{text[:6000]}\n...\n{text[-2000:]}")

@@ -18,6 +18,18 @@ EXPECTED_REFUSALS = (
     r"409 PUT /observations/o\d+/chunks/|409 GET /runs/\w+/(manifest|tiles)"
     r"|409 POST /runs/\w+/cancel|404 GET /runs/\w+/predicted/"
 )
+INTENTS = {
+    "trespass": ("others' things are forbidden", {403}),
+    "beyond a quota": ("quotas hold", {403, 404}),
+    "revoked": ("revoked tokens are refused", {401}),
+    "deleted": ("deleted things are gone", {404}),
+    "needed": ("deleting is done or refused", {204, 409}),
+    "steer": ("steering is done or refused", {200, 409}),
+    "race": ("a run that races a deletion is accepted or refused", {200, 404, 409}),
+    "early": ("a product is there or not", {200, 404, 409}),
+    "watch": ("a run is there or deleted", {200, 404}),
+}
+"""For each, a promise and the final answers that keep it."""
 
 
 class Judge:
@@ -25,7 +37,7 @@ class Judge:
         self._bodies = folder / "bodies"
         self.problems: list[str] = []
         self.evidence: Counter[str] = Counter()
-        self.worst = {"invert": 0.0, "predict": 0.0}
+        self.worst: defaultdict[str, float] = defaultdict(float)
         self._events = defaultdict(list)
         self._routes = defaultdict(list)
         for line in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
@@ -61,6 +73,9 @@ class Judge:
                 self.evidence["unanswered"] += 1
             elif line["status"] in (429, 503):
                 self._hold(bool(line["retry_after"]), "refusals say when to retry", line)
+            elif line["intent"]:
+                promise, allowed = INTENTS[line["intent"].partition(" by ")[0]]
+                self._hold(line["status"] in allowed, promise, line)
             elif line["status"] >= 300 and line["status"] != 408:
                 expected = re.match(EXPECTED_REFUSALS, "{status} {method} {path}".format(**line))
                 self._hold(bool(expected), "other refusals were asked for", line)
@@ -85,21 +100,30 @@ class Judge:
             due = {index for index, moment in acknowledged.items() if moment < listing["start"]}
             self._hold(due <= set(listing["answer"]), "accepted chunks stay listed", listing)
 
-    def _judge_run(self, path: str, kind: str, seed: int) -> None:
+    def _statuses_move_on(self, path: str) -> list[Line]:
+        """Returns them in order. A paused run may be shown as queued, whatever it was."""
         statuses = self._got("GET", path) + self._got("PUT", path)
-        statuses += self._got("POST", f"{path}/cancel")
-        if not statuses:
-            return
+        for verb in ("cancel", "pause", "resume", "prioritise"):
+            statuses += self._got("POST", f"{path}/{verb}")
         statuses.sort(key=lambda line: line["start"])
-        ends = np.array([line["end"] for line in statuses])
-        marks = np.array([(s["answer"]["progress"], RANKS[s["answer"]["state"]]) for s in statuses])
-        last = statuses[-1]["answer"]
+        answers, ends = [s["answer"] for s in statuses], np.array([s["end"] for s in statuses])
+        marks = np.array([(a["progress"], RANKS[a["state"]], len(a["products"])) for a in answers])
         for line, mark in zip(statuses, marks, strict=True):
-            state = line["answer"]["state"]
-            onward = (marks[ends < line["start"]] <= mark).all()
-            final = mark[1] < 2 or state == last["state"]
+            state, slack = line["answer"]["state"], [0, line["answer"]["paused"], 0]
+            onward = (marks[ends < line["start"]] <= mark + slack).all()
+            final = mark[1] < 2 or state == answers[-1]["state"]
             whole = (mark[0] == 1) == (state == "complete")
             self._hold(onward and final and whole, "progress and state only move on", line)
+        if self._got("GET", path, 404):
+            deleted = min((s["start"] for s in self._routes["DELETE", path]), default=np.inf)
+            early = [s for s in self._got("GET", path, 404) if s["end"] < deleted]
+            self._hold(not early, "runs stay until they are deleted", early)
+        return statuses
+
+    def _judge_run(self, path: str, kind: str, seed: int) -> None:
+        if not (statuses := self._statuses_move_on(path)):
+            return
+        last = statuses[-1]["answer"]
         cancelled = bool(self._got("POST", f"{path}/cancel"))
         self._hold(last["state"] == ("cancelled" if cancelled else "complete"), "runs end", last)
         self.evidence[f"{kind}s {last['state']}"] += 1
@@ -143,15 +167,24 @@ class Judge:
                 self._hold(less or figures["facets_restored"] > 0, "crashed runs resume", last)
                 self.evidence["resumed runs that gridded less than all"] += less
 
+    def _reads(self, route: str, product: str | None) -> list[Line]:
+        reads = self._got("GET", route)
+        return [each for each in reads if not product or each["path"].endswith(f"={product}")]
+
+    def _image(self, path: str, product: str | None = None) -> np.ndarray:
+        stored = self._reads(f"{path}/manifest", product)[0]["answer"]["image"]
+        side = stored["tile"]
+        tiles = np.zeros((len(stored["tiles"]), side * side), "f4")
+        for index in np.flatnonzero(stored["tiles"]):
+            reads = self._reads(f"{path}/tiles/{index}", product)
+            checksums = {each["answer"] for each in reads}
+            self._hold(checksums == {stored["tiles"][index]}, "tiles match", path)
+            tiles[index] = np.frombuffer(self._body(reads[0]), "<f4")
+        across = -(-stored["geometry"]["size"] // side)
+        return np.block(list(map(list, tiles.reshape(across, across, side, side))))
+
     def _image_is_right(self, path: str, seed: int, chunks: list[sky.Samples]) -> None:
-        stored = self._got("GET", f"{path}/manifest")[0]["answer"]["image"]
-        tiles, side = [], stored["tile"]
-        for index, checksum in enumerate(stored["tiles"]):
-            reads = self._got("GET", f"{path}/tiles/{index}")
-            self._hold({each["answer"] for each in reads} == {checksum}, "tiles match", path)
-            tiles.append(np.frombuffer(self._body(reads[0]), "<f4").reshape(side, side))
-        across = -(-sky.SIZE // side)
-        image = np.block([tiles[row : row + across] for row in range(0, len(tiles), across)])
+        image = self._image(path)
         y, x = sky.telling_pixels(seed, sky.SIZE, 300)
         self._close("invert", path, image[y, x], sky.dirty(chunks, sky.SIZE, sky.PIXEL, y, x))
 

@@ -73,12 +73,14 @@ class Outsider:
             return "kill-everything"
         leaders = [node for node in nodes if node["leader"]]
         node = family(dice.choice(nodes + leaders)["pid"])
-        workers = [each for each in node if _is_worker(each)]
+        workers = [each for each in node if _command(each).startswith("ray::")]
+        apis = [each for each in node if "skyfacet.service" in _command(each)]
         targets = {
             "node": node,
             "supervisor": node[:1],
             "descendants": node[1:],
             "workers": workers,
+            "api-process": dice.sample(apis, min(1, len(apis))),
             "process": dice.sample(node, min(1, len(node))),
             "two-nodes": [
                 p for each in dice.sample(nodes, len(nodes))[:2] for p in family(each["pid"])
@@ -107,7 +109,7 @@ def send(processes: Iterable[psutil.Process], number: int) -> None:
             process.send_signal(number)
 
 
-def _is_worker(process: psutil.Process) -> bool:
+def _command(process: psutil.Process) -> str:
     with suppress(psutil.Error):
-        return "".join(process.cmdline()).startswith("ray::")
-    return False
+        return " ".join(process.cmdline())
+    return ""

@@ -78,7 +78,7 @@ def dirty(chunks: Iterable[Samples], size: int, pixel: float, y: np.ndarray, x: 
     for chunk in chunks:
         weights = chunk.weights.astype("f8") * chunk.on_grid(pixel)
         used = weights > 0
-        phase = _phase(chunk.wavelengths()[used], size, pixel, y, x)
+        phase = phases(chunk.wavelengths()[used], size, pixel, y, x)
         weighted = weights[used] * chunk.values[used]
         total += weighted.real @ np.cos(phase) + weighted.imag @ np.sin(phase)
         weight += weights.sum()
@@ -86,7 +86,7 @@ def dirty(chunks: Iterable[Samples], size: int, pixel: float, y: np.ndarray, x: 
 
 
 def predicted(chunk: Samples, size: int, pixel: float, y, x, fluxes) -> np.ndarray:
-    phase = _phase(chunk.wavelengths(), size, pixel, y, x)
+    phase = phases(chunk.wavelengths(), size, pixel, y, x)
     return np.exp(1j * phase) @ fluxes.astype("f8") * chunk.on_grid(pixel)
 
 
@@ -96,7 +96,7 @@ def error(out: np.ndarray, right: np.ndarray) -> float:
     return float(max(np.linalg.norm(miss) / np.linalg.norm(right), miss.max() / abs(right).max()))
 
 
-def _phase(uvw: np.ndarray, size: int, pixel: float, y: np.ndarray, x: np.ndarray) -> np.ndarray:
+def phases(uvw: np.ndarray, size: int, pixel: float, y: np.ndarray, x: np.ndarray) -> np.ndarray:
     l, m = (size / 2 - x) * pixel, (y - size / 2) * pixel
     squared = l * l + m * m
     return 2 * np.pi * uvw @ np.array([l, m, -squared / (1 + np.sqrt(1 - squared))])

@@ -56,18 +56,19 @@ class Load:
         self.awaited: set[str] = set()
         self.midway = threading.Event()
         """Set whenever an invert is seen to have saved some of its work, but not most."""
-        self._http = httpx.Client(headers={"Authorization": f"Bearer {token}"}, trust_env=False)
+        self._http, self._token = httpx.Client(trust_env=False), token
         self._stopping, self._stopped = threading.Event(), threading.Event()
         self._users: list[threading.Thread] = []
         self._observations: list[str] = []
         self._runs: list[str] = []
+        self._durable: set[str] = set()
 
     def start(self, seed: int, imagers: int) -> None:
         seeds = [itertools.count(seed * 10**6 + user * 10**3) for user in range(imagers + 1)]
         self._users = [self._repeat(self._image, each) for each in seeds[1:]]
         self._users.append(self._repeat(self._archive, seeds[0]))
         for url in self.urls:
-            self._spawn(self._watch, url)
+            self.spawn(self._watch, url)
 
     def finish(self, seconds: float) -> None:
         """Wait for the users, then read all that was ever accepted or made once more."""
@@ -75,22 +76,33 @@ class Load:
         deadline = time.monotonic() + seconds
         for user in self._users:
             user.join(max(0, deadline - time.monotonic()))
-        last_look = self._spawn(self._read_everything)
+        last_look = self.spawn(self._read_everything)
         last_look.join(seconds)
         if any(thread.is_alive() for thread in (*self._users, last_look)):
             self.record.note("trouble", problem=f"A user still waited after {seconds} s.")
         self._stopped.set()
 
-    def ask(self, method: str, path: str, url: str, body: Any = None, seconds: float = 4) -> Line:
-        """One try. A status of 0 means that no answer came."""
+    def ask(
+        self,
+        method: str,
+        path: str,
+        url: str,
+        body: Any = None,
+        seconds: float = 4,
+        token: str = "",
+        intent: str = "",
+    ) -> Line:
+        """One try, by default with the cluster's token. A status of 0 means that no answer came."""
         line: Line = {"start": time.monotonic(), "method": method, "path": path, "url": url}
+        line |= {"intent": intent, "sent": body}
+        headers, content = {"Authorization": f"Bearer {token or self._token}"}, {"json": body}
         if isinstance(body, bytes):
-            line["sent"] = digest(body)
-            content = {"content": body, "headers": {"Skyfacet-Checksum": line["sent"]}}
-        else:
-            line["sent"], content = body, {"json": body}
+            line["sent"] = headers["Skyfacet-Checksum"] = digest(body)
+            content = {"content": body}
         try:
-            reply = self._http.request(method, url + path, timeout=seconds, **content)
+            reply = self._http.request(
+                method, url + path, headers=headers, timeout=seconds, **content
+            )
         except httpx.HTTPError as error:
             return self.record.note("http", **line, status=0, answer=type(error).__name__)
         kind = reply.headers.get("content-type", "")
@@ -100,11 +112,11 @@ class Load:
         line["retry_after"] = reply.headers.get("retry-after")
         return self.record.note("http", **line, status=reply.status_code)
 
-    def insist(self, method: str, path: str, body: Any = None) -> Line:
+    def insist(self, method: str, path: str, body: Any = None, **manner: str) -> Line:
         """Repeat, as the documents allow, until the answer is final."""
         seconds = 4
         while True:
-            line = self.ask(method, path, random.choice(self.urls), body, seconds)
+            line = self.ask(method, path, random.choice(self.urls), body, seconds, **manner)
             if line["status"] not in (0, 408, 429, 503):
                 return line
             seconds = min(seconds + 2 * (line["answer"] == "ReadTimeout"), 40)
@@ -114,20 +126,29 @@ class Load:
         """How much a coordinator that started now could keep: only what the catalog names."""
         with suppress(SkyfacetError):
             entry = self._catalog.get(f"runs/{run}")
-            stored = json.loads(entry.value)
-            if stored["state"] != "running":
+            if not entry or (stored := json.loads(entry.value))["state"] != "running":
                 return
-            plan = Plan.decode(self._store.get(stored["plan"]["key"]))
-            shares, saved = plan.costs / plan.costs.sum(), 0.0
+            done = [step for step in stored["steps"] if step["manifest"]]
+            saved = sum(step["share"] for step in done if self._is_durable(step["manifest"]))
+            step = stored["steps"][len(done)]
+            plan = Plan.decode(self._store.get(step["plan"]["key"]))
+            shares = step["share"] * plan.costs / plan.costs.sum()
             for checkpoint in stored["checkpoints"].values():
                 ledger = self._ledger(checkpoint["copies"], plan.unit_count)
                 saved += shares[ledger].sum() / plan.layout.facet_count
             for key, receipt in self._catalog.scan(f"predicted/{run}/").items():
                 if all(map(self._intact, json.loads(receipt.value)["refs"])):
                     saved += shares[int(key.rpartition("/")[2])]
-            unchanged = self._catalog.get(f"runs/{run}").version == entry.version
-            if unchanged or saved >= reported:
+            if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
                 self.record.note("saved", run=run, reported=reported, saved=float(saved))
+
+    def _is_durable(self, ref: Line) -> bool:
+        """A finished step's manifest, and every tile that it names."""
+        if ref["key"] not in self._durable and (data := self._intact(ref)):
+            results = filter(None, map(json.loads(data).get, ("image", "density", "gains")))
+            if all(self._intact(tile) for each in results for tile in each["tiles"] if tile):
+                self._durable.add(ref["key"])
+        return ref["key"] in self._durable
 
     def _intact(self, ref: Line) -> bytes | None:
         with suppress(NotFoundError):
@@ -142,7 +163,7 @@ class Load:
             return bits[:units].astype(bool)
         return np.zeros(units, bool)
 
-    def _spawn(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
+    def spawn(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
         def guarded() -> None:
             try:
                 work(*arguments)
@@ -158,16 +179,16 @@ class Load:
             while not self._stopping.is_set():
                 work(next(seeds))
 
-        return self._spawn(rounds)
+        return self.spawn(rounds)
 
     def _watch(self, url: str) -> None:
         seen: dict[str, float] = {}
         while not self._stopped.wait(0.4):
             for run in self.awaited.copy():
-                line = self.ask("GET", f"/runs/{run}", url)
+                line = self.ask("GET", f"/runs/{run}", url, intent="watch")
                 if line["status"] == 200 and line["answer"]["progress"] > seen.get(run, 0):
                     seen[run] = line["answer"]["progress"]
-                    if run.startswith("invert") and 0.1 < seen[run] < 0.6:
+                    if not run.startswith("predict") and 0.1 < seen[run] < 0.6:
                         self.midway.set()
                     self.witness(run, seen[run])
 

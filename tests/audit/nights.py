@@ -1,0 +1,166 @@
+"""Observations with times, antennas, sources and gain errors, and what the documents make of them.
+
+The formulae are those of docs/imaging.md, docs/selection.md and docs/calibration.md, in float64.
+"""
+
+import struct
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+
+from tests.audit import sky
+
+SIZE = 640
+PIXEL = np.radians(9) / SIZE
+CHUNKS, ANTENNAS = 24, 9
+DUMPS = 5e9 + 10.0 * np.arange(4)
+WINDOWS = np.linspace(1.0, 0.93, 8) * sky.LIGHT, np.geomspace(0.85, 0.9, 5) * sky.LIGHT
+CONTENTS = {
+    "windows": [
+        {"number": number, "frequencies": list(each), "widths": [1e6] * len(each)}
+        for number, each in enumerate(WINDOWS)
+    ],
+    "times": [DUMPS[0], DUMPS[-1]],
+    "dumps": list(DUMPS),
+    "antennas": [f"a{number}" for number in range(ANTENNAS)],
+}
+SAMPLE = np.dtype(
+    [("metres", "f8", 3), ("frequency", "f8"), ("value", "c16"), ("weight", "f8")]
+    + [(name, "i8") for name in ("chunk", "window", "channel", "dump", "p", "q")]
+)
+
+Samples = np.ndarray
+"""Of `SAMPLE`, in any shape."""
+Sources = tuple[np.ndarray, np.ndarray, np.ndarray]
+"""y, x and flux."""
+
+
+def sources(seed: int) -> Sources:
+    """In the corners and on the seams."""
+    y, x = sky.telling_pixels(seed, SIZE, 0)
+    return y, x, np.random.default_rng(seed).uniform(0.2, 1, len(y)).astype("f4") ** 3
+
+
+@lru_cache(16)
+def night(seed: int) -> list[Samples]:
+    """[row, channel] for each chunk. Chunk 0 is off the grid, and chunk 1 flagged."""
+    random, edge, chunks = np.random.default_rng(seed), 0.5 / PIXEL, []
+    gains = np.exp(random.normal(size=(len(DUMPS), ANTENNAS, 2)) @ [0.05, 0.25j])
+    for index in range(CHUNKS):
+        window, rows = index % 2, random.integers(80, 160)
+        chunk = np.zeros((rows, len(WINDOWS[window])), SAMPLE)
+        metres = (random.uniform(-0.7, 0.7, 3) + random.uniform(-0.2, 0.2, (rows, 3))) * edge
+        chunk["metres"] = (metres * [1, 1, 0.4] + [3 * edge * (index == 0), 0, 0])[:, None]
+        chunk["chunk"], chunk["window"] = seed * CHUNKS + index, window
+        chunk["frequency"], chunk["channel"] = WINDOWS[window], range(chunk.shape[1])
+        chunk["dump"] = np.arange(rows)[:, None] % 2 + index // 2 % 3
+        chunk["p"] = random.integers(ANTENNAS, size=(rows, 1))
+        chunk["q"] = (chunk["p"] + random.integers(1, ANTENNAS, (rows, 1))) % ANTENNAS
+        chunk["weight"] = random.integers(0, 33, chunk.shape) / 8 * (index != 1)
+        errors = gains[chunk["dump"], chunk["p"]] * gains[chunk["dump"], chunk["q"]].conj()
+        noise = random.normal(size=(*chunk.shape, 2)) @ [0.5, 0.5j]
+        chunk["value"] = (errors * predicted(chunk, sources(seed)) + noise).astype("c8")
+        chunks.append(chunk)
+    return chunks
+
+
+def encode(chunk: Samples) -> bytes:
+    (rows, channels), first = chunk.shape, chunk[:, 0]
+    dumps, places = np.unique(first["dump"], return_inverse=True)
+    header = b"SKYCHNK2", rows, channels, channels, len(dumps), 0, first["window"][0]
+    arrays = (
+        (first["metres"], "<f8"),
+        (chunk[0]["frequency"], "<f8"),
+        (np.arange(rows), "<i8"),
+        (chunk["value"], "<c8"),
+        (chunk["weight"], "<f4"),
+        (DUMPS[dumps], "<f8"),
+        (np.stack([first["p"], first["q"]], 1), "<u2"),
+        (places, "<u2"),
+        (np.zeros(rows % 2), "<u2"),
+    )
+    return struct.pack("<8sIIIIii", *header) + b"".join(a.astype(k).tobytes() for a, k in arrays)
+
+
+def selected(samples: Samples, selection: dict[str, Any]) -> Samples:
+    kept = np.isin(samples["window"], selection.get("windows", (0, 1)))
+    for name in ("channel", "dump"):
+        kept &= np.isin(samples[name], range(*selection.get(f"{name}s", (0, 99))))
+    return samples[kept]
+
+
+def sub_bands(samples: Samples, count: int) -> list[Samples]:
+    channels = np.unique(samples["frequency"])
+    bands = np.split(channels, [len(channels) * k // count for k in range(1, count)])
+    return [samples[np.isin(samples["frequency"], band)] for band in bands]
+
+
+def weights(samples: Samples, weighting: dict[str, Any]) -> np.ndarray:
+    short = np.linalg.norm(samples["metres"], axis=-1) < weighting.get("min_uvw_metres", 0)
+    natural = samples["weight"] * _on_grid(samples) * ~short
+    cells, (u, v, _) = 4 * np.ceil(1.2 * SIZE / 4), _wavelengths(samples).T
+    x = np.floor(np.where(v < 0, -u, u) * cells * PIXEL + cells / 2) - cells / 2
+    y = np.floor(abs(v) * cells * PIXEL)
+    cell = np.unique(x + 1j * y, return_inverse=True)[1]
+    density = np.bincount(cell, natural)
+    briggs = (5 * 10 ** -weighting.get("robust", 0)) ** 2 * density.sum() / (density @ density)
+    divisors = {
+        "natural": np.ones_like(density),
+        "uniform": np.where(density > 0, density, 1),
+        "briggs": 1 + density * briggs,
+    }
+    reach = np.hypot(x, y) / (cells * PIXEL)
+    taper = np.exp(-((np.pi * weighting.get("taper", 0) * reach) ** 2) / (4 * np.log(2)))
+    return natural / divisors[weighting.get("scheme", "natural")][cell] * taper
+
+
+def image_sums(samples: Samples, weighted: np.ndarray, y: np.ndarray, x: np.ndarray) -> np.ndarray:
+    """Not yet divided by the sum of the weights."""
+    return (weighted @ np.exp(-1j * sky.phases(_wavelengths(samples), SIZE, PIXEL, y, x))).real
+
+
+def predicted(samples: Samples, model: Sources) -> np.ndarray:
+    y, x, fluxes = model
+    phases = sky.phases(_wavelengths(samples), SIZE, PIXEL, y, x)
+    return np.exp(1j * phases) @ fluxes.astype("f8") * _on_grid(samples)
+
+
+def intervals(samples: Samples, axes: dict[str, Any]) -> tuple[np.ndarray, np.ndarray]:
+    """Each sample's band and time, in a table of gains."""
+    places = (samples["frequency"], axes["bands"]), (DUMPS[samples["dump"]], axes["times"])
+    band, time = (np.searchsorted(np.array(spans)[:, 1], values) for values, spans in places)
+    return band, time
+
+
+def gains(samples: Samples, model: Sources, axes: dict[str, Any], mode: str) -> np.ndarray:
+    """[band, time, antenna], by least squares, improving one antenna at a time."""
+    values = predicted(samples, model)
+    shape = len(axes["bands"]), len(axes["times"]), ANTENNAS
+    cross, power = np.zeros((2, *shape, ANTENNAS), complex)
+    for sums, data in ((cross, samples["value"]), (power, values)):
+        places = *intervals(samples, axes), samples["p"], samples["q"]
+        np.add.at(sums, places, samples["weight"] * data * values.conj())
+        sums += sums.swapaxes(2, 3).conj()
+    found = np.ones(shape, complex)
+    for antenna in list(range(ANTENNAS)) * 300:
+        best = (cross[:, :, antenna] * found).sum(-1)
+        scale = (power[:, :, antenna] * abs(found) ** 2).sum(-1)
+        found[..., antenna] = best / (abs(best) if mode == "phase" else scale)
+    return found * np.exp(-1j * np.angle(found[..., :1]) - np.log(abs(found)).mean())
+
+
+def beam_sums(model: Sources, beam: dict[str, float], y: np.ndarray, x: np.ndarray) -> np.ndarray:
+    """The model, smoothed by a Gaussian whose angle is from north through east."""
+    offsets = ((y[:, None] - model[0]) - 1j * (x[:, None] - model[1])) * PIXEL
+    turned = offsets * np.exp(-1j * beam["angle"])
+    widths = np.hypot(turned.real / beam["major"], turned.imag / beam["minor"])
+    return 0.5 ** (4 * widths**2) @ model[2].astype("f8")
+
+
+def _wavelengths(samples: Samples) -> np.ndarray:
+    return samples["metres"] * samples["frequency"][..., None] / sky.LIGHT
+
+
+def _on_grid(samples: Samples) -> np.ndarray:
+    return abs(_wavelengths(samples)[..., :2]).max(axis=-1) * PIXEL < 0.5

@@ -1,0 +1,246 @@
+"""Users with tokens of their own, who make runs of several steps, steer them, and delete them.
+
+A request that may be refused is recorded with its intent, which tells the judge what is allowed.
+One that got no answer may yet arrive, so nothing here counts on it having failed.
+"""
+
+import itertools
+import time
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+import numpy as np
+from xxhash import xxh3_128_hexdigest as digest
+
+from tests.audit import nights
+from tests.audit.users import POINTING, Line, Load
+
+IMAGE = {"size": nights.SIZE, "pixel": nights.PIXEL}
+WEIGHTINGS = (
+    {},
+    {"scheme": "uniform"},
+    {"scheme": "briggs", "robust": -0.5},
+    {"scheme": "briggs", "robust": 0.5, "taper": 3 * nights.PIXEL, "min_uvw_metres": 500},
+)
+SELECTIONS = {}, {}, {"windows": [1]}, {"channels": [2, 7]}, {"dumps": [2, 4], "channels": [0, 4]}
+PATIENCE_SECONDS = 150
+"""For a pause or a drain to take effect while other faults go on."""
+
+
+class Team(Load):
+    """The plain imagers and the archive, with astronomers and a clerk beside them."""
+
+    def start_team(self, seed: int, astronomers: int) -> None:
+        self.kept: list[str] = []
+        self.deleted: list[str] = []
+        """Folders of the store."""
+        self.rival = self._enrol("rival", {"most_bytes": 1000})
+        for number in range(astronomers):
+            token = self._enrol(f"user{number}", {"share": 1 + number % 2})
+            seeds = itertools.count(seed * 10**6 + 500_000 + number * 10**3, 2)
+            self._users.append(self._repeat(partial(_observe, self, token), seeds))
+        self._users.append(self._repeat(self._revoke, itertools.count()))
+
+    def drain(self, dice: Random, kill: Callable[[Line], None]) -> str:
+        """A fault: take a node out as the runbook says, and put it back."""
+        nodes = self.insist("GET", "/nodes")["answer"]
+        if not nodes:
+            return "no-node-to-drain"
+        node = dice.choice(nodes + [each for each in nodes if each["leader"]])
+        path, deadline = f"/nodes/{node['name']}/drain", time.monotonic() + PATIENCE_SECONDS
+        if (line := self.insist("PUT", path, intent="steer"))["status"] == 200:
+            while line["answer"]["state"] == "draining" and time.monotonic() < deadline:
+                time.sleep(0.3)
+                line = self.insist("GET", path)
+            self.record.note("waited", promise="drains end", kept=time.monotonic() < deadline)
+            kill(node)
+            time.sleep(dice.choice([1, 8]))
+        self.insist("DELETE", path)
+        return "drain-leader" if node["leader"] else "drain-node"
+
+    def read_products(self, run: str) -> None:
+        path = f"/runs/{run}"
+        status = self.insist("GET", path)["answer"]
+        self.insist("POST", f"{path}/verify")
+        for product in status["products"]:
+            manifest = self.insist("GET", f"{path}/manifest?product={product}")["answer"]
+            for index in np.flatnonzero(manifest["image"]["tiles"]):
+                self.insist("GET", f"{path}/tiles/{index}?product={product}")
+        for table in status["gain_tables"]:
+            for index in range(
+                self.insist("GET", f"{path}/gains?product={table}")["answer"]["tiles"]
+            ):
+                self.insist("GET", f"{path}/gains/{index}?product={table}")
+
+    def _enrol(self, name: str, settings: Line) -> str:
+        self.insist("PUT", f"/users/{name}", settings)
+        return self.insist("POST", f"/users/{name}/tokens", {})["answer"]["token"]
+
+    def _revoke(self, number: int) -> None:
+        """Every API process that will answer has just seen the token."""
+        path = f"/users/guest{number}"
+        token = self._enrol(f"guest{number}", {})
+        id = self.insist("GET", f"{path}/tokens")["answer"][-1]["id"]
+        for url in self.urls * 2:
+            self.ask("GET", "/whoami", url, token=token)
+        self.insist("DELETE", f"{path}/tokens/{id}" if number % 2 else path)
+        for method, route, body in (("POST", f"{path}/tokens", {}), ("GET", "/whoami", None)):
+            for url in self.urls:
+                self.ask(method, route, url, body, token=token, intent="revoked")
+            time.sleep(2)
+
+    def _read_everything(self) -> None:
+        super()._read_everything()
+        for run in self.kept:
+            self.read_products(run)
+        time.sleep(15)
+        for folder in self.deleted:
+            left = list(self._store.keys(folder))
+            self.record.note("waited", promise="deleting frees the space", kept=not left, left=left)
+
+
+def _observe(team: Team, token: str, seed: int) -> None:
+    Astronomer(team, token, seed).work()
+
+
+class Astronomer:
+    """One observation's life: ingest, a run or two, and deletion."""
+
+    def __init__(self, team: Team, token: str, seed: int) -> None:
+        self._team, self._seed, self._dice = team, seed, Random(seed)
+        self._insist = partial(team.insist, token=token)
+        self._model, self._id = f"s{seed}", self._ingest(seed)
+        self._observation = f"/observations/n{seed}/sealed?id={self._id}"
+
+    def work(self) -> None:
+        self._upload_model()
+        *first, last = self._dice.choice([self._imaging, self._solving, self._cleaning])()
+        runs = [f"t{self._seed}-{number}" for number in range(len(first) + 1)]
+        needs = [self._observation]
+        for run, request in zip(runs, first, strict=False):
+            self._submit(run, request)
+            self._follow(run, [])
+        if last.get("subtract") or last.get("model"):
+            needs.append(f"/models/{self._model}")
+        needs += [f"/runs/{run}" for run in runs[:-1]]
+        if self._dice.random() < 0.3:
+            self._team.spawn(self._delete_soon, self._dice.choice(needs), runs[-1])
+        accepted = self._submit(runs[-1], last, intent="race")
+        if accepted:
+            self._follow(runs[-1], needs)
+        keep = not accepted or self._dice.random() < 0.6
+        self._tidy(runs[:-1] if keep else runs)
+        if accepted and keep:
+            self._team.kept.append(runs[-1])
+
+    def _imaging(self) -> list[Line]:
+        dice, request = self._dice, self._invert()
+        request |= {"psf": dice.random() < 0.5, "channels_out": dice.choice([1, 1, 2, 3])}
+        if dice.random() < 0.3:
+            self._ingest(self._seed + 1)
+            request["combined"] = [f"n{self._seed + 1}"]
+        return [request | {"subtract": dice.choice([None, self._model])}]
+
+    def _solving(self) -> list[Line]:
+        dice = self._dice
+        calibration = {"mode": dice.choice(["phase", "amplitude"]), "bands": dice.choice([1, 2])}
+        calibration["seconds"] = dice.choice([0, 20])
+        solve = {"kind": "solve", "model": self._model, "calibration": calibration}
+        solve["residual"] = dice.random() < 0.5
+        return [solve, self._invert() | {"gains": f"t{self._seed}-0"}]
+
+    def _cleaning(self) -> list[Line]:
+        cleaning = {"niter": self._dice.choice([60, 300]), "nmiter": 4, "gain": 0.3, "mgain": 0.6}
+        cleaning["threshold"] = self._dice.choice([0, 0.3])
+        return [self._invert() | {"cleaning": cleaning}]
+
+    def _invert(self) -> Line:
+        weighting, selection = map(self._dice.choice, (WEIGHTINGS, SELECTIONS))
+        return {"kind": "invert", "image": IMAGE, "weighting": weighting, "selection": selection}
+
+    def _ingest(self, seed: int) -> str:
+        path = f"/observations/n{seed}"
+        new = {"owner": "x", "fingerprint": str(seed), "pointing": POINTING}
+        id = self._insist("PUT", path, new | {"contents": nights.CONTENTS})["answer"]["id"]
+        for parcel in np.split(np.arange(nights.CHUNKS), 3):
+            body = b"".join(nights.encode(nights.night(seed)[index]) for index in parcel)
+            indices = "".join(f"&index={index}" for index in parcel)
+            self._insist("PUT", f"{path}/chunks?id={id}{indices}", body)
+        self._insist("POST", f"{path}/seal?id={id}", {"chunks": nights.CHUNKS})
+        return id
+
+    def _upload_model(self) -> None:
+        y, x, fluxes = nights.sources(self._seed)
+        pixels, path = np.zeros((nights.SIZE, nights.SIZE), "<f4"), f"/models/{self._model}"
+        pixels[y, x] = fluxes
+        self._insist("POST", f"{path}/tiles?tile={nights.SIZE}&dtype=float32", pixels.tobytes())
+        new = {"geometry": IMAGE, "pointing": POINTING, "tile": nights.SIZE, "dtype": "float32"}
+        self._insist("PUT", path, new | {"tiles": [digest(pixels.tobytes())]})
+
+    def _submit(self, run: str, request: Line, intent: str = "") -> bool:
+        options = {"facets": self._dice.choice([4, 9]), "checkpoint_seconds": 0.2}
+        request |= {"owner": "x", "observation": f"n{self._seed}", "options": options}
+        return self._insist("PUT", f"/runs/{run}", request, intent=intent)["status"] == 200
+
+    def _delete_soon(self, path: str, run: str) -> None:
+        """At about the moment when the run that needs it is being planned and committed."""
+        time.sleep(self._dice.uniform(0, 0.3))
+        self._insist("DELETE", path, intent=f"needed by {run}")
+
+    def _follow(self, run: str, needs: list[str]) -> None:
+        """`needs` are what to try deleting meanwhile. With none, the run is not cancelled."""
+        path, dice, team = f"/runs/{run}", self._dice, self._team
+        acts = [self._pause, self._trespass, self._reorder]
+        acts += [partial(self._delete_soon, need) for need in needs]
+        acts += [self._cancel] * (bool(needs) and dice.random() < 0.15)
+        agenda = sorted((dice.uniform(-0.1, 1.1), place) for place in range(len(acts)))
+        team.awaited.add(run)
+        while (status := self._insist("GET", path)["answer"])["state"] in ("queued", "running"):
+            if status["paused"]:
+                self._insist("POST", f"{path}/resume", intent="steer")
+            elif agenda and agenda[0][0] <= status["progress"]:
+                acts[agenda.pop(0)[1]](run)
+            if steps := [step["name"] for step in status["steps"] if step["kind"] != "density"]:
+                self._insist("GET", f"{path}/manifest?product={dice.choice(steps)}", intent="early")
+            time.sleep(0.3)
+        team.awaited.remove(run)
+        team.read_products(run)
+
+    def _pause(self, run: str) -> None:
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        self._insist("POST", f"/runs/{run}/pause", intent="steer")
+        while time.monotonic() < deadline:
+            status = self._insist("GET", f"/runs/{run}")["answer"]
+            if not status["paused"] or "resume" in (status["live"] or {}).get("waiting_for", ""):
+                break
+            time.sleep(0.3)
+        kept = time.monotonic() < deadline
+        self._team.record.note("waited", promise="paused runs rest", kept=kept, run=run)
+        time.sleep(self._dice.choice([0, 3]))
+
+    def _cancel(self, run: str) -> None:
+        self._insist("POST", f"/runs/{run}/cancel", intent="steer")
+
+    def _reorder(self, run: str) -> None:
+        priority = self._dice.choice(["low", "high"])
+        self._insist("POST", f"/runs/{run}/prioritise?priority={priority}", intent="steer")
+
+    def _trespass(self, run: str) -> None:
+        request = self._invert() | {"owner": "x", "observation": f"n{self._seed}"}
+        trespass = partial(self._team.insist, token=self._team.rival, intent="trespass")
+        trespass("POST", f"/runs/{run}/{self._dice.choice(['cancel', 'pause', 'resume'])}")
+        trespass("DELETE", f"/runs/{run}")
+        trespass("PUT", "/nodes/node0/drain")
+        trespass("PUT", f"/runs/over{run}", request, intent="beyond a quota")
+
+    def _tidy(self, runs: list[str]) -> None:
+        """A run that is kept must outlive all that it was made from."""
+        for run in reversed(runs):
+            self._insist("DELETE", f"/runs/{run}")
+            self._insist("GET", f"/runs/{run}", intent="deleted")
+        self._insist("DELETE", self._observation)
+        self._insist("GET", f"/observations/n{self._seed}", intent="deleted")
+        self._insist("DELETE", f"/models/{self._model}")
+        folders = f"observations/{self._id}/", f"models/{self._model}/"
+        self._team.deleted += [*folders, *(f"runs/{run}/" for run in runs)]
