@@ -13,7 +13,8 @@ from types import SimpleNamespace
 
 import typer
 
-from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.backends import open_catalog
+from tests.audit.corners import Corners
 from tests.audit.outsider import Outsider, family, send
 from tests.audit.team import Team
 from tests.audit.team_judge import TeamJudge
@@ -41,10 +42,7 @@ def signals(
     outsider = Outsider(folder.absolute() / "home", *flags)
     outsider.up()
     try:
-        home, dice = outsider.home, Random(seed)
-        urls = json.loads((home / "cluster.json").read_text())["urls"]
-        catalog, store = open_catalog(f"sqlite://{home}/catalog.sqlite"), open_store(home / "store")
-        load = Team(record, urls, (home / "token").read_text().strip(), catalog, store)
+        load, dice = Team(record, *outsider.access()), Random(seed)
 
         def strike() -> str:
             if dice.random() < 0.2:
@@ -139,6 +137,12 @@ def commands(folder: Path, seed: int) -> None:
     from tests.audit.commands import Stranger
 
     raise typer.Exit(not Stranger(folder.absolute(), seed).try_everything())
+
+
+@app.command()
+def corners(folder: Path, seed: int) -> None:
+    """Cases that were made from reading the code."""
+    raise typer.Exit(not Corners(folder.absolute(), seed).try_everything())
 
 
 @app.command()

@@ -13,6 +13,9 @@ from random import Random
 
 import psutil
 
+from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.catalog import Catalog
+from skyfacet.storage.store import Store
 from tests.audit.users import Record
 
 
@@ -42,6 +45,13 @@ class Outsider:
         )
         if "ready" not in self.cluster.stdout.readline():
             raise RuntimeError(f"`up` did not start: {self.cluster.stderr.read()}")
+
+    def access(self) -> tuple[list[str], str, Catalog, Store]:
+        """The APIs' addresses and the token, and for the witness, the catalog and the store."""
+        home = self.home
+        urls = json.loads((home / "cluster.json").read_text())["urls"]
+        catalog, store = open_catalog(f"sqlite://{home}/catalog.sqlite"), open_store(home / "store")
+        return urls, (home / "token").read_text().strip(), catalog, store
 
     def kill_everything(self) -> None:
         send(family(self.cluster.pid), signal.SIGKILL)

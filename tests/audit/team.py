@@ -114,19 +114,19 @@ class Astronomer:
         self._observation = f"/observations/n{seed}/sealed?id={self._id}"
 
     def work(self) -> None:
-        self._upload_model()
+        self.upload_model(self._model)
         *first, last = self._dice.choice([self._imaging, self._solving, self._cleaning])()
         runs = [f"t{self._seed}-{number}" for number in range(len(first) + 1)]
         needs = [self._observation]
         for run, request in zip(runs, first, strict=False):
-            self._submit(run, request)
+            self.submit(run, request)
             self._follow(run, [])
         if last.get("subtract") or last.get("model"):
             needs.append(f"/models/{self._model}")
         needs += [f"/runs/{run}" for run in runs[:-1]]
         if self._dice.random() < 0.3:
             self._team.spawn(self._delete_soon, self._dice.choice(needs), runs[-1])
-        accepted = self._submit(runs[-1], last, intent="race")
+        accepted = self.submit(runs[-1], last, intent="race")
         if accepted:
             self._follow(runs[-1], needs)
         keep = not accepted or self._dice.random() < 0.6
@@ -170,15 +170,15 @@ class Astronomer:
         self._insist("POST", f"{path}/seal?id={id}", {"chunks": nights.CHUNKS})
         return id
 
-    def _upload_model(self) -> None:
+    def upload_model(self, id: str) -> Line:
         y, x, fluxes = nights.sources(self._seed)
-        pixels, path = np.zeros((nights.SIZE, nights.SIZE), "<f4"), f"/models/{self._model}"
+        pixels, path = np.zeros((nights.SIZE, nights.SIZE), "<f4"), f"/models/{id}"
         pixels[y, x] = fluxes
         self._insist("POST", f"{path}/tiles?tile={nights.SIZE}&dtype=float32", pixels.tobytes())
         new = {"geometry": IMAGE, "pointing": POINTING, "tile": nights.SIZE, "dtype": "float32"}
-        self._insist("PUT", path, new | {"tiles": [digest(pixels.tobytes())]})
+        return self._insist("PUT", path, new | {"tiles": [digest(pixels.tobytes())]})
 
-    def _submit(self, run: str, request: Line, intent: str = "") -> bool:
+    def submit(self, run: str, request: Line, intent: str = "") -> bool:
         options = {"facets": self._dice.choice([4, 9]), "checkpoint_seconds": 0.2}
         request |= {"owner": "x", "observation": f"n{self._seed}", "options": options}
         return self._insist("PUT", f"/runs/{run}", request, intent=intent)["status"] == 200

@@ -1,0 +1,87 @@
+"""Ways to break a promise that reading the code suggested, and that chance would seldom find."""
+
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tests.audit.outsider import Outsider, family, send
+from tests.audit.team import IMAGE, Astronomer, Team
+from tests.audit.users import Line, Record
+
+CLEANING = {"kind": "invert", "image": IMAGE, "cleaning": {"nmiter": 30, "mgain": 0.05}}
+
+
+class Corners:
+    def __init__(self, folder: Path, seed: int) -> None:
+        self._outsider, self._seed = Outsider(folder / "home"), seed
+        self._record, self._kept = Record(folder), True
+
+    def try_everything(self) -> bool:
+        self._outsider.up()
+        try:
+            self._team = Team(self._record, *self._outsider.access())
+            self._user = Astronomer(self._team, "", self._seed)
+            self._an_unfinished_run_is_no_model()
+            self._an_id_is_never_used_again()
+            self._losing_a_facet_as_cleaning_begins_spares_a_drain()
+        finally:
+            self._outsider.kill_everything()
+        return self._kept
+
+    def _hold(self, kept: bool, promise: str, detail: object) -> None:
+        self._kept &= kept
+        print("kept  " if kept else "BROKEN", promise, detail, flush=True)
+
+    def _ask(self, method: str, path: str) -> Line:
+        return self._team.insist(method, path)["answer"]
+
+    def _within(self, seconds: float, path: str, condition: Callable[[Line], object]) -> bool:
+        deadline = time.monotonic() + seconds
+        while not condition(self._ask("GET", path)):
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.02)
+        return True
+
+    def _an_unfinished_run_is_no_model(self) -> None:
+        self._user.submit("cut", dict(CLEANING))
+        self._within(60, "/runs/cut", lambda status: "model-1" in status["products"])
+        self._ask("POST", "/runs/cut/cancel")
+        accepted = self._user.submit("heir", {"kind": "predict", "model": "cut"})
+        self._hold(not accepted, "a model must be a complete run", "a cancelled cleaning")
+        self._ask("POST", "/runs/heir/cancel")
+
+    def _an_id_is_never_used_again(self) -> None:
+        self._ask("DELETE", "/runs/cut")
+        line = self._user.upload_model("cut")
+        self._hold(line["status"] == 409, "a deleted run's id is never a model's", line["status"])
+
+    def _losing_a_facet_as_cleaning_begins_spares_a_drain(self) -> None:
+        """The other facets wait for its survey, and it waits for a home that a drain withholds."""
+        self._user.submit("stuck", dict(CLEANING))
+        self._rest_before("stuck", "model")
+        *others, leader = sorted(self._ask("GET", "/nodes"), key=lambda node: node["leader"])
+        victims = [p for p in family(others[0]["pid"]) if "FacetWorker" in "".join(p.cmdline())]
+        send(victims, signal.SIGSTOP)
+        self._ask("POST", "/runs/stuck/resume")
+        time.sleep(1)
+        self._ask("PUT", drain := f"/nodes/{leader['name']}/drain")
+        time.sleep(1.5)
+        send(victims, signal.SIGKILL)
+        ended = self._within(90, drain, lambda answer: answer["state"] == "drained")
+        self._hold(ended, "the leader's drain ends", self._ask("GET", "/runs/stuck")["live"])
+
+    def _rest_before(self, run: str, kind: str) -> None:
+        """Pause it again and again, until it rests with a step of this kind next."""
+        path = f"/runs/{run}"
+        for _ in range(100):
+            self._ask("POST", f"{path}/pause")
+            time.sleep(2.5)
+            status = self._ask("GET", path)
+            step = next(step for step in status["steps"] if step["name"] not in status["products"])
+            if step["kind"] == kind and "resume" in (status["live"] or {}).get("waiting_for", ""):
+                return
+            self._ask("POST", f"{path}/resume")
+            time.sleep(0.5)
+        raise TimeoutError(f"Run {run} never rested before a step of kind {kind}.")
