@@ -14,7 +14,7 @@ WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.cluster.machine import *; \
 	print(max(1, min(usable_cores() // 2, usable_memory() // (6 << 30), 12)))')
 CHAOS ?= --faults 40 --seed $(shell date +%s)
 
-.PHONY: install demo lint test chaos pins clean build-tools test-tools
+.PHONY: install demo docs lint test chaos pins clean build-tools test-tools
 .NOTPARALLEL:
 
 install: .venv/plain.stamp
@@ -24,13 +24,17 @@ demo: build-tools .venv/check.stamp
 	$(COMPILE)
 	$(BIN)/python examples/demo.py
 
+docs: build-tools .venv/dev.stamp
+	NO_MKDOCS_2_WARNING=1 $(BIN)/mkdocs build
+	@echo "The documentation is in build/site/index.html"
+
 lint: build-tools .venv/dev.stamp
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: test-tools lint .venv/xradio/stamp
+test: test-tools lint docs .venv/xradio/stamp
 	$(COMPILE)
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10
 

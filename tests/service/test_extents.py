@@ -28,7 +28,7 @@ def test_the_extent_is_that_of_the_unflagged_rows(service, tmp_path):
     ("extent", "given", "size", "scale", "reason"),
     [
         (Extent(40_000, 0.3, 2e-4, 13.5), {}, 12_288, "1.2asec", "3.11deg between"),
-        (Extent(40_000, 0.3, 1e-2, 13.5), {}, 512, "1.2asec", "field of 8.59amin"),
+        (Extent(40_000, 0.3, 1e-2, 0), {}, 1024, "1.2asec", "beyond 17.2amin"),
         (Extent(40_000, 0.3, 2e-4, 13.5), {"size": 100}, 100, "1.2asec", "fringe of 5.16asec"),
         (Extent(40_000, 0.3, 2e-4, 13.5), {"pixel": angle("6asec")}, 2048, "6asec", "2048 pixels"),
         (Extent(1e8, 0.2, 0, 25), {}, 65_536, "0.00051asec", "65536 pixels"),

@@ -1,7 +1,7 @@
 """A size and a scale for an image, from what the data can resolve and how far out they can see."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from skyfacet.errors import BadInputError
@@ -13,7 +13,6 @@ SIZES = (256, 65_536)  # the least and the most that are suggested
 WIDEST_FIELD = 1.0  # in direction cosines, which leaves the corners above the horizon
 
 _FIRST_NULL = 1.22  # the radius of an evenly lit dish's main lobe, in wavelengths over diameters
-_SMEARING = 0.5  # turns across a channel, which leave 64% of a fringe
 
 
 @dataclass(frozen=True)
@@ -56,26 +55,25 @@ def suggest(
             f"{_brief(1 / reach)}; pixels of {_brief(pixel)} put {PIXELS_PER_FRINGE} across it."
         )
     if size is None:
-        limits = sorted(_fields(extents, reach))
-        size = _round_size(limits[0][0] / pixel, min(SIZES[1], WIDEST_FIELD / pixel))
-        reasons += [reason for _, reason in limits if reason]
+        field, reason = _field(extents, reach)
+        size = _round_size(field / pixel, min(SIZES[1], WIDEST_FIELD / pixel))
+        reasons.append(reason)
         reasons.append(f"So {size} pixels, which are {_brief(size * pixel)} across.")
     return Suggestion(ImageGeometry(size, pixel), tuple(reasons))
 
 
-def _fields(extents: Sequence[Extent], reach: float) -> Iterator[tuple[float, str]]:
-    """Each width beyond which an image would gain little, and why."""
-    yield WIDEST_FIELD, ""
+def _field(extents: Sequence[Extent], reach: float) -> tuple[float, str]:
+    """The width beyond which an image would gain little, and why."""
     if all(each.dish for each in extents):
         widest = max(extents, key=lambda each: each.wavelength / each.dish)
         lobe = 2 * _FIRST_NULL * widest.wavelength / widest.dish
         dishes = f"At the lowest frequency, a dish of {widest.dish:g} m"
-        yield lobe, f"{dishes} has {_brief(lobe)} between its first nulls."
-    else:
-        yield math.inf, "The dishes' size is not known, so the primary beam sets no limit."
+        return lobe, f"{dishes} has {_brief(lobe)} between its first nulls."
+    unknown = "The dishes' size is not known"
     if width := max(each.channel_width for each in extents):
-        sharp = 2 * _SMEARING / (width * reach)
-        yield sharp, f"The channels' width smears sources outside a field of {_brief(sharp)}."
+        sharp = 2 / (width * reach)  # at its edge, the finest fringe turns once across a channel
+        return sharp, f"{unknown}, and the channels smear sources beyond {_brief(sharp)} across."
+    return WIDEST_FIELD, f"{unknown}, nor is the channels' width, so nothing limits the field."
 
 
 def _round_size(wanted: float, most: float) -> int:
