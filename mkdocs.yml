@@ -54,6 +54,7 @@ nav:
       - docs/imaging.md
       - docs/selection.md
       - docs/cleaning.md
+      - docs/calibration.md
       - docs/formats.md
       - docs/queue.md
       - docs/page.md
