@@ -1,9 +1,9 @@
-# `make docs` builds build/site. Pages keep their places in the repository: see docs/site.py.
+# `make docs` builds build/site. Pages keep their places in the repository: see docs/hooks.py.
 site_name: Skyfacet
 site_dir: build/site
 strict: true
 use_directory_urls: false
-hooks: [docs/site.py]
+hooks: [docs/hooks.py]
 watch: [README.md, journal]
 
 theme:

@@ -38,4 +38,4 @@ demands that the file repeats the very same request.
 
 Pages are read on the site and in the repository, and link between `docs/`, `journal/` and the README.
 Rewriting links in a hook would be one more thing to break, so the site has the repository's own layout, and
-the strict build checks every link and anchor. Its first build found a dead anchor.
+the strict build checks every link and anchor.

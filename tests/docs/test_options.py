@@ -35,7 +35,9 @@ def test_the_table_from_wsclean_s_options_to_ours():
             assert flags_in(code) <= options_of(COMMANDS[command]), code
 
 
-@pytest.mark.parametrize("page", [ROOT / "README.md", *ROOT.glob("docs/*.md")], ids=lambda p: p.name)
+@pytest.mark.parametrize(
+    "page", [ROOT / "README.md", *ROOT.glob("docs/*.md")], ids=lambda p: p.name
+)
 def test_every_command_that_a_page_shows(page):
     text = page.read_text().replace("\\\n", " ")
     for name, rest in re.findall(r"(?:^ *|`)skyfacet ([a-z]+)([^`#|&$\n]*)", text, re.M):

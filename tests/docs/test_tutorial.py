@@ -29,7 +29,9 @@ def follow_the_tutorial():
     """Returns the names that its Python defined."""
     names, printed = {}, ""
     with ExitStack() as stack:
-        for language, block in re.findall(r"^```(\w*)\n(.*?)^```", TUTORIAL.read_text(), re.S | re.M):
+        for language, block in re.findall(
+            r"^```(\w*)\n(.*?)^```", TUTORIAL.read_text(), re.S | re.M
+        ):
             if language == "text":
                 assert printed == block
             elif language == "python":
@@ -51,7 +53,7 @@ def test_the_tutorial(tmp_path, monkeypatch):
     names = follow_the_tutorial()
 
     assert fits.getdata("first.fits").shape[-1] == 2048
-    assert fits.getdata("clean-residual.fits").std() < fits.getdata("dirty.fits").std() / 2
+    assert fits.getdata("clean-residual.fits").max() < fits.getdata("dirty.fits").max() / 4
     assert 'taper = "60asec"' in Path("smooth.toml").read_text()
     with table("obs.ms", ack=False) as main:
         assert main.getcol("MODEL_DATA").any()
