@@ -1,6 +1,7 @@
 """A job's options from a TOML file, and a past run's options as such a file."""
 
 import difflib
+import re
 import tomllib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -71,7 +72,7 @@ def settings(run: RunId) -> None:
     stokes = "".join(request.get("stokes", ""))
     names = [request["observation"], *request.get("combined", ())]
     if stokes:  # which finds NAME.Q and the others from NAME
-        names = [*dict.fromkeys(name.removesuffix(f".{name[-1].upper()}") for name in names)]
+        names = [*dict.fromkeys(re.sub(r"\.[QUV]$", "", name) for name in names)]
     print(f"# Run {run}, by Skyfacet {status.provenance.version}. To repeat it:")
     print(f"# skyfacet {status.kind} {' '.join(names)} --settings THIS-FILE")
     print(tomli_w.dumps(as_options(request | {"stokes": stokes or None})), end="")
