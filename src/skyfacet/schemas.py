@@ -9,6 +9,7 @@ from skyfacet import errors
 from skyfacet.contents import Contents
 from skyfacet.science.calibration import Calibration, GainSummary, Solving
 from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.selfcal import FINAL_CLEANING, MOST_CYCLES, MOST_SOLVES, Cycle, default_cycles
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing, Stokes
@@ -279,7 +280,34 @@ class NewSolve(Question):
     options: RunOptions = Field(default_factory=RunOptions)
 
 
-NewRun = NewInvert | NewPredict | NewSolve
+class Parent(Question):
+    run: Identifier
+    cycle: int = Field(ge=1, description="The branch begins with the model and gains of its end.")
+
+
+class NewSelfcal(PlanRequest):
+    kind: Literal["selfcal"] = "selfcal"
+    owner: Owner
+    cycles: list[Cycle] = Field(default=default_cycles(), max_length=MOST_CYCLES)
+    cleaning: Cleaning = Field(default=FINAL_CLEANING, description="After the last cycle.")
+    mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
+    parent: Parent | None = None
+
+    @model_validator(mode="after")
+    def _check_cycles(self) -> Self:
+        if self.channels_out > 1 or self.stokes or self.subtract or self.gains:
+            raise errors.BadInputError(
+                "Self-calibration makes one image, with its own model and gains: "
+                "leave out channels_out, stokes, subtract and gains."
+            )
+        if sum(each.cleaning.nmiter for each in self.cycles) > MOST_SOLVES:
+            raise errors.BadInputError(
+                f"The cycles may have {MOST_SOLVES} major cycles in all: go on with --from."
+            )
+        return self
+
+
+NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal
 
 
 class LiveInfo(Answer):
@@ -304,6 +332,24 @@ class StepInfo(Answer):
     statistics: dict[str, float]
 
 
+class CycleInfo(Answer):
+    """Its figures are those of its latest residual and solve, once they are known."""
+
+    name: str = Field(examples=["dirty", "1", "2", "final"])
+    steps: list[str]
+    passes: int = Field(description="Over the data, so far.")
+    ended: bool
+    diverged: bool = Field(description="Some or all of its steps are left out.")
+    residual: str | None = Field(description="The product.")
+    noise: float | None = Field(default=None, description="Jy/beam, by the median deviation.")
+    dynamic_range: float | None = Field(default=None, description="Restored peak over noise.")
+    model_flux: float | None = None
+    times: int | None = Field(default=None, description="Solution intervals, in each band.")
+    flagged_fraction: float | None = None
+    phase_rms: float | None = Field(default=None, description="Of the gains, in degrees.")
+    amplitude_rms: float | None = None
+
+
 class ProvenanceInfo(Answer):
     version: str = Field(default="", description="Of the software that accepted the run.")
     settings: dict[str, Any] = Field(default={}, description="The request that was submitted.")
@@ -313,7 +359,7 @@ class ProvenanceInfo(Answer):
 class RunStatus(Answer):
     id: str
     owner: str
-    kind: Literal["invert", "predict", "solve"]
+    kind: Literal["invert", "predict", "solve", "selfcal"]
     observation: str
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
@@ -336,6 +382,7 @@ class RunStatus(Answer):
     seconds: float | None = Field(default=None, description="From submit to complete.")
     visibilities_per_second: float | None = None
     steps: list[StepInfo] = []
+    cycles: list[CycleInfo] = Field(default=[], description="Of a run that cleans.")
     products: list[str] = Field(default=[], description="The images that can be read by now.")
     gain_tables: list[str] = Field(default=[], description="The steps whose gains can be read.")
     provenance: ProvenanceInfo = ProvenanceInfo()

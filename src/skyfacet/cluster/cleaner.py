@@ -4,7 +4,7 @@ import math
 import secrets
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -57,8 +57,12 @@ class FacetCleaner:
         self._residual, self._model = self._read(materials.residual), self._read(materials.model)
 
     def survey(self) -> list[Survey]:
-        negative = self._materials.cleaning.negative
-        return [found for _, found in self._each_box(lambda scene: scene.survey(negative))]
+        def work(scene: Scene) -> Survey:
+            pixels = restore(scene, self._materials.beam, self._job.layout.image.pixel)
+            survey = scene.survey(self._materials.cleaning.negative)
+            return replace(survey, brightest=float(pixels[scene.box.inner].max()))
+
+        return [found for _, found in self._each_box(work)]
 
     def clean(self, orders: Orders) -> Cleaned:
         """Write the facet's model, with what one round of minor cycles adds to it."""

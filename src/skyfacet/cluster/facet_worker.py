@@ -24,7 +24,7 @@ from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
 from skyfacet.cluster.cleaner import Cleaned, FacetCleaner, Materials, Restored
 from skyfacet.cluster.machine import usable_cores
-from skyfacet.cluster.means import mean_tile
+from skyfacet.cluster.means import copy_tile, mean_tile
 from skyfacet.cluster.messages import (
     Delivery,
     GoneError,
@@ -136,6 +136,10 @@ class FacetWorker(Actor[_State]):
     def average(self, job: Job, facet: int, manifests: list[Ref]) -> tuple[Ref, Tally]:
         self._open(job)
         return mean_tile(self._store, job, facet, manifests)
+
+    def copy(self, job: Job, tiles: list[Ref | None]) -> list[Ref | None]:
+        self._open(job)
+        return [tile and copy_tile(self._store, job, tile) for tile in tiles]
 
     def _take(self, state: _State, ticket: int, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""

@@ -1,5 +1,6 @@
-"""A facet of the weighted mean of finished images, which is the image of all their samples."""
+"""Tiles that are made from finished results: a mean of images, or a copy."""
 
+import secrets
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,11 +11,12 @@ from skyfacet.cluster.resident import NOTHING_TO_IMAGE, write_facet_tile
 from skyfacet.errors import BadInputError
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import Manifest, decode
-from skyfacet.storage.store import Ref, Store, read
+from skyfacet.storage.runs import folder
+from skyfacet.storage.store import Ref, Store, read, write
 
 
 def mean_tile(store: Store, job: Job, facet: int, manifests: Sequence[Ref]) -> tuple[Ref, Tally]:
-    """Write it and read it back. It has counted whatever the images had."""
+    """A facet of the image of all their samples, read back. It has counted whatever they had."""
     y, x = job.layout.facet_region(facet)
     total, tally = np.zeros((y.stop - y.start, x.stop - x.start)), Tally()
     for ref in manifests:
@@ -30,3 +32,10 @@ def mean_tile(store: Store, job: Job, facet: int, manifests: Sequence[Ref]) -> t
     tile = write_facet_tile(store, job, total)
     read(store, tile)
     return tile, tally
+
+
+def copy_tile(store: Store, job: Job, tile: Ref) -> Ref:
+    """Into the run's own folder. Returns once it has been read back intact."""
+    copy = write(store, f"{folder(job.run)}copies/{secrets.token_hex(12)}", read(store, tile))
+    read(store, copy)
+    return copy

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from itertools import pairwise
 from typing import Literal, Self
@@ -107,6 +107,14 @@ class Solving:
             raise _too_many()
         return cls(calibration, intervals)
 
+    def pooled(self, count: int) -> Self:
+        """With about this many intervals joined into each, in time."""
+        times = self.intervals.times
+        parts = math.ceil(len(times) / count)
+        edges = pairwise(len(times) * part // parts for part in range(parts + 1))
+        joined = tuple((times[start][0], times[stop - 1][1]) for start, stop in edges)
+        return replace(self, intervals=replace(self.intervals, times=joined))
+
     @property
     def reference(self) -> int:
         name = self.calibration.reference
@@ -126,9 +134,8 @@ class GainSummary:
     misfit_after: float
     phase_rms: float  # degrees, about each interval's mean
     amplitude_rms: float  # of the logarithm, about the table's mean
-    mean_amplitude: (
-        float  # geometric, before normalising: the data's scale over the model's, rooted
-    )
+    mean_amplitude: float  # geometric, before normalising: the root of data over model
+    snr: float = 0.0  # the mean of all solutions, flagged ones too
 
 
 def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:

@@ -50,6 +50,7 @@ class Survey:
     peak: float  # where the user's mask allows cleaning
     modelled_peak: float  # and where the model has flux, too
     model_flux: float  # Jy
+    brightest: float = 0.0  # in the image that the two would restore to
 
 
 @dataclass(frozen=True)

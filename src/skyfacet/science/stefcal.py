@@ -39,6 +39,7 @@ class Fit(NamedTuple):
     phase_squares: float = 0
     logarithms: float = 0
     logarithm_squares: float = 0
+    snrs: float = 0  # of flagged solutions too
 
     @classmethod
     def total(cls, fits: Iterable["Fit"]) -> "Fit":
@@ -55,6 +56,7 @@ class Fit(NamedTuple):
             phase_rms=math.degrees(math.sqrt(self.phase_squares / good)),
             amplitude_rms=math.sqrt(max(self.logarithm_squares / good - mean**2, 0)),
             mean_amplitude=math.exp(mean),
+            snr=self.snrs / (self.solutions or 1),
         )
 
 
@@ -92,6 +94,7 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
         phase_squares=phases @ phases,
         logarithms=logarithms.sum(),
         logarithm_squares=logarithms @ logarithms,
+        snrs=float(snr.sum()),
     )
 
 

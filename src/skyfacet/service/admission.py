@@ -12,17 +12,20 @@ from skyfacet.schemas import (
     NewInvert,
     NewPredict,
     NewRun,
+    NewSelfcal,
     NewSolve,
     PlanRequest,
     Priority,
     RunOptions,
 )
-from skyfacet.service.calibrating import gains_to_apply, solving_step
-from skyfacet.service.cleaning import major_cycles, restoring
+from skyfacet.science.cleaning import Cleaning
+from skyfacet.service.calibrating import gains_to_apply, solving_for, solving_step
+from skyfacet.service.cleaning import Cleaner
 from skyfacet.service.context import Context
 from skyfacet.service.cubes import invert_steps
 from skyfacet.service.inputs import Inputs, same_centre
 from skyfacet.service.quotas import require_place
+from skyfacet.service.selfcal import finest, selfcal_steps
 from skyfacet.service.steps import duties_of, provenance
 from skyfacet.sky import ImageGeometry
 from skyfacet.storage.drains import all_drains
@@ -85,37 +88,52 @@ def _drafts(context: Context, new: NewRun) -> tuple[Observation, list[Draft]]:
 
     inputs = Inputs(context, new)
     observation = inputs.whole.observation
+    if isinstance(new, NewSelfcal):
+        return observation, _selfcal_drafts(context, new, inputs)
     sky = _model(context, new.subtract, observation) if new.subtract else None
     if sky:
         new.image.require_pixels_of(sky.geometry)
     gains = gains_to_apply(context, new.gains, observation)
     if new.cleaning:
-        return observation, _cleaning_drafts(context, new, inputs, sky, gains)
+        cleaner = _cleaner(context, new, inputs, duties_of(new), [new.cleaning], sky, gains)
+        cycles = cleaner.major_cycles(new.cleaning)
+        return observation, [*cleaner.beginning(), *cycles, cleaner.restoring(new.cleaning)]
     return observation, invert_steps(new, inputs, sky, plan_for, gains)
 
 
-def _cleaning_drafts(
-    context: Context, new: NewInvert, inputs: Inputs, sky: StoredImage | None, gains: Ref | None
-) -> list[Draft]:
+def _selfcal_drafts(context: Context, new: NewSelfcal, inputs: Inputs) -> list[Draft]:
+    observation = inputs.whole.observation
+    solvings = [solving_for(context, observation, each.calibration) for each in new.cycles]
+    duties = replace(duties_of(new), correcting=True, solving=finest(solvings))
+    cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
+    parent = context.runs.get(new.parent.run) if new.parent else None
+    cleaner = _cleaner(context, new, inputs, duties, cleanings)
+    return selfcal_steps(new, cleaner, solvings, parent)
+
+
+def _cleaner(
+    context: Context,
+    new: NewInvert | NewSelfcal,
+    inputs: Inputs,
+    duties: Duties,
+    cleanings: list[Cleaning],
+    sky: StoredImage | None = None,
+    gains: Ref | None = None,
+) -> Cleaner:
     """One plan serves every pass, so that all the run's images have the same tiles."""
-    assert new.cleaning
     observation, source, _ = inputs.whole
     mask = _model(context, new.mask, observation) if new.mask else None
     if mask:
         new.image.require_pixels_of(mask.geometry)
-    duties = replace(duties_of(new), subtracting=True)
+    duties = replace(duties, subtracting=True)
     plan, resources = _plan(context, source, new.image, new.options, duties)
     tiles = (tile.size for image in (sky, mask) if image for tile in image.tiles if tile)
-    on_facets = for_cleaning(plan, resources, new.cleaning.multiscale, max(tiles, default=0))
-    with_psf = new.model_copy(update={"psf": True})
-    *first, dirty = invert_steps(with_psf, inputs, sky, lambda *_: plan, gains)
-    cycles = major_cycles(dirty, new.cleaning, mask, on_facets, range(1, new.cleaning.nmiter + 1))
-    return [
-        *first,
-        replace(dirty, name="dirty"),
-        *cycles,
-        restoring(dirty, new.cleaning, on_facets),
-    ]
+    multiscale = any(each.multiscale for each in cleanings)
+    on_facets = for_cleaning(plan, resources, multiscale, max(tiles, default=0))
+    imaging = invert_steps(
+        new.model_copy(update={"psf": True}), inputs, sky, lambda *_: plan, gains
+    )
+    return Cleaner(imaging, replace(imaging[-1], cleaned=True), mask, on_facets)
 
 
 def _plan(

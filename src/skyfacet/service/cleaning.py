@@ -1,35 +1,38 @@
 """The steps of cleaning: major cycles up to the most allowed, and then restoring."""
 
-from collections.abc import Iterable, Iterator
-from dataclasses import replace
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import Any
 
 from skyfacet.planning import Plan
 from skyfacet.science.cleaning import Cleaning
 from skyfacet.storage.records import StoredImage
 from skyfacet.storage.steps import Draft
 
-_CHANCE_OF_ANOTHER = 0.7  # major cycle, for the run's progress
+_CHANCE_OF_ANOTHER = 0.8  # major cycle, for the run's progress
 
 
-def major_cycles(
-    residual: Draft,
-    cleaning: Cleaning,
-    mask: StoredImage | None,
-    plan: Plan,
-    numbers: Iterable[int],
-    series: str = "cleaning",
-) -> Iterator[Draft]:
-    """Minor cycles and a residual pass for each number. `plan` is one `for_cleaning`."""
-    for place, number in enumerate(numbers):
-        cycle = replace(residual, cleaned=True, series=series, chance=_CHANCE_OF_ANOTHER**place)
-        yield _on_facets(cycle, f"model-{number}", cleaning, plan, mask=mask, kind="model")
-        yield replace(cycle, name=f"residual-{number}")
+@dataclass(frozen=True)
+class Cleaner:
+    imaging: list[Draft]  # those of the PSF and the dirty image
+    residual: Draft  # what every residual pass is like
+    mask: StoredImage | None
+    plan: Plan  # one `for_cleaning`
 
+    def beginning(self) -> list[Draft]:
+        return [*self.imaging[:-1], replace(self.imaging[-1], name="dirty")]
 
-def restoring(residual: Draft, cleaning: Cleaning, plan: Plan) -> Draft:
-    return _on_facets(replace(residual, cleaned=True), "image", cleaning, plan, kind="restored")
+    def major_cycles(self, cleaning: Cleaning, series: str = "") -> Iterator[Draft]:
+        """Minor cycles and a residual pass for each, named like model-2 or model-SERIES-2."""
+        for place in range(cleaning.nmiter):
+            label = f"{series}-{place + 1}".removeprefix("-")
+            own = {"series": series or "cleaning", "chance": _CHANCE_OF_ANOTHER**place}
+            yield self._on_facets(f"model-{label}", cleaning, kind="model", mask=self.mask, **own)
+            yield replace(self.residual, name=f"residual-{label}", **own)  # type: ignore[arg-type]
 
+    def restoring(self, cleaning: Cleaning) -> Draft:
+        return self._on_facets("image", cleaning, kind="restored")
 
-def _on_facets(draft: Draft, name: str, cleaning: Cleaning, plan: Plan, **more: object) -> Draft:
-    changes = {"name": name, "cleaning": cleaning, "plan": plan, "solve": None, "gains": None}
-    return replace(draft, **changes | more)  # type: ignore[arg-type]
+    def _on_facets(self, name: str, cleaning: Cleaning, **more: Any) -> Draft:
+        changes = {"name": name, "cleaning": cleaning, "plan": self.plan, "gains": None}
+        return replace(self.residual, **changes | more)

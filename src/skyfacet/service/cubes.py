@@ -11,7 +11,7 @@ from functools import partial
 from skyfacet.chunks import Tally
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Duties, Plan
-from skyfacet.schemas import NewInvert
+from skyfacet.schemas import PlanRequest
 from skyfacet.selection import Selection
 from skyfacet.service.inputs import Inputs, Portion
 from skyfacet.service.steps import duties_of, imaging_steps
@@ -24,7 +24,11 @@ Planner = Callable[[ChunkSource, Duties], Plan]
 
 
 def invert_steps(
-    new: NewInvert, inputs: Inputs, model: StoredImage | None, plan_for: Planner, gains: Ref | None
+    new: PlanRequest,
+    inputs: Inputs,
+    model: StoredImage | None,
+    plan_for: Planner,
+    gains: Ref | None,
 ) -> list[Draft]:
     """Each sub-band's in turn, and then the means over the band, which read no visibilities."""
     selections = inputs.sub_bands()
@@ -42,7 +46,7 @@ def invert_steps(
 
 
 def _band_steps(
-    new: NewInvert,
+    new: PlanRequest,
     inputs: Inputs,
     model: StoredImage | None,
     plan_for: Planner,

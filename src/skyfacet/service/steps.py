@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from skyfacet import __version__
 from skyfacet.planning import Duties, Plan
-from skyfacet.schemas import NewInvert, NewRun, PlanRequest
+from skyfacet.schemas import NewRun, PlanRequest
 from skyfacet.science.weighting import NATURAL
 from skyfacet.storage.records import Observation, Provenance, StoredImage, encode
 from skyfacet.storage.steps import Draft
@@ -22,7 +22,7 @@ def duties_of(new: PlanRequest) -> Duties:
 
 
 def imaging_steps(
-    new: NewInvert,
+    new: PlanRequest,
     observation: Observation,
     model: StoredImage | None,
     plan_for: Callable[[Duties], Plan],
@@ -51,7 +51,7 @@ def provenance(new: NewRun, observation: Observation, drafts: Sequence[Draft]) -
     members = observation.members or [observation]
     inputs = {f"observation {each.name}": each.fingerprint for each in members}
     if model := next((draft.model for draft in drafts if draft.model), None):
-        name = new.subtract if isinstance(new, NewInvert) else new.model
+        name = new.subtract if isinstance(new, PlanRequest) else new.model
         inputs[f"model {name}"] = checksum(encode([tile and tile.checksum for tile in model.tiles]))
     if gains := next((each.gains for each in drafts if isinstance(each.gains, Ref)), None):
         inputs["gains"] = gains.checksum

@@ -2,6 +2,7 @@
 
 from skyfacet.chunks import Tally
 from skyfacet.schemas import Counts, ImageInfo, ManifestInfo, ObservationInfo, RunStatus, StepInfo
+from skyfacet.service.cycles import cycle_infos
 from skyfacet.storage.records import Live, Manifest, Observation, Run, StoredImage
 
 
@@ -49,6 +50,7 @@ def run_status(run: Run, live: Live | None = None) -> RunStatus:
         "visibilities": accepted.visibilities,
         "live": live,
         "steps": step_infos(run),
+        "cycles": cycle_infos(run),
         "products": run.products,
         "gain_tables": run.gain_tables,
         "state": "queued" if run.paused else run.state,

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import NotFoundError
 from skyfacet.planning.memory import GAIN_CACHE_BYTES
-from skyfacet.science.calibration import Flag
+from skyfacet.science.calibration import Flag, Solving
 from skyfacet.science.gain_table import SOLUTION, GainTable
-from skyfacet.storage.records import Run, StoredGains
+from skyfacet.storage.records import Run, StoredGains, decode, encode
 from skyfacet.storage.runs import Runs, folder
 from skyfacet.storage.store import Ref, Store, read, write
 
@@ -21,16 +21,24 @@ TILE_BYTES = 2**20
 
 
 def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, StoredGains]:
-    """One of a run's tables, by default the last that it has finished, and its name."""
+    """One of a run's tables, by default its `chief_gains`, and its name."""
     tables = run.gain_tables
-    if not tables:
+    if (name := product or run.chief_gains) is None or not tables:
         raise NotFoundError(f"Run {run.id} has no gains: name one that has solved for them.")
-    name = product or tables[-1]
     if name not in tables:
         raise NotFoundError(f"Run {run.id} has no gains {name}: choose from {', '.join(tables)}.")
     gains = runs.manifest(run, name).gains
     assert gains
     return name, gains
+
+
+def solving_of(runs: Runs, run: Run) -> Ref:
+    """The encoded Solving of the step under way, with its intervals joined as it asks."""
+    assert run.step.solve
+    if run.step.pooling <= 1:
+        return run.step.solve
+    solving = decode(Solving, read(runs.store, run.step.solve)).pooled(run.step.pooling)
+    return runs.write_document(run.id, "solve", encode(solving))
 
 
 def intervals_per_tile(antennas: int) -> int:

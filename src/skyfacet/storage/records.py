@@ -39,9 +39,12 @@ from skyfacet.storage.store import Bytes, Ref
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
-RunKind = Literal["invert", "predict", "solve"]
+RunKind = Literal["invert", "predict", "solve", "selfcal"]
 StepKind = Literal["density", "psf", "image", "predict", "solve", "model", "restored"]
 Priority = Literal["low", "normal", "high", "urgent"]
+
+MOST_FLAGGED = 0.5
+"""The share of its gains that a solve may flag, if self-calibration is to apply the rest."""
 
 VISIBILITY_BYTES = 8
 """What a stored visibility counts for against a quota."""
@@ -212,9 +215,24 @@ class Step:
     mask: Ref | None = None  # the encoded StoredImage, outside which nothing is cleaned
     cleaned: bool = False  # its model is the latest that the run has made, if it has made any
     series: str = ""  # the cycles that it is dropped with, if they end early: see `sequels`
+    pooling: int = 0  # how many of its solve's intervals are joined; 0 if that must stay at 1
+    inherits: Ref | None = None  # another run's manifest, if it only copies that result
     discarded: bool = False  # it diverged
     manifest: Ref | None = None  # set in the commit that ends the step
     statistics: dict[str, float] = field(default_factory=dict)
+
+    @property
+    def reads_data(self) -> bool:
+        return not (self.averages or self.cleaning or self.inherits)
+
+    @property
+    def has_gains(self) -> bool:
+        return bool(self.manifest and (self.solve or self.kind == "solve"))
+
+    @property
+    def calibrates(self) -> bool:
+        """Whether it has gains that are fit to apply."""
+        return self.has_gains and self.statistics.get("flagged_fraction", 0) <= MOST_FLAGGED
 
 
 @dataclass(frozen=True)
@@ -272,15 +290,26 @@ class Run:
         kinds = "psf", "image", "model", "restored"
         return [each.name for each in self.steps if each.manifest and each.kind in kinds]
 
+    @property
+    def sound_steps(self) -> list[Step]:
+        """Those that have finished, and did not diverge."""
+        return [each for each in self.steps if each.manifest and not each.discarded]
+
     def latest(self, kind: StepKind) -> Step | None:
-        """Of the finished steps that did not diverge."""
-        sound = (each for each in reversed(self.steps) if each.manifest and not each.discarded)
-        return next((each for each in sound if each.kind == kind), None)
+        return next((each for each in reversed(self.sound_steps) if each.kind == kind), None)
 
     @property
     def gain_tables(self) -> list[str]:
         """The steps whose gains can be read."""
-        return [each.name for each in self.steps if each.manifest and each.solve]
+        return [each.name for each in self.steps if each.has_gains]
+
+    @property
+    def chief_gains(self) -> str | None:
+        """The last table; or in self-calibration, the one that the latest residual applies."""
+        if self.kind != "selfcal":
+            return next(reversed(self.gain_tables), None)
+        residual = self.latest("image")
+        return residual.gains if residual and isinstance(residual.gains, str) else None
 
     def product_meant_by(self, name: str) -> str:
         """Among several images, `image` means the first over the whole band; and so for `psf`.

@@ -53,10 +53,10 @@ def folder(run_id: str) -> str:
 
 
 def inputs(
-    observation: Observation, model: StoredImage | None = None, gains: str | Ref | None = None
+    observation: Observation, model: StoredImage | None = None, result: str | Ref | None = None
 ) -> tuple[str, ...]:
     """The folders that a run reads. A model's tiles are in that of an upload or of a run."""
-    tiles = [each for each in (gains, *(model.tiles if model else ())) if isinstance(each, Ref)]
+    tiles = [each for each in (result, *(model.tiles if model else ())) if isinstance(each, Ref)]
     models = {"/".join([*tile.key.split("/")[:2], ""]) for tile in tiles}
     return (
         *(chunk_table.folder(each.id) for each in observation.members or [observation]),
@@ -136,7 +136,7 @@ class Runs:
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
             needs = {place for d in drafts for place in inputs(d.observation, d.model, d.gains)}
-            needs |= {place for d in drafts for place in inputs(d.observation, d.mask)}
+            needs |= {place for d in drafts for place in inputs(d.observation, d.mask, d.inherits)}
             expect = self._vacancy(id, needs)
             steps = self._write_steps(id, drafts)
             run = Run(
@@ -144,7 +144,7 @@ class Runs:
             )
             size = sum(draft.result_bytes for draft in drafts)
             run = replace(run, priority=priority, stored_bytes=size)
-            effort = sum(draft.effort for draft in drafts)
+            effort = sum(draft.chance * draft.effort for draft in drafts)
             ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)
             put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")

@@ -3,39 +3,104 @@
 A run is drawn up with as many cycles as it may need, and those that it does not are dropped.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
+from typing import Any
 
+from skyfacet.science.selfcal import FINAL, pooling_for
 from skyfacet.storage.records import Run, Step
 
 DIVERGED = 2.0
-"""A major cycle has diverged if it leaves a peak this many times the one that it began with."""
+"""A major cycle has diverged if it leaves a peak this many times the one that it began with.
+
+New gains may rightly raise the peak, so self-calibration is judged by its lowest noise instead.
+"""
 
 
 def revised(run: Run) -> Run:
     """`run` has just had its latest step committed."""
     step = run.steps[run.steps_done - 1]
-    if step.kind != "model":
+    if step.inherits:
         return run
-    earlier = [each for each in run.steps[: run.steps_done - 1] if each.series == step.series]
-    before = next((each for each in reversed(earlier) if each.kind == "model"), None)
-    if before and step.statistics["peak"] > DIVERGED * before.statistics["peak"]:
-        warning = f"Cleaning diverged at {before.name}, which is left out: try a lower --mgain."
-        run = discarding(run, run.steps.index(before), warning)
-        return dropping(run, step.series, 0)
-    if not step.statistics["iterations"] and not run.steps[run.steps_done].solve:
-        return dropping(run, step.series, 0)  # the residual that it read is still the residual
-    return dropping(run, step.series, 1) if step.statistics["converged"] else run
+    if step.kind == "model":
+        return _after_minor_cycles(run, step)
+    return _after_solve(run, step) if step.solve and run.kind == "selfcal" else run
 
 
-def dropping(run: Run, series: str, spared: int) -> Run:
-    """Without the steps of a series that are yet to come, but for the next few.
+def _after_minor_cycles(run: Run, step: Step) -> Run:
+    found, following = step.statistics, run.steps[run.steps_done]
+    rounds = [each for each in run.sound_steps if each.kind == "model" and not each.inherits]
+    if following.solve:
+        best = min(rounds, key=lambda each: each.statistics["noise"])
+        if (rise := found["noise"] / (best.statistics["noise"] or 1)) > DIVERGED:
+            cause = f"it diverged, and the noise rose {rise:.1f} times"
+            return _stopping(run, best, cause, "longer intervals or a lower --mgain")
+        if not (found["iterations"] or found["model_flux"]):
+            return _stopping(run, step, "no source is bright enough", "a lower auto_mask")
+    else:
+        own = [each for each in rounds if each.series == step.series][-2:]
+        if found["peak"] > DIVERGED * own[0].statistics["peak"]:
+            warning = f"Cleaning diverged at {own[0].name}, which is left out: try a lower --mgain."
+            return _dropping(_discarding(run, own[0], warning), _series(step))
+        residual = run.latest("image")
+        if not found["iterations"] and residual and residual.gains == following.gains:
+            return _dropping(run, _series(step))  # what it read is still the residual
+    if not found["converged"]:
+        return run
+    return _dropping(run, _series(step), spared=2 if following.kind == "solve" else 1)
+
+
+def _after_solve(run: Run, step: Step) -> Run:
+    """Good gains are applied from here on. Poor ones get another try, with longer intervals."""
+    found = step.statistics
+    if step.pooling:
+        pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
+        run = _changing(run, lambda each: each.pooling > 0, pooling=pooling)
+    if step.calibrates:
+        return _changing(run, lambda each: each.kind == "image", gains=step.name)
+    if found["times"] > 1 and any(each.pooling for each in run.steps[run.steps_done :]):
+        return run
+    cause = f"the solve flagged {found['flagged_fraction']:.0%} of its gains"
+    latest = run.latest("model")
+    return _stopping(run, latest or step, cause, "longer intervals or fewer bands")
+
+
+def _stopping(run: Run, first: Step, cause: str, remedy: str) -> Run:
+    """Go back to before `first`, and from there straight to the final clean."""
+    last = run.steps[run.steps_done - 1]
+    earlier = run.steps[: run.steps.index(first)]
+    good = next(each for each in reversed(earlier) if each.kind == "image")
+    kept = f"the gains of {good.gains}" if good.gains else "no gains"
+    warning = (
+        f"Self-calibration stopped in cycle {last.series}, because {cause}. The final clean "
+        f"goes on from {good.name}, with {kept}: try {remedy}."
+    )
+    run = _dropping(_discarding(run, first, warning), lambda each: each.series != FINAL)
+    return _changing(run, lambda each: each.kind == "image", gains=good.gains)
+
+
+def _series(step: Step) -> Callable[[Step], bool]:
+    return lambda each: each.series == step.series
+
+
+def _changing(run: Run, chosen: Callable[[Step], bool], **fields: Any) -> Run:
+    """Of the steps that are yet to come."""
+    steps = [
+        replace(step, **fields) if not step.manifest and chosen(step) else step
+        for step in run.steps
+    ]
+    return replace(run, steps=tuple(steps))
+
+
+def _dropping(run: Run, chosen: Callable[[Step], bool], spared: int = 0) -> Run:
+    """Without these of the steps that are yet to come, but for the next few, and for restoring.
 
     Their shares go to the step that has just ended, since progress is the sum of the shares.
     """
     *done, last = run.steps[: run.steps_done]
     kept: list[Step] = []
     for place, step in enumerate(run.steps[run.steps_done :]):
-        if step.series == series and place >= spared:
+        if chosen(step) and place >= spared and step.kind != "restored":
             last = replace(last, share=last.share + step.share)
         else:
             kept.append(step)
@@ -43,10 +108,11 @@ def dropping(run: Run, series: str, spared: int) -> Run:
     return replace(run, steps=(*done, last, *kept), stored_bytes=stored)
 
 
-def discarding(run: Run, first: int, warning: str) -> Run:
+def _discarding(run: Run, first: Step, warning: str) -> Run:
     """The finished steps from this one on stay readable by name, but nothing builds on them."""
+    places = range(run.steps.index(first), run.steps_done)
     steps = [
-        replace(step, discarded=True) if first <= place < run.steps_done else step
+        replace(step, discarded=True) if place in places else step
         for place, step in enumerate(run.steps)
     ]
     return replace(run, steps=tuple(steps), warnings=(*run.warnings, warning))

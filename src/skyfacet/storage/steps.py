@@ -37,14 +37,17 @@ class Draft:
     mask: StoredImage | None = None
     cleaned: bool = False
     series: str = ""
+    pooling: int = 0
+    inherits: Ref | None = None
     chance: float = 1.0  # that it is not dropped
     picks: bytes | None = None  # if the observation is a view: what is to be its table
 
     @property
     def effort(self) -> float:
         """Estimated core-seconds."""
-        if self.averages:
-            return len(self.averages) * self.plan.layout.image.size**2 * _AVERAGING_SECONDS
+        if self.averages or self.inherits:
+            images = len(self.averages) or 1
+            return images * self.plan.layout.image.size**2 * _AVERAGING_SECONDS
         if self.cleaning:
             return self.plan.layout.image.size**2 * _CLEANING_SECONDS
         seconds = float(self.plan.costs.sum())

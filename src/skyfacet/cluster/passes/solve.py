@@ -2,23 +2,42 @@
 
 from dataclasses import replace
 
+from skyfacet.cluster.passes.base import Context
 from skyfacet.cluster.passes.invert import ResidualPass
+from skyfacet.planning import Plan
 from skyfacet.science.calibration import Solving
 from skyfacet.science.stefcal import Fit
-from skyfacet.storage.records import Manifest, StoredGains, decode
-from skyfacet.storage.store import read
+from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.records import Manifest, StoredGains, StoredImage, decode
+from skyfacet.storage.store import Ref, read
 
 
 class SolvePass(ResidualPass):
+    def __init__(
+        self, context: Context, fenced: FencedRun, plan: Plan, model: StoredImage, solve: Ref
+    ) -> None:
+        super().__init__(context, fenced, plan, model)
+        self.job = replace(self.job, solve=solve)
+
+    def _findings(self) -> dict[str, float]:
+        summary = self._gains.summary
+        return {
+            "times": len(self._gains.solving.intervals.times),
+            "flagged_fraction": summary.flagged / summary.solutions if summary.solutions else 1.0,
+            "snr": summary.snr,
+            "phase_rms": summary.phase_rms,
+            "amplitude_rms": summary.amplitude_rms,
+        }
+
     def _manifest(self) -> Manifest:
         assert self.job.solve
         shards, tallies = self._finished()
-        gains = StoredGains(
+        self._gains = StoredGains(
             decode(Solving, read(self._store, self.job.solve)),
             Fit.total(shard.fit for shard in shards).summary(),
             tuple(tile for shard in shards for tile in shard.gains),
         )
-        manifest = Manifest(self.job.observation.accepted, tallies, gains=gains)
+        manifest = Manifest(self.job.observation.accepted, tallies, gains=self._gains)
         if self.job.kind == "solve":
             return manifest
         return replace(manifest, image=self._image(tuple(shard.image for shard in shards)))

@@ -1,0 +1,55 @@
+"""The cycles of self-calibration, and their default settings. See docs/selfcal.md."""
+
+import math
+from dataclasses import dataclass, replace
+
+from skyfacet.errors import BadInputError
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.cleaning import Cleaning
+
+MOST_CYCLES = 10
+MOST_SOLVES = 60
+"""In one run. Its record lists every step, and every commit writes it."""
+
+FINAL = "final"
+"""The series of the last clean, which keeps its gains. A cycle's series is its number."""
+
+WANTED_SNR = 5.0
+"""Of the mean solution. Below this, many are flagged, and the rest add as much error as they fix."""
+
+FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=4, auto_threshold=1, auto_mask=5)
+
+
+@dataclass(frozen=True)
+class Cycle:
+    """Up to `cleaning.nmiter` major cycles, each of which solves against its new model."""
+
+    cleaning: Cleaning
+    calibration: Calibration
+    fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
+    adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
+
+
+_FIRST = Cycle(
+    replace(FINAL_CLEANING, nmiter=1, auto_threshold=3, auto_mask=7, negative=False),
+    Calibration("phase"),
+    fused=False,
+)
+_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=2, negative=True), Calibration("phase"))
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=12), Calibration("amplitude"))
+
+
+def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
+    """Phase only, and then amplitude too. A branch has `done` cycles behind it."""
+    count = max(3 - done, 1) if count is None else count
+    if not 0 <= count <= MOST_CYCLES:
+        raise BadInputError(f"Ask for at most {MOST_CYCLES} cycles.")
+    return [
+        _FIRST if number == 1 else _LAST if number == done + count else _MIDDLE
+        for number in range(done + 1, done + count + 1)
+    ]
+
+
+def pooling_for(snr: float, pooling: int) -> int:
+    """How many intervals to join, given the signal to noise that `pooling` of them had."""
+    return math.ceil(pooling * (WANTED_SNR / max(snr, 1)) ** 2)

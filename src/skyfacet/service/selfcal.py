@@ -1,0 +1,96 @@
+"""The steps of self-calibration, from the start or as a branch of an earlier run."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.schemas import NewSelfcal
+from skyfacet.science.calibration import Intervals, Solving
+from skyfacet.science.selfcal import FINAL, Cycle
+from skyfacet.service.cleaning import Cleaner
+from skyfacet.storage.records import Run, Step
+from skyfacet.storage.steps import Draft
+
+
+def finest(solvings: list[Solving]) -> Intervals | None:
+    """Those that take the most memory: one plan serves every pass."""
+    if not solvings:
+        return None
+    most = max((each.intervals for each in solvings), key=len)
+    bands = max((each.intervals.bands for each in solvings), key=len)
+    return replace(most, bands=bands)
+
+
+def selfcal_steps(
+    new: NewSelfcal, cleaner: Cleaner, solvings: list[Solving], parent: Run | None
+) -> list[Draft]:
+    drafts, done = cleaner.beginning(), 0
+    if parent:
+        assert new.parent
+        done = new.parent.cycle
+        drafts = _branch(new, parent, drafts, cleaner)
+        cleaner = replace(cleaner, residual=replace(cleaner.residual, gains=drafts[-1].gains))
+    for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), done + 1):
+        drafts += _cycle(cleaner, str(number), cycle, solving)
+    drafts += cleaner.major_cycles(new.cleaning, FINAL)
+    return [*drafts, cleaner.restoring(new.cleaning)]
+
+
+def _cycle(cleaner: Cleaner, series: str, cycle: Cycle, solving: Solving) -> Iterator[Draft]:
+    for draft in cleaner.major_cycles(cycle.cleaning, series):
+        solver = replace(draft, solve=solving, pooling=int(cycle.adaptive))
+        if draft.kind == "model":
+            yield draft
+        elif cycle.fused:
+            yield solver
+        else:
+            name = draft.name.replace("residual", "gains")
+            yield replace(solver, name=name, kind="solve", gains=None)
+            yield draft
+
+
+def _branch(new: NewSelfcal, parent: Run, beginning: list[Draft], cleaner: Cleaner) -> list[Draft]:
+    """Copies of what the parent had by the end of a cycle, and then the residual of those.
+
+    Other weights need their own density, PSF and dirty image, but the model and gains still hold.
+    """
+    assert new.parent
+    series, first = str(new.parent.cycle), beginning[-1]
+    model, gains = _ending(parent, series)
+    before = NewSelfcal.model_validate(parent.provenance.settings)
+    same_data = [each.id for each in first.observation.members or [first.observation]] == [
+        each.id for each in parent.observation.members or [parent.observation]
+    ]
+    if not same_data or (before.image, before.selection) != (new.image, new.selection):
+        raise BadInputError(
+            f"A branch needs the observations, selection, size and scale of run {parent.id}: "
+            f"`skyfacet settings {parent.id}` shows them."
+        )
+    if before.weighting == new.weighting:
+        steps = {step.name: step for step in parent.steps}
+        beginning = [_copy(each, steps[each.name]) for each in beginning]
+    residual = replace(cleaner.residual, series=series)
+    drafts = [*beginning, _copy(replace(residual, name=f"model-{series}", kind="model"), model)]
+    if gains:
+        drafts.append(_copy(replace(residual, name=f"gains-{series}", kind="solve"), gains))
+        residual = replace(residual, gains=drafts[-1].name)
+    return [*drafts, replace(residual, name=f"residual-{series}")]
+
+
+def _ending(parent: Run, series: str) -> tuple[Step, Step | None]:
+    """The steps that hold a cycle's last model, and the last good gains up to there."""
+    if parent.kind != "selfcal":
+        raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
+    sound = parent.sound_steps
+    own = [step for step in sound if step.series == series]
+    if not own or any(step.series == series and not step.manifest for step in parent.steps):
+        raise ConflictError(
+            f"Run {parent.id} has not finished a cycle {series}: `skyfacet status` lists those."
+        )
+    backwards = sound[: sound.index(own[-1]) + 1][::-1]
+    model = next(step for step in backwards if step.kind == "model")
+    return model, next((step for step in backwards if step.calibrates), None)
+
+
+def _copy(draft: Draft, step: Step) -> Draft:
+    return replace(draft, inherits=step.manifest)
