@@ -106,3 +106,7 @@ def byte_size(text: str) -> int:
         return int(TypeAdapter(ByteSize).validate_python(text))
     except ValueError:
         raise BadInputError(f"{text!r} is not a size: write it like 900MB or 4GiB.") from None
+
+
+OF_SETTINGS = {"threshold": flux, "seconds": duration, "min_uv": wavelengths}
+"""The fields of `Cleaning` and `Calibration` that have a unit."""

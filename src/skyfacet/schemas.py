@@ -385,6 +385,7 @@ class RunStatus(Answer):
     cycles: list[CycleInfo] = Field(default=[], description="Of a run that cleans.")
     products: list[str] = Field(default=[], description="The images that can be read by now.")
     gain_tables: list[str] = Field(default=[], description="The steps whose gains can be read.")
+    chief_gains: str | None = Field(default=None, description="The one that is meant by default.")
     provenance: ProvenanceInfo = ProvenanceInfo()
 
     @property

@@ -17,6 +17,7 @@ from skyfacet.cli import (
     queue,
     runs,
     selecting,
+    selfcal,
     settings,
     sizing,
     users,
@@ -39,7 +40,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         sizing.suggest,
         observations.abandon,
     ],
-    "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve],
+    "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal],
     "Runs": [
         runs.runs,
         runs.status,

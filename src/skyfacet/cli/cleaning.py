@@ -1,12 +1,13 @@
 """The options of cleaning, under WSClean's names, and where its results go."""
 
+import shutil
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from skyfacet import quantities
-from skyfacet.cli import outputs
+from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
@@ -33,33 +34,39 @@ Multiscale = Annotated[bool, typer.Option("--multiscale", help="Clean with exten
 Negative = Annotated[bool, typer.Option(help="Allow negative components.")]
 
 
-def beside(image: Path, product: str) -> Path:
-    """OUT.fits or OUT-image.fits gives OUT-model.fits, and OUT-sources.txt."""
-    suffix = ".txt" if product == "sources" else image.suffix
-    return image.with_name(f"{image.stem.removesuffix('-image')}-{product}{suffix}")
+def beside(image: Path, product: str, suffix: str | None = None) -> Path:
+    """OUT.fits or OUT-image.fits gives OUT-model.fits."""
+    return image.with_name(f"{image.stem.removesuffix('-image')}-{product}{suffix or image.suffix}")
 
 
-def check_outputs(image: Path) -> None:
-    for product in (*PRODUCTS, "sources"):
-        outputs.check_image_output(beside(image, product))
+def check_outputs(image: Path, calibrated: bool = False) -> None:
+    others = (beside(image, product) for product in PRODUCTS)
+    for path in (image, *others, beside(image, "sources", ".txt")):
+        outputs.check_image_output(path)
+    if calibrated:
+        table, plot = _gain_files(image)
+        gains.check_outputs(None if _is_gain_table(table) else table, plot)
 
 
 def write_outputs(client: Client, run: str, image: Path) -> None:
-    """All but the restored image itself."""
+    """The restored image, and all that goes beside it."""
     from skyfacet.formats.sources import write_sources
 
+    outputs.write_image(client, run, image)
     for product in PRODUCTS:
         outputs.write_image(client, run, beside(image, product), product)
-    write_sources(path := beside(image, "sources"), client.sources(run))
+    write_sources(path := beside(image, "sources", ".txt"), client.sources(run))
     print(f"Wrote {path}.")
+    if client.status(run).chief_gains:
+        table, plot = _gain_files(image)
+        if _is_gain_table(table):  # an earlier run's, which goes the way of that run's images
+            shutil.rmtree(table)
+        gains.write_outputs(client, run, table, plot)
 
 
-def report(client: Client, run: str) -> None:
-    steps = client.status(run).steps
-    rounds = [each.statistics for each in steps if each.kind == "model" and not each.discarded]
-    found = steps[-1].statistics
-    print(
-        f"{sum(each['iterations'] for each in rounds):,.0f} iterations in "
-        f"{sum(bool(each['iterations']) for each in rounds)} major cycles found "
-        f"{found['model_flux']:.4g} Jy, and left a noise of {found['noise']:.3g} Jy/beam."
-    )
+def _gain_files(image: Path) -> tuple[Path, Path]:
+    return beside(image, "gains", ".zarr"), beside(image, "gains", ".png")
+
+
+def _is_gain_table(path: Path) -> bool:
+    return all((path / array / "zarr.json").is_file() for array in ("gain", "snr", "flag"))

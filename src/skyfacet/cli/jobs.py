@@ -110,13 +110,13 @@ def invert(
     clean = Cleaning(niter, nmiter, gain, mgain, *levels, multiscale, negative) if niter else None
     files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
     for product, path in files.items():
-        _require_waiting(detach, "--psf" if product == "psf" else "-o")
+        require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
     if output and psf and output.resolve() == psf.resolve():
         raise BadInputError("The image and the PSF would overwrite each other: name two files.")
     if clean and output:
         cleaning.check_outputs(output)
-    sky, window = (None if each is None else _model(each) for each in (subtract, mask))
+    sky, window = (None if each is None else model_named(each) for each in (subtract, mask))
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)
         image = sizing.geometry(client, names, size, scale, stokes)
@@ -138,17 +138,15 @@ def invert(
                 progress=update,
             ).id
         if detach:
-            _leave(run)
+            leave(run)
             return
         if files:
             import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
         follow(client, run, ensure_workers)
+        if clean and output:
+            cleaning.write_outputs(client, run, files.pop("image"))
         for product, path in files.items():
             outputs.write_image(client, run, path, product)
-        if clean and output:
-            cleaning.write_outputs(client, run, output)
-        if clean:
-            cleaning.report(client, run)
 
 
 def predict(
@@ -172,8 +170,8 @@ def predict(
         priority=priority,
     )
     if to_ms:
-        _require_waiting(detach, "--to-ms")
-    sky = _model(model)
+        require_waiting(detach, "--to-ms")
+    sky = model_named(model)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         if to_ms:
@@ -182,7 +180,7 @@ def predict(
         with display.progress_bar("Sending the model") as update:
             run = client.predict(name, sky, options, update).id
         if detach:
-            _leave(run)
+            leave(run)
             return
         follow(client, run, ensure_workers)
         if to_ms:
@@ -226,9 +224,9 @@ def solve(
         accuracy=accuracy, facets=facets, checkpoint_seconds=checkpoint_seconds, priority=priority
     )
     if table or plot:
-        _require_waiting(detach, "the gains")
+        require_waiting(detach, "the gains")
     gains.check_outputs(table, plot)
-    sky = _model(model)
+    sky = model_named(model)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         ensure_workers()
@@ -237,28 +235,28 @@ def solve(
                 name, sky, calibration, options, selection=selection, progress=update
             ).id
         if detach:
-            _leave(run)
+            leave(run)
             return
         follow(client, run, ensure_workers)
         gains.report(client, run)
         gains.write_outputs(client, run, table, plot)
 
 
-def _model(text: str) -> "Model | str":
+def model_named(text: str) -> "Model | str":
     from skyfacet.client.models import Model
 
     names_a_file = Path(text).exists() or not text.replace("-", "").isalnum()
     return Model.from_fits(text) if names_a_file else text
 
 
-def _require_waiting(detach: bool, option: str) -> None:
+def require_waiting(detach: bool, option: str) -> None:
     if detach:
         raise BadInputError(
             f"A detached run cannot write {option}: leave it out, and give it to `skyfacet export`."
         )
 
 
-def _leave(run: str) -> None:
+def leave(run: str) -> None:
     print(run, flush=True)
     if not service_exists():
         display.aside("No cluster is up: the run goes on with `skyfacet wait` or `skyfacet up`.")

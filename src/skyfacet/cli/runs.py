@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import gains, outputs
+from skyfacet.cli import cleaning, gains, outputs
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
@@ -85,7 +85,8 @@ def status(run: RunId, json: Json = False) -> None:
         "priority": found.priority,
         "place": found.place,
         "saved": display.saved(found),
-        "steps": _steps(found) if len(found.steps) > 1 else None,
+        "steps": _steps(found) if len(found.steps) > 1 and not found.cycles else None,
+        "step": _step(found) if found.cycles and not found.ended else None,
         "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
         "now": display.activity(found) if found.live else None,
         "chunks": found.chunks,
@@ -97,6 +98,7 @@ def status(run: RunId, json: Json = False) -> None:
         "warnings": " ".join(found.warnings) or None,
     }
     display.print_figures({name: value for name, value in figures.items() if value is not None})
+    display.print_cycles(found)
 
 
 def wait(run: RunId) -> None:
@@ -133,7 +135,10 @@ def export(
     plot: gains.Plot = None,
     product: outputs.Product = None,
 ) -> None:
-    """Write a complete run's image or gains to files, or its visibilities to a Measurement Set."""
+    """Write a complete run's image or gains to files, or its visibilities to a Measurement Set.
+
+    Unless a product is named, a run that has cleaned writes all its outputs beside the image.
+    """
     if any((output, table, plot)) == bool(to_ms):
         raise BadInputError(
             "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
@@ -141,8 +146,11 @@ def export(
         )
     gains.check_outputs(table, plot)
     with connect() as client:
-        client.nodes()
-        if output:
+        status = client.status(run)
+        if output and not product and status.cycles and status.state == "complete":
+            cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
+            cleaning.write_outputs(client, run, output)
+        elif output:
             outputs.write_image(client, run, output, product or "image")
         gains.write_outputs(client, run, table, plot, product)
         if to_ms:
@@ -165,6 +173,11 @@ def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None
             raise
     display.print_warnings(ended)
     print(display.outcome(ended))
+    display.print_cycles(ended)
+
+
+def _step(run: RunStatus) -> str:
+    return next(step.name for step in run.steps if step.progress < 1)
 
 
 def _steps(run: RunStatus) -> str:

@@ -13,6 +13,7 @@ from skyfacet import quantities
 from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import wording
+from skyfacet.client.cycles import cycle_text
 from skyfacet.errors import BadInputError
 
 _NOT_OPTIONS = ("kind", "owner", "observation", "combined")
@@ -120,6 +121,14 @@ def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield name, _angle(value)
             case "scheme":
                 yield "weight", f"briggs:{group['robust']}" if value == "briggs" else value
+            case "cycles":
+                done = group["parent"]["cycle"] if group["parent"] else 0
+                yield name, len(value)
+                yield "cycle", [cycle_text(*each) for each in enumerate(value, done + 1)]
+            case "parent":
+                yield "from", f"{value['run']}:{value['cycle']}"
+            case "psf" | "channels_out" if group["kind"] == "selfcal":
+                pass
             case "robust":
                 pass
             case "min_uvw_metres" | "max_uvw_metres":

@@ -7,6 +7,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -28,9 +29,11 @@ from skyfacet.schemas import (
     NewObservation,
     NewPredict,
     NewRun,
+    NewSelfcal,
     NewSolve,
     NewStreamedObservation,
     ObservationInfo,
+    Parent,
     PlanRequest,
     RunOptions,
     RunStatus,
@@ -38,6 +41,7 @@ from skyfacet.schemas import (
 )
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.selfcal import FINAL_CLEANING, Cycle, default_cycles
 from skyfacet.science.suggestion import Suggestion, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
@@ -225,12 +229,7 @@ class Client(Api):
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
-
-        def stored(model: Model | str | None) -> str | None:
-            if model is not None and not isinstance(model, str):
-                image.require_pixels_of(model.geometry)
-            return None if model is None else self._model_id(name, model, options, progress)
-
+        stored = partial(self._overlay_id, name, image, options, progress)
         new = NewInvert(
             owner=self.owner,
             observation=name,
@@ -246,6 +245,42 @@ class Client(Api):
             selection=selection,
             channels_out=channels_out,
             stokes=list(stokes_in(stokes)) if stokes is not None else [],
+        )
+        return self._queue(new)
+
+    def selfcal(
+        self,
+        names: str | Sequence[str],
+        image: ImageGeometry,
+        options: RunOptions | None = None,
+        *,
+        cycles: Sequence[Cycle] | None = None,
+        cleaning: Cleaning = FINAL_CLEANING,
+        selection: Selection = EVERYTHING,
+        weighting: Weighting = NATURAL,
+        mask: Model | str | None = None,
+        parent: Parent | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that cleans and solves for gains in `cycles`, and ends with `cleaning`.
+
+        With a `parent`, it goes on from the end of one of that run's cycles.
+        """
+        options = options or RunOptions()
+        name, *combined = (each.name for each in self.find(names))
+        defaults = default_cycles(done=parent.cycle if parent else 0)
+        new = NewSelfcal(
+            owner=self.owner,
+            observation=name,
+            combined=combined,
+            image=image,
+            options=options,
+            selection=selection,
+            weighting=weighting,
+            cycles=list(defaults if cycles is None else cycles),
+            cleaning=cleaning,
+            mask=self._overlay_id(name, image, options, progress, mask),
+            parent=parent,
         )
         return self._queue(new)
 
@@ -421,6 +456,19 @@ class Client(Api):
         self.plan(name, model.geometry, options)  # to be refused before anything is stored
         self.nodes()
         return upload_model(self, model, pointing, progress)
+
+    def _overlay_id(
+        self,
+        name: str,
+        image: ImageGeometry,
+        options: RunOptions,
+        progress: Progress | None,
+        model: Model | str | None,
+    ) -> str | None:
+        """Of a model or a mask, which must have the image's pixels."""
+        if model is not None and not isinstance(model, str):
+            image.require_pixels_of(model.geometry)
+        return None if model is None else self._model_id(name, model, options, progress)
 
     def _queue(self, new: NewRun) -> RunStatus:
         id, inverting = new_id(), new if isinstance(new, NewInvert) else None

@@ -12,6 +12,16 @@ from pydantic import BaseModel
 from skyfacet.schemas import RunStatus, StepInfo
 
 _WIDE = 10_000
+_CYCLE_COLUMNS = {
+    "passes": ("passes", "{}"),
+    "noise (Jy/beam)": ("noise", "{:.3g}"),
+    "dynamic range": ("dynamic_range", "{:,.0f}"),
+    "model (Jy)": ("model_flux", "{:.4g}"),
+    "intervals": ("times", "{}"),
+    "phase rms": ("phase_rms", "{:.1f} deg"),
+    "amplitude rms": ("amplitude_rms", "{:.1%}"),
+    "flagged": ("flagged_fraction", "{:.1%}"),
+}
 
 
 def aside(sentence: str) -> None:
@@ -76,6 +86,24 @@ def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> No
     for row in rows:
         table.add_row(*map(str, row))
     Console(markup=False, width=None if sys.stdout.isatty() else _WIDE).print(table)
+
+
+def print_cycles(status: RunStatus) -> None:
+    """Of a run that cleans, those that have begun."""
+    rows = [
+        [
+            cycle.name,
+            *(
+                "" if (value := getattr(cycle, name)) is None else style.format(value)
+                for name, style in _CYCLE_COLUMNS.values()
+            ),
+            "diverged" if cycle.diverged else "",
+        ]
+        for cycle in status.cycles
+        if cycle.passes or cycle.ended
+    ]
+    if rows:
+        print_table(["cycle", *_CYCLE_COLUMNS, ""], rows)
 
 
 def print_figures(figures: Mapping[str, object]) -> None:

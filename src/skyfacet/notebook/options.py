@@ -12,12 +12,6 @@ from skyfacet.errors import BadInputError
 from skyfacet.quantities import Written
 from skyfacet.schemas import Priority
 
-_DIMENSIONS = {
-    "threshold": quantities.flux,
-    "seconds": quantities.duration,
-    "min_uv": quantities.wavelengths,
-}
-
 
 class Running(TypedDict, total=False):
     """How any run is queued and laid out."""
@@ -102,6 +96,6 @@ def cleaning(given: Mapping[str, Any]) -> Cleaning | None:
 
 def _numbers(given: Mapping[str, Any]) -> dict[str, Any]:
     return {
-        key: _DIMENSIONS[key](value) if key in _DIMENSIONS else value
+        key: quantities.OF_SETTINGS[key](value) if key in quantities.OF_SETTINGS else value
         for key, value in given.items()
     }

@@ -15,7 +15,7 @@ FINAL = "final"
 """The series of the last clean, which keeps its gains. A cycle's series is its number."""
 
 WANTED_SNR = 5.0
-"""Of the mean solution. Below this, many are flagged, and the rest add as much error as they fix."""
+"""Of the mean solution. Below this, many are flagged, and the rest are off by 10 degrees."""
 
 FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=4, auto_threshold=1, auto_mask=5)
 

@@ -26,13 +26,16 @@ class Cleaner:
         """Minor cycles and a residual pass for each, named like model-2 or model-SERIES-2."""
         for place in range(cleaning.nmiter):
             label = f"{series}-{place + 1}".removeprefix("-")
-            own = {"series": series or "cleaning", "chance": _CHANCE_OF_ANOTHER**place}
+            own: dict[str, Any] = {
+                "series": series or "cleaning",
+                "chance": _CHANCE_OF_ANOTHER**place,
+            }
             yield self._on_facets(f"model-{label}", cleaning, kind="model", mask=self.mask, **own)
-            yield replace(self.residual, name=f"residual-{label}", **own)  # type: ignore[arg-type]
+            yield replace(self.residual, name=f"residual-{label}", **own)
 
     def restoring(self, cleaning: Cleaning) -> Draft:
         return self._on_facets("image", cleaning, kind="restored")
 
     def _on_facets(self, name: str, cleaning: Cleaning, **more: Any) -> Draft:
-        changes = {"name": name, "cleaning": cleaning, "plan": self.plan, "gains": None}
-        return replace(self.residual, **changes | more)
+        draft = replace(self.residual, name=name, cleaning=cleaning, plan=self.plan, gains=None)
+        return replace(draft, **more)

@@ -13,7 +13,7 @@ from skyfacet.storage.gains import gains_of, read_gain_tile
 router = APIRouter(prefix="/runs/{id}/gains", tags=["results"])
 
 Table = Annotated[
-    str | None, Query(max_length=64, description="One of `gain_tables`; by default the last.")
+    str | None, Query(max_length=64, description="One of `gain_tables`; by default `chief_gains`.")
 ]
 
 

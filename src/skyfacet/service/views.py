@@ -53,6 +53,7 @@ def run_status(run: Run, live: Live | None = None) -> RunStatus:
         "cycles": cycle_infos(run),
         "products": run.products,
         "gain_tables": run.gain_tables,
+        "chief_gains": run.chief_gains,
         "state": "queued" if run.paused else run.state,
     }
     # The two times come from two nodes' clocks, which may disagree.

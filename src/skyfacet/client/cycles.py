@@ -1,0 +1,85 @@
+"""The settings of self-calibration's cycles, as people write them: `2:seconds=5min,bands=4`."""
+
+import re
+from collections.abc import Iterable, Mapping
+from dataclasses import asdict, fields
+from typing import Any
+
+from pydantic import TypeAdapter
+
+from skyfacet import quantities
+from skyfacet.client.api import Api
+from skyfacet.errors import BadInputError
+from skyfacet.schemas import Parent
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.selfcal import Cycle, default_cycles
+
+_METHOD = "niter", "gain", "mgain", "threshold", "multiscale"
+_GROUPS = {
+    field.name: group
+    for group, kind in (("cleaning", Cleaning), ("calibration", Calibration), (None, Cycle))
+    for field in fields(kind)
+    if field.name not in ("cleaning", "calibration")
+}
+
+
+def cycles(
+    count: int | None,
+    final: Cleaning,
+    solving: Mapping[str, Any],
+    texts: Iterable[str] = (),
+    done: int = 0,
+) -> list[Cycle]:
+    """The defaults, changed by `final`'s method and by `solving`, and then by each text.
+
+    A branch has `done` cycles behind it, and goes on counting from there.
+    """
+    shared = {name: value for name, value in solving.items() if value is not None}
+    shared |= {name: getattr(final, name) for name in _METHOD}
+    defaults = enumerate(default_cycles(count, done), done + 1)
+    chosen = {number: _changed(cycle, shared) for number, cycle in defaults}
+    for text in texts:
+        number, settings = _parsed(text)
+        if number not in chosen:
+            raise BadInputError(f"The run has no cycle {number} of its own: see --cycles.")
+        chosen[number] = _changed(chosen[number], settings)
+    return list(chosen.values())
+
+
+def parent_named(api: Api, text: str) -> Parent:
+    """From RUN:CYCLE, or from RUN for its last good cycle."""
+    run, _, cycle = text.partition(":")
+    found = api.status(run).cycles
+    good = [each.name for each in found if each.name.isdigit() and each.ended and not each.diverged]
+    if not (cycle or good):
+        raise BadInputError(f"Run {run} has no good cycle to go on from: name a selfcal run's.")
+    return Parent.model_validate({"run": run, "cycle": cycle or good[-1]})
+
+
+def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
+    """An interval that is asked for is kept, unless `adaptive` is asked for too."""
+    values = asdict(cycle)
+    values["adaptive"] &= "seconds" not in settings
+    for name, value in settings.items():
+        if name not in _GROUPS:
+            raise BadInputError(f"A cycle has no setting {name}: choose from {', '.join(_GROUPS)}.")
+        group, dimension = _GROUPS[name], quantities.OF_SETTINGS.get(name)
+        number = dimension(value) if dimension else None if value == "none" else value
+        (values[group] if group else values)[name] = number
+    return TypeAdapter(Cycle).validate_python(values)
+
+
+def cycle_text(number: int, cycle: Mapping[str, Any]) -> str:
+    """All the settings of a cycle, from its JSON."""
+    values = {name: (cycle[group] if group else cycle)[name] for name, group in _GROUPS.items()}
+    pairs = (f"{name}={'none' if value is None else value}" for name, value in values.items())
+    return f"{number}:{','.join(pairs)}"
+
+
+def _parsed(text: str) -> tuple[int, dict[str, str]]:
+    match = re.fullmatch(r"(\d{1,3}):([^=,]+=[^=,]+(?:,[^=,]+=[^=,]+)*)", text.strip())
+    if not match:
+        raise BadInputError(f"{text!r} is not a cycle: write it like 2:seconds=5min,bands=4.")
+    pairs = (pair.split("=") for pair in match[2].split(","))
+    return int(match[1]), {name.strip().replace("-", "_"): value.strip() for name, value in pairs}
