@@ -10,7 +10,7 @@ from skyfacet.storage.store import Ref
 
 REF = Ref("key", 0, "")
 OBSERVATION = Observation("sky", "id", "owner", Pointing(0, 0, 1, 1), "")
-GOING = {"peak": 1.0, "iterations": 10, "converged": 0}
+GOING = {"noise": 1.0, "peak": 1.0, "iterations": 10, "converged": 0}
 
 
 def after(*rounds: dict[str, float]) -> Run:

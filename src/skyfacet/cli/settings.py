@@ -129,6 +129,8 @@ def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "from", f"{value['run']}:{value['cycle']}"
             case "psf" | "channels_out" if group["kind"] == "selfcal":
                 pass
+            case "afresh" if not value:
+                pass
             case "robust":
                 pass
             case "min_uvw_metres" | "max_uvw_metres":

@@ -29,6 +29,7 @@ class Cleaning:
     auto_mask: float | None = None  # fainter peaks are cleaned only where the model has flux
     multiscale: bool = False
     negative: bool = True  # whether components may be
+    afresh: bool = False  # each round puts the model back and finds it again, without its mistakes
 
     def __post_init__(self) -> None:
         levels = self.threshold, self.auto_threshold or 0, self.auto_mask or 0

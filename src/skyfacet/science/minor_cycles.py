@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import ndimage
+from scipy import fft, ndimage
 
 from skyfacet.science.cleaning import Cleaning, Orders, Survey
 
@@ -116,9 +116,13 @@ class Scene:
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:
             return np.zeros_like(self.model[inner]), 0, True
-        found, iterations = _deconvolve(self.residual, allowed, psf, self.beam, cleaning, orders)
+        image = self.residual + _dirtied(self.model, psf) if cleaning.afresh else self.residual
+        found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
         own = float(np.abs(found[inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
-        return found[inner], math.ceil(own * iterations), iterations < orders.iterations
+        reached = iterations < orders.iterations
+        if cleaning.afresh:  # half a new model would be worse than the old one
+            found = found - self.model if reached else np.zeros_like(found)
+        return found[inner], math.ceil(own * iterations), reached
 
     def _heights(self, negative: bool) -> Pixels:
         heights = np.abs(self.residual) if negative else self.residual
@@ -127,6 +131,15 @@ class Scene:
 
 def _grown(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
     return ndimage.maximum_filter(mask, 2 * _MASK_GROWTH + 1)
+
+
+def _dirtied(model: Pixels, psf: Pixels) -> Pixels:
+    """What minor cycles would take from an image in finding this model."""
+    half = len(psf) // 2
+    shape = [fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
+    spectrum = fft.rfft2(model, shape)
+    spectrum *= fft.rfft2(psf, shape)
+    return fft.irfft2(spectrum, shape)[half : half + model.shape[0], half : half + model.shape[1]]
 
 
 def _deconvolve(

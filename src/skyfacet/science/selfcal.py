@@ -35,12 +35,15 @@ _FIRST = Cycle(
     Calibration("phase"),
     fused=False,
 )
-_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=2, negative=True), Calibration("phase"))
-_LAST = Cycle(replace(FINAL_CLEANING, nmiter=12), Calibration("amplitude"))
+_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=4, afresh=True), Calibration("amplitude"))
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), Calibration("amplitude"))
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
-    """Phase only, and then amplitude too. A branch has `done` cycles behind it."""
+    """Phases alone, then amplitudes too with a model made afresh, and then a deep model.
+
+    A branch has `done` cycles behind it.
+    """
     count = max(3 - done, 1) if count is None else count
     if not 0 <= count <= MOST_CYCLES:
         raise BadInputError(f"Ask for at most {MOST_CYCLES} cycles.")

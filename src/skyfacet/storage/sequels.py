@@ -11,10 +11,11 @@ from skyfacet.science.selfcal import FINAL, pooling_for
 from skyfacet.storage.records import Run, Step
 
 DIVERGED = 2.0
-"""A major cycle has diverged if it leaves a peak this many times the one that it began with.
+"""A major cycle has diverged if it leaves a peak this many times the one that it began with."""
 
-New gains may rightly raise the peak, so self-calibration is judged by its lowest noise instead.
-"""
+NOISIER = 3.0
+"""New gains may rightly raise the peak, so self-calibration is judged by the noise instead: it has
+diverged at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
 
 
 def revised(run: Run) -> Run:
@@ -32,7 +33,7 @@ def _after_minor_cycles(run: Run, step: Step) -> Run:
     rounds = [each for each in run.sound_steps if each.kind == "model" and not each.inherits]
     if following.solve:
         best = min(rounds, key=lambda each: each.statistics["noise"])
-        if (rise := found["noise"] / (best.statistics["noise"] or 1)) > DIVERGED:
+        if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
             cause = f"it diverged, and the noise rose {rise:.1f} times"
             return _stopping(run, best, cause, "longer intervals or a lower --mgain")
         if not (found["iterations"] or found["model_flux"]):

@@ -95,7 +95,9 @@ class MinorCyclesPass(_SurveyingPass):
             if each.kind == "model" and each.series == run.step.series
         ]
         done = int(sum(each["iterations"] for each in earlier))
-        before = earlier[-1]["noise"] if earlier else math.inf
+        following = run.steps[run.steps_done + 1]
+        lag = 2 if following.solve and following.kind == "image" else 1  # until gains show
+        before = earlier[-lag]["noise"] if len(earlier) >= lag else math.inf
         return orders_for(self._materials.cleaning, self._surveys, self._sidelobe, done, before)
 
     async def _finish(self, incarnation: Incarnation) -> None:

@@ -1,0 +1,97 @@
+"""Time self-calibration on data with gain errors, and judge it against the true sky.
+
+The dynamic range before is that of the same data, cleaned as deeply with no gains.
+"""
+
+import argparse
+import signal
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks import setting
+from skyfacet.client import Client, RunOptions, RunStatus, display
+from skyfacet.client.cycles import cycles
+from skyfacet.schemas import SimulationRecipe
+from skyfacet.science.selfcal import FINAL_CLEANING
+from skyfacet.simulate import Simulation
+from tests.support.clusters import LocalCluster, signal_all, tree, wait_for
+from tests.support.selfcal import GAIN_ERRORS, quality
+
+TOLERANCE = 1.0
+"""Of any restored pixel between runs with and without faults, in sigmas of the thermal noise."""
+
+
+def main(arguments: argparse.Namespace) -> None:
+    with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
+        for recipe in setting.recipes(arguments):
+            measure(arguments, client, home, recipe)
+
+
+def measure(
+    arguments: argparse.Namespace, client: Client, home: Path, recipe: SimulationRecipe
+) -> None:
+    name, options = f"sky-{recipe.seed}", GAIN_ERRORS | recipe.options
+    simulation = Simulation(recipe.preset, recipe.seed, **options)
+    client.simulate(recipe.preset, name, seed=recipe.seed, options=options)
+    running = RunOptions(facets=arguments.facets, checkpoint_seconds=arguments.checkpoint_seconds)
+    final = replace(FINAL_CLEANING, multiscale=arguments.multiscale)
+    chosen = cycles(None, final, {}, arguments.cycle)
+
+    def submit(fused: bool | None = None) -> str:
+        own = [each if fused is None else replace(each, fused=fused) for each in chosen]
+        return client.selfcal(name, simulation.image, running, cycles=own, cleaning=final).id
+
+    def report(title: str, id: str) -> RunStatus:
+        run = client.wait(id)
+        passes = sum(each.passes for each in run.cycles)
+        found = quality(client, id, simulation)
+        print(f"seed {recipe.seed}, {title}: {run.seconds:.1f} s, {passes} passes, {found}")
+        display.print_cycles(run)
+        print(*run.warnings, flush=True)
+        return run
+
+    calm = report("as set", submit())
+    if arguments.orders:
+        report("never fused", submit(False))
+        report("always fused", submit(True))
+    if arguments.before:
+        plain = replace(final, nmiter=12)
+        report("no gains", client.invert(name, simulation.image, running, cleaning=plain).id)
+    if arguments.kill:
+        kill_along(client, LocalCluster(home), again := submit())
+        report("with nodes killed", again)
+        worst = np.abs(client.image(again) - client.image(calm.id)).max()
+        sigmas = worst / quality(client, calm.id, simulation).thermal
+        print(f"The restored images differ by at most {sigmas:.2g} sigma.")
+        if sigmas > TOLERANCE or client.verify(again):
+            sys.exit("The faults have changed the answer.")
+
+
+def kill_along(client: Client, cluster: LocalCluster, run: str) -> None:
+    """A whole node in each cycle: the leader's in the second. `up` starts each again."""
+    for step, leads in (("gains-1-1", False), ("model-2-2", True), ("residual-3-1", False)):
+
+        def reached(step: str = step) -> bool:
+            steps = client.status(run).steps
+            return steps[[each.name for each in steps].index(step) - 1].progress == 1
+
+        wait_for(reached, step, seconds=3600)
+        victim = next(node for node in client.nodes() if node.leader == leads)
+        signal_all(tree(cluster.supervisor(victim.name)), signal.SIGKILL)
+        print(f"Killed {victim.name} in {step}.", flush=True)
+
+
+if __name__ == "__main__":
+    parser = setting.parser(__doc__)
+    add = parser.add_argument
+    add("--facets", type=int)
+    add("--checkpoint-seconds", type=float, default=RunOptions().checkpoint_seconds)
+    add("--cycle", action="append", default=[], help="as for `skyfacet selfcal`")
+    add("--multiscale", action="store_true")
+    add("--orders", action="store_true", help="also with no cycle fused, and with all")
+    add("--before", action="store_true", help="also clean with no gains")
+    add("--kill", action="store_true", help="also while nodes are killed, and compare")
+    main(parser.parse_args())
