@@ -5,12 +5,12 @@ from collections.abc import Iterable, Mapping
 from dataclasses import asdict, fields
 from typing import Any
 
-from pydantic import TypeAdapter
+from pydantic import TypeAdapter, ValidationError
 
 from skyfacet import quantities
 from skyfacet.client.api import Api
 from skyfacet.errors import BadInputError
-from skyfacet.schemas import Parent
+from skyfacet.schemas import Parent, explain
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.selfcal import Cycle, default_cycles
@@ -67,7 +67,10 @@ def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
         group, dimension = _GROUPS[name], quantities.OF_SETTINGS.get(name)
         number = dimension(value) if dimension else None if value == "none" else value
         (values[group] if group else values)[name] = number
-    return TypeAdapter(Cycle).validate_python(values)
+    try:
+        return TypeAdapter(Cycle).validate_python(values)
+    except ValidationError as error:
+        raise explain(error.errors()) from None
 
 
 def cycle_text(number: int, cycle: Mapping[str, Any]) -> str:

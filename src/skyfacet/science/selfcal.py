@@ -17,7 +17,10 @@ FINAL = "final"
 WANTED_SNR = 5.0
 """Of the mean solution. Below this, many are flagged, and the rest are off by 10 degrees."""
 
-FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=4, auto_threshold=1, auto_mask=5)
+HARMLESS_SNR = 30.0
+"""From here on, the noise in gains does not show in the image."""
+
+FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=4, gain=0.2, auto_threshold=1, auto_mask=5)
 
 
 @dataclass(frozen=True)
@@ -56,3 +59,9 @@ def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
 def pooling_for(snr: float, pooling: int) -> int:
     """How many intervals to join, given the signal to noise that `pooling` of them had."""
     return math.ceil(pooling * (WANTED_SNR / max(snr, 1)) ** 2)
+
+
+def worth_applying(phase_rms: float, amplitude_rms: float, snr: float) -> bool:
+    """Whether gains take away more error than they add. Noise alone scatters them by 1 / snr."""
+    scatter = max(math.radians(phase_rms), amplitude_rms)
+    return snr >= HARMLESS_SNR or (scatter * snr) ** 2 > 2

@@ -17,10 +17,11 @@ def cycle_infos(run: Run) -> list[CycleInfo]:
 
 def _info(run: Run, name: str, steps: list[Step]) -> CycleInfo:
     done = [step for step in steps if step.manifest]
-    kept = [step for step in done if not step.discarded] or done
+    kept = [step for step in done if not step.discarded]
     residuals = [step for step in kept if step.kind == "image"]
-    solves = [step.statistics for step in kept if step.solve]
-    found = {**(solves[-1] if solves else {}), **_survey(run, residuals or kept)}
+    solves = [step.statistics for step in kept or done if step.solve]
+    began_with = done[0].statistics if done and len(done) == len(steps) else {}
+    found = {**(solves[-1] if solves else {}), **(_survey(run, residuals) or began_with)}
     return CycleInfo.model_validate(
         found
         | {

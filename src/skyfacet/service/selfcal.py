@@ -71,7 +71,7 @@ def _branch(new: NewSelfcal, parent: Run, beginning: list[Draft], cleaner: Clean
         beginning = [_copy(each, steps[each.name]) for each in beginning]
     residual = replace(cleaner.residual, series=series)
     drafts = [*beginning, _copy(replace(residual, name=f"model-{series}", kind="model"), model)]
-    if gains:
+    if gains and gains.helps:
         drafts.append(_copy(replace(residual, name=f"gains-{series}", kind="solve"), gains))
         residual = replace(residual, gains=drafts[-1].name)
     return [*drafts, replace(residual, name=f"residual-{series}")]

@@ -32,6 +32,7 @@ import msgspec
 from skyfacet.chunks import Tally
 from skyfacet.science.calibration import GainSummary, Solving
 from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.selfcal import worth_applying
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing
@@ -233,6 +234,12 @@ class Step:
     def calibrates(self) -> bool:
         """Whether it has gains that are fit to apply."""
         return self.has_gains and self.statistics.get("flagged_fraction", 0) <= MOST_FLAGGED
+
+    @property
+    def helps(self) -> bool:
+        """Whether those gains are better than none. A copy is made only of such."""
+        figures = (self.statistics[name] for name in ("phase_rms", "amplitude_rms", "snr"))
+        return bool(self.inherits) or worth_applying(*figures)
 
 
 @dataclass(frozen=True)

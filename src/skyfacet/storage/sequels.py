@@ -25,6 +25,8 @@ def revised(run: Run) -> Run:
         return run
     if step.kind == "model":
         return _after_minor_cycles(run, step)
+    if step.kind == "restored":
+        return _after_restoring(run, step)
     return _after_solve(run, step) if step.solve and run.kind == "selfcal" else run
 
 
@@ -40,15 +42,34 @@ def _after_minor_cycles(run: Run, step: Step) -> Run:
             return _stopping(run, step, "no source is bright enough", "a lower auto_mask")
     else:
         own = [each for each in rounds if each.series == step.series][-2:]
-        if found["peak"] > DIVERGED * own[0].statistics["peak"]:
-            warning = f"Cleaning diverged at {own[0].name}, which is left out: try a lower --mgain."
-            return _dropping(_discarding(run, own[0], warning), _series(step))
+        if _diverged(own[0], step):
+            return _dropping(_discarding(run, own[0], _left_out(own[0])), _series(step))
         residual = run.latest("image")
         if not found["iterations"] and residual and residual.gains == following.gains:
             return _dropping(run, _series(step))  # what it read is still the residual
     if not found["converged"]:
         return run
     return _dropping(run, _series(step), spared=2 if following.kind == "solve" else 1)
+
+
+def _after_restoring(run: Run, step: Step) -> Run:
+    """Only now has the last major cycle been measured. If it diverged, restore the one before."""
+    last = next(each for each in reversed(run.steps) if each.kind == "model")
+    if last.discarded or not _diverged(last, step):
+        return run
+    run = _discarding(run, last, _left_out(last))
+    *earlier, spoilt = run.steps
+    spoilt = replace(spoilt, name="diverged-image", share=step.share / 2)
+    again = replace(step, share=step.share / 2, manifest=None, statistics={})
+    return replace(run, steps=(*earlier, spoilt, again))
+
+
+def _diverged(before: Step, after: Step) -> bool:
+    return after.statistics["peak"] > DIVERGED * before.statistics["peak"]
+
+
+def _left_out(step: Step) -> str:
+    return f"Cleaning diverged at {step.name}, which is left out: try a lower --mgain."
 
 
 def _after_solve(run: Run, step: Step) -> Run:
@@ -58,7 +79,9 @@ def _after_solve(run: Run, step: Step) -> Run:
         pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
         run = _changing(run, lambda each: each.pooling > 0, pooling=pooling)
     if step.calibrates:
-        return _changing(run, lambda each: each.kind == "image", gains=step.name)
+        return _changing(
+            run, lambda each: each.kind == "image", gains=step.name if step.helps else None
+        )
     if found["times"] > 1 and any(each.pooling for each in run.steps[run.steps_done :]):
         return run
     cause = f"the solve flagged {found['flagged_fraction']:.0%} of its gains"

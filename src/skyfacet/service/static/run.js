@@ -1,6 +1,7 @@
 // One run: how far it is, what holds it back, and what it has made.
 
 import { get } from "./api.js";
+import { cycles } from "./cycles.js";
 import { bar, card, facts, figure, h, update } from "./dom.js";
 import { angle, count, digits, duration, moment, percent, si } from "./format.js";
 import { drawCoverage, facetMap, uvLegend } from "./maps.js";
@@ -29,7 +30,7 @@ export function showRun({ main, signal, repeat, user }, id) {
       notices(run),
       figures(run),
       isActive(run) && progress(run),
-      steps(run),
+      run.cycles.length ? cycles(run) : steps(run),
     );
     update(bottom, settings(run), statistics(run));
     if (outlined !== activity.step) outline = await get(`runs/${id}/outline`, signal);
@@ -111,7 +112,9 @@ function settings({ provenance: { settings, version } }) {
     name.replace(/^options /, ""),
     name === "image pixel" ? angle(value) : value,
   ];
-  const given = leaves({ ...settings, version }, []).filter(([, value]) => `${value ?? ""}`);
+  const given = leaves({ ...settings, cycles: settings.cycles?.length, version }, []).filter(
+    ([, value]) => `${value ?? ""}`,
+  );
   return columns("Settings", given.map(shown));
 }
 

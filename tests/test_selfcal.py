@@ -1,0 +1,175 @@
+"""Self-calibration through the service: against the true sky, under faults, and when it fails."""
+
+import signal
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import xarray
+from astropy.io import fits
+from playwright.sync_api import expect
+
+from skyfacet.client import Client, Parent, RunOptions, Weighting
+from skyfacet.client.cycles import cycles
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.science.selfcal import FINAL_CLEANING
+from skyfacet.simulate import Simulation
+from tests.support.browser import browsing
+from tests.support.clusters import local_cluster, wait_for
+from tests.support.commands import Shell
+from tests.support.selfcal import GAIN_ERRORS, quality
+
+PERFECT = {"antennas": 30, "dumps": 16, "channels": 8, "size": 256, "field": 2.0, "reach": 0.6}
+PERFECT |= {"density_ratio": 5, "sources": 9, "extended": 0, "noise": 0.02}
+SKIES = {
+    "drifting": PERFECT | GAIN_ERRORS,
+    "faint": PERFECT | {"noise": 10, "dumps": 64},
+    "empty": PERFECT | {"sources": 0},
+}
+SIMULATIONS = {name: Simulation("standin", 5, **options) for name, options in SKIES.items()}
+IMAGE = SIMULATIONS["drifting"].image
+FOUR = RunOptions(facets=4, checkpoint_seconds=0.5)
+BRIEF = replace(FINAL_CLEANING, nmiter=1)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with local_cluster(tmp_path_factory.mktemp("home"), nodes=2) as cluster:
+        with Client(home=cluster.home) as client:
+            for name, options in SKIES.items():
+                client.simulate("standin", name, seed=5, options=options)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with Client(home=cluster.home) as client:
+        yield client
+
+
+@pytest.fixture(scope="module")
+def default(client):
+    return client.wait(client.selfcal("drifting", IMAGE, FOUR).id)
+
+
+def finished(client, name="drifting", texts=(), count=None, **keywords):
+    chosen = cycles(
+        count, BRIEF, {}, texts, keywords["parent"].cycle if "parent" in keywords else 0
+    )
+    image = SIMULATIONS[name].image
+    return client.wait(client.selfcal(name, image, FOUR, cycles=chosen, **keywords).id)
+
+
+def test_the_defaults_reach_the_noise_with_true_fluxes_on_seams_and_corners(client, default):
+    assert not client.verify(default.id) and not default.warnings
+    plain = client.wait(client.invert("drifting", IMAGE, FOUR, cleaning=FINAL_CLEANING).id)
+    before, after = (quality(client, run.id, SIMULATIONS["drifting"]) for run in (plain, default))
+    assert after.dynamic_range > 30 * before.dynamic_range
+    assert after.rms < 1.5 * after.thermal
+    assert after.flux_error < 0.01 < before.flux_error
+
+    assert [cycle.name for cycle in default.cycles] == ["dirty", "1", "2", "3", "final"]
+    assert [cycle.passes for cycle in default.cycles[:3]] == [2, 2, 4]
+    assert default.cycles[-1].noise == pytest.approx(after.rms, rel=0.1)
+    assert default.cycles[-1].dynamic_range == pytest.approx(after.dynamic_range, rel=0.1)
+
+    found = client.gains(default.id).gain.to_numpy()[:, 0]
+    ratios = found / SIMULATIONS["drifting"].gains()[:, 0]
+    assert np.abs(ratios).std() < 0.005
+
+
+def test_the_image_is_the_same_when_workers_and_the_leader_die(cluster, client, default):
+    again, seen = client.selfcal("drifting", IMAGE, FOUR).id, [0.0]
+    for name, role in (("gains-1-1", "facet_worker"), ("residual-2-2", "coordinator")):
+
+        def reached(name=name):
+            status = client.status(again)
+            seen.append(status.progress)
+            names = [step.name for step in status.steps]
+            return status.steps[names.index(name) - 1].progress == 1
+
+        wait_for(reached, name)
+        cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+    client.wait(again)
+    assert seen == sorted(seen)
+    assert np.abs(client.image(again) - client.image(default.id)).max() < default.cycles[-1].noise
+
+
+def test_faint_sources_with_no_gain_errors_get_longer_intervals_and_come_to_no_harm(client):
+    simulation, run = SIMULATIONS["faint"], finished(client, "faint")
+    assert not run.warnings
+    assert run.cycles[1].times == 64 > run.cycles[3].times
+    plain = client.wait(client.invert("faint", simulation.image, FOUR, cleaning=FINAL_CLEANING).id)
+    noise = plain.cycles[-1].noise
+    assert run.cycles[-1].noise == pytest.approx(noise, rel=0.1)
+    assert np.abs(client.image(run.id) - client.image(plain.id)).max() < 3 * noise
+
+
+def test_a_solve_that_flags_everything_stops_and_keeps_the_cycle_before(client):
+    run = finished(client, texts=["2:min_snr=1e6,seconds=0"], cleaning=BRIEF)
+    [warning] = run.warnings
+    assert "cycle 2" in warning and "flagged 100%" in warning
+    assert [(each.name, each.diverged) for each in run.cycles[1:]] == [
+        ("1", False),
+        ("2", True),
+        ("final", False),
+    ]
+    assert client.gains_info(run.id).product == "gains-1-1"
+    assert run.cycles[-1].noise < run.cycles[1].noise
+
+
+def test_an_empty_sky_is_left_uncalibrated(client):
+    run = finished(client, "empty")
+    assert "no source is bright enough" in run.warnings[0]
+    assert run.chief_gains is None and not client.image(run.id, "model").any()
+
+
+def test_a_branch_redoes_no_pass_and_outlives_its_parent(cluster, client):
+    briggs = Weighting("briggs", 0.5)
+    parent = finished(client, count=1, cleaning=BRIEF, weighting=briggs)
+    origin, dirty = Parent(run=parent.id, cycle=1), client.image(parent.id, "dirty")
+    with pytest.raises(ConflictError, match="not finished a cycle 2"):
+        client.selfcal("drifting", IMAGE, parent=Parent(run=parent.id, cycle=2))
+    with pytest.raises(BadInputError, match="size and scale"):
+        client.selfcal("drifting", replace(IMAGE, size=128), parent=origin)
+    natural = finished(client, count=0, cleaning=BRIEF, parent=origin)
+    assert [cycle.passes for cycle in natural.cycles] == [2, 1, 1]
+
+    branch = client.selfcal("drifting", IMAGE, weighting=briggs, parent=origin).id
+    with pytest.raises(ConflictError, match="needs run"):
+        client.delete_run(parent.id)
+    branch = client.wait(branch)
+    client.delete_run(parent.id)
+    wait_for(lambda: not cluster.catalog.scan("trash/"), "the deletion")
+    assert not client.verify(branch.id)
+    assert [(each.name, each.passes) for each in branch.cycles[:2]] == [("dirty", 0), ("1", 1)]
+    assert branch.cycles[1].noise == pytest.approx(parent.cycles[1].noise, rel=0.1)
+    assert branch.cycles[-1].noise < parent.cycles[-1].noise / 5
+    assert np.array_equal(client.image(branch.id, "dirty"), dirty)
+
+
+def test_the_command_writes_every_output_and_its_settings_repeat_it(cluster, default, tmp_path):
+    shell = Shell(cluster.home, tmp_path)
+    flags = f"--from {default.id}:2 --cycles 1 --cycle 3:nmiter=1,bands=2 --nmiter 1"
+    printed = shell.run(f"selfcal drifting {flags} -o sky.fits")
+    assert "dynamic range" in printed
+    images = [f"sky{end}.fits" for end in ("", "-dirty", "-psf", "-model", "-residual")]
+    others = ["sky-sources.txt", "sky-gains.zarr", "sky-gains.png"]
+    assert sorted(path.name for path in tmp_path.iterdir()) == sorted([*images, *others])
+    assert xarray.open_zarr(tmp_path / "sky-gains.zarr").gain.shape == (16, 2, 30)
+
+    first = fits.getdata(tmp_path / "sky.fits").copy()
+    (tmp_path / "same.toml").write_text(shell.run(f"settings {printed.split()[1]}"))
+    again = shell.run("selfcal drifting --settings same.toml --detach").strip()
+    shell.run(f"wait {again}")
+    assert shell.run(f"export {again} -o sky.fits").count("Wrote") == 8
+    assert np.abs(fits.getdata(tmp_path / "sky.fits") - first).max() < default.cycles[-1].noise
+
+
+def test_the_page_shows_each_cycle(cluster, default):
+    with browsing(cluster.urls[0]) as page:
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        page.goto(f"{cluster.urls[0]}/#/runs/{default.id}")
+        rows = page.locator(".card", has_text="Dynamic range").locator("tbody tr")
+        expect(rows).to_have_count(5)
+        expect(rows.last).to_contain_text(f"{default.cycles[-1].dynamic_range:,.0f}")
