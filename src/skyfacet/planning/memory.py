@@ -35,7 +35,7 @@ SLACK = 0.92
 """The share of a cap that a plan may use."""
 
 _SAMPLE = 18  # with its share of the unused ends of blocks
-_ROW = 48 * 2 + 24  # a track, in an array that may be growing, and its bookkeeping
+_ROW = 48 * 2 + 24 + 32  # a track in an array that may grow, its bookkeeping, and the next unit's
 _RUN = 8
 _SPARE = 24 * MIB  # what the allocator keeps
 _WEIGHING = 4 * MIB  # the scratch for a tile
