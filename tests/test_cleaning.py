@@ -12,6 +12,7 @@ from astropy.wcs import WCS
 from skyfacet import reference
 from skyfacet.client import Cleaning, Client, ImageGeometry, RunOptions
 from skyfacet.client.models import Model
+from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
@@ -57,7 +58,13 @@ def near(image, y, x, reach=6):
 
 
 def test_each_source_is_found_once_and_the_same_when_workers_and_the_leader_die(cluster, client):
-    run = client.wait(submit(client))
+    run = submit(client)
+    wait_for(lambda: "model-1" in client.status(run).products, "a first model")
+    client.pause(run)
+    with pytest.raises(ConflictError, match="has no result"):
+        client.predict("points", run)
+    client.resume(run)
+    run = client.wait(run)
     assert not client.verify(run.id) and not run.warnings
     assert 1 < sum(step.kind == "model" for step in run.steps) < DEEP.nmiter
     assert sum(step.share for step in run.steps) == pytest.approx(1)

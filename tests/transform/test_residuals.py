@@ -32,7 +32,7 @@ def residual(samples: Samples, chunk: Chunk, model: np.ndarray) -> np.ndarray:
     for index, subgrid in enumerate(unit.subgrids):
         contributions = [each.extract([subgrid])[0] for each in models]
         unit.degrid(index, join_contributions(layout, subgrid, contributions))
-    unit.subtract_from([chunk])
+    unit.subtract(zip([chunk], unit.visibilities(), strict=True))
     for index, subgrid in enumerate(unit.subgrids):
         for facet, cut in zip(
             facets, cut_contributions(layout, subgrid, unit.grid(index), everyone), strict=True

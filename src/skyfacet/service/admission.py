@@ -181,8 +181,9 @@ def _model(context: Context, id: str, observation: Observation) -> StoredImage:
     model = context.models.find(id)
     if model is None:
         with suppress(NotFoundError):
-            run = context.runs.get(id)
-            model = context.runs.manifest(run, "model" if run.latest("model") else "image").image
+            run = context.runs.complete(id)
+            cleans = any(step.cleaning for step in run.steps)
+            model = context.runs.manifest(run, "model" if cleans else "image").image
     if model is None:
         raise NotFoundError(f"There is no model {id}: name a FITS file or a complete invert run.")
     if model.pointing.stokes != (stokes := observation.pointing.stokes):

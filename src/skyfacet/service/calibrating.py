@@ -25,7 +25,7 @@ def gains_to_apply(context: Context, id: str | None, observation: Observation) -
     """The manifest that holds this run's last gains, if they suit the observation."""
     if id is None:
         return None
-    run = context.runs.get(id)
+    run = context.runs.complete(id)
     name, gains = gains_of(context.runs, run)
     intervals, contents = gains.solving.intervals, _contents(context, observation)
     if intervals.antennas != common_antennas(contents):

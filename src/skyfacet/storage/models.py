@@ -93,11 +93,11 @@ class Models:
 
     def _claim(self, model: str, by: User) -> None:
         """Raise, unless the id is this user's or free. A run's id names a model too."""
-        key, run = f"claims/{model}", f"runs/{model}"
+        key, runs = f"claims/{model}", [f"runs/{model}", f"deleted/runs/{model}/"]
         if (entry := self._catalog.get(key)) is None:
-            free = dict.fromkeys([key, run, f"models/{model}"], ABSENT)
+            free = dict.fromkeys([key, *runs, f"models/{model}"], ABSENT)
             self._catalog.commit(free, {key: encode(Claim(by.name, time.time()))})
-            if (entry := self._catalog.get(key)) is None and self._catalog.get(run):
+            if (entry := self._catalog.get(key)) is None and any(map(self._catalog.get, runs)):
                 raise ConflictError(f"{model} is the id of a run: send the model under a new id.")
         by.require(_claim_in(entry).owner, f"The model {model}")
 

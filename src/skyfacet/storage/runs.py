@@ -196,6 +196,13 @@ class Runs:
     def get(self, id: str) -> Run:
         return self.versioned(id)[0]
 
+    def complete(self, id: str) -> Run:
+        """The run, for another to build on. An unfinished one's latest result is not its last."""
+        run = self.get(id)
+        if run.state != "complete":
+            raise ConflictError(f"Run {id} has no result: its state is {run.state}.")
+        return run
+
     def versioned(self, id: str) -> tuple[Run, int]:
         entry = self.catalog.get(f"runs/{id}")
         if entry is None:

@@ -55,6 +55,14 @@ class _SurveyingPass(FacetsOnlyPass):
         self._by_facet: dict[int, list[Survey]] = {}
         self._surveyed = asyncio.Event()
 
+    def tick(self) -> None:
+        """Facets that waited for a homeless one could keep it, or a drain, waiting for ever."""
+        facets = self.schedule.facets
+        if facets.homeless and not self._surveyed.is_set():
+            for incarnation in list(facets.current.values()):
+                self.schedule.evict(incarnation)
+        super().tick()
+
     async def _load(self, incarnation: Incarnation) -> None:
         arguments = self.job, incarnation, self._materials
         self._by_facet[incarnation.facet] = await self._call_host(incarnation, "survey", *arguments)
