@@ -61,6 +61,7 @@ class Models:
         key, kept = f"models/{model}", set(self._store.keys(f"models/{model}/"))
         for index, ref in enumerate(refs):
             if ref and ref.key not in kept and self._catalog.get(key) is None:
+                self._require_no_run(model)  # which would be why
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
         image = StoredImage(geometry, pointing, tile, dtype, refs)
         self._claim(model, by)
@@ -93,13 +94,17 @@ class Models:
 
     def _claim(self, model: str, by: User) -> None:
         """Raise, unless the id is this user's or free. A run's id names a model too."""
-        key, runs = f"claims/{model}", [f"runs/{model}", f"deleted/runs/{model}/"]
+        key = f"claims/{model}"
         if (entry := self._catalog.get(key)) is None:
-            free = dict.fromkeys([key, *runs, f"models/{model}"], ABSENT)
+            free = dict.fromkeys([key, *_run_keys(model), f"models/{model}"], ABSENT)
             self._catalog.commit(free, {key: encode(Claim(by.name, time.time()))})
-            if (entry := self._catalog.get(key)) is None and any(map(self._catalog.get, runs)):
-                raise ConflictError(f"{model} is the id of a run: send the model under a new id.")
+            if (entry := self._catalog.get(key)) is None:
+                self._require_no_run(model)
         by.require(_claim_in(entry).owner, f"The model {model}")
+
+    def _require_no_run(self, model: str) -> None:
+        if any(map(self._catalog.get, _run_keys(model))):
+            raise ConflictError(f"{model} is the id of a run: send the model under a new id.")
 
     def uploads(self) -> dict[str, int]:
         """The models that may have tiles to spare, each with the version of its last upload."""
@@ -123,6 +128,10 @@ class Models:
         for spare in set(self._store.keys(f"{key}/")) - named:
             self._store.delete(spare)
         self._catalog.commit({upload: version}, {}, [upload])
+
+
+def _run_keys(id: str) -> list[str]:
+    return [f"runs/{id}", f"deleted/runs/{id}/"]
 
 
 def _claim_in(entry: Entry | None) -> Claim:
