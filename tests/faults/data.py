@@ -4,13 +4,14 @@ The visibilities are noise, so no chunk resembles another. Sizes and weights var
 slightest chunk still changes the image by far more than the tolerance.
 """
 
-import math
+from bisect import bisect_left
 from dataclasses import dataclass
 
 import numpy as np
 
 from skyfacet.chunks import Chunk, Sampling, footprints
-from skyfacet.planning import Options, Resources, make_plan, memory
+from skyfacet.errors import BadInputError
+from skyfacet.planning import Options, Resources, make_plan
 from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 
 FIELD = 0.2  # radians
@@ -43,17 +44,22 @@ CROWDED = Shape(depth=3.0, parcel=7)
 
 
 def tight_cap(shape: Shape, nodes: int) -> int:
-    """Bytes in which a facet worker holds its share of one run, with three planes to a facet."""
+    """The least bytes in which a facet worker holds its share of any one run, with three slots.
+
+    The planner is asked at each cap, because what it sets aside depends on the cap.
+    """
     samplings = [chunk.sampling for chunk in observe(shape, np.random.default_rng(0))]
     boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
-    ample = Resources(nodes, nodes, 2**30, 2**32)
+    options = [Options(facets=facets, subgrids=shape.subgrids) for facets in shape.facets]
 
-    def peak(facets: int) -> int:
-        plan = make_plan(shape.image, boxes, ample, Options(facets=facets, subgrids=shape.subgrids))
-        facet = memory.pixel_bytes(plan.layout) + 3 * memory.spectrum_bytes(plan.layout)
-        return memory.PROCESS_BYTES + plan.overhead_bytes + math.ceil(facets / nodes) * facet
+    def suffices(mebibytes: int) -> bool:
+        resources = Resources(nodes, nodes, 2**30, mebibytes * 2**20)
+        try:
+            return all(make_plan(shape.image, boxes, resources, o).slots >= 3 for o in options)
+        except BadInputError:
+            return False
 
-    return math.ceil(max(map(peak, shape.facets)) / memory.SLACK)
+    return bisect_left(range(1024), True, key=suffices) * 2**20
 
 
 def observe(shape: Shape, random: np.random.Generator) -> list[Chunk]:
