@@ -133,8 +133,9 @@ def intervals(samples: Samples, axes: dict[str, Any]) -> tuple[np.ndarray, np.nd
     return band, time
 
 
-def gains(samples: Samples, model: Sources, axes: dict[str, Any], mode: str) -> np.ndarray:
+def gains(samples: Samples, model: Sources, solving: dict[str, Any]) -> np.ndarray:
     """[band, time, antenna], by least squares, improving one antenna at a time."""
+    axes, mode = solving["intervals"], solving["calibration"]["mode"]
     values = predicted(samples, model)
     shape = len(axes["bands"]), len(axes["times"]), ANTENNAS
     cross, power = np.zeros((2, *shape, ANTENNAS), complex)

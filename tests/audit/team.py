@@ -115,7 +115,8 @@ class Astronomer:
 
     def work(self) -> None:
         self.upload_model(self._model)
-        *first, last = self._dice.choice([self._imaging, self._solving, self._cleaning])()
+        programmes = self._imaging, self._solving, self._cleaning, self._branching
+        *first, last = self._dice.choice(programmes)()
         runs = [f"t{self._seed}-{number}" for number in range(len(first) + 1)]
         needs = [self._observation]
         for run, request in zip(runs, first, strict=False):
@@ -154,6 +155,21 @@ class Astronomer:
         cleaning = {"niter": self._dice.choice([60, 300]), "nmiter": 4, "gain": 0.3, "mgain": 0.6}
         cleaning["threshold"] = self._dice.choice([0, 0.3])
         return [self._invert() | {"cleaning": cleaning}]
+
+    def _branching(self) -> list[Line]:
+        """Self-calibration, and then a branch from its first cycle, perhaps with other weights."""
+        dice, cleaning = self._dice, {"niter": 80, "nmiter": 2, "gain": 0.3, "mgain": 0.6}
+        cycles = [
+            {
+                "cleaning": cleaning | {"nmiter": dice.choice([1, 2])},
+                "calibration": {"mode": mode, "min_snr": 0},
+                "fused": dice.random() < 0.5,
+            }
+            for mode in ("phase", "amplitude")
+        ]
+        trunk = self._invert() | {"kind": "selfcal", "cleaning": cleaning, "cycles": cycles[:1]}
+        branch = trunk | {"cycles": cycles[1:], "parent": {"run": f"t{self._seed}-0", "cycle": 1}}
+        return [trunk, branch | dice.choice([{}, {"weighting": dice.choice(WEIGHTINGS)}])]
 
     def _invert(self) -> Line:
         weighting, selection = map(self._dice.choice, (WEIGHTINGS, SELECTIONS))

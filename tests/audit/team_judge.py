@@ -31,7 +31,8 @@ class TeamJudge(Judge):
         ends = {"complete", "cancelled"} if self._routes["POST", f"{path}/cancel"] else {"complete"}
         self._hold(last["state"] in ends, "runs end", last)
         self._hold(last["owner"].startswith("user"), "a run is its token's", last)
-        self.evidence[f"{'clean' if 'cleaning' in request else request['kind']}s of a team"] += 1
+        traits = [key for key in ("cleaning", "parent", "gains") if key in request]
+        self.evidence[" ".join([last["state"], request["kind"], *traits])] += 1
         passes = [s for s in last["steps"] if s["statistics"].get("gridded_visibilities")]
         for mishap in ("facets_restored", "facets_moved", "units_replayed"):
             counts = (step["statistics"].get(mishap, 0) for step in passes)
@@ -97,26 +98,29 @@ class TeamJudge(Judge):
         bands = nights.sub_bands(samples, request.get("channels_out", 1))
         uploaded = request.get("subtract") or request.get("model")
         model = nights.sources(seeds[0]) if uploaded else NO_SOURCES
-        table = self._table(f"/runs/{request['gains']}") if "gains" in request else None
+        applied = table = self._table(f"/runs/{request['gains']}") if "gains" in request else None
         y, x = sky.telling_pixels(seeds[0], nights.SIZE, 100)
-        for step in last["steps"]:
+        finished = last["products"] + last["gain_tables"]
+        for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
-            if name in last["products"] and kind == "model":
+            if step["discarded"]:
+                table = applied
+                self.evidence["steps discarded"] += 1
+            elif kind == "model":
                 model = self._components(path, name)
-            elif name in last["products"] and kind == "restored":
+            elif kind == "restored":
                 self._restored_is_right(path, last)
-            elif name in last["products"]:
+            elif kind != "solve":
                 parts = [bands[int(name[:4])]] if name[:4].isdigit() else bands
                 self._counts_are_of(path, name, everything, parts)
-                right, scale = _image(parts, request, model, table, kind == "psf", y, x)
+                right, scale = _image(parts, request, model, applied := table, kind == "psf", y, x)
                 out = self._image(path, name)[y, x]
                 label = "psf" if kind == "psf" else "residual" if len(model[0]) else "image"
                 self._close(label, f"{path} {name}", scale + (out - right), scale)
-            if name in last["gain_tables"]:
-                axes, found = self._table(path, name)
-                right = nights.gains(samples, model, axes, request["calibration"]["mode"])
-                self._close("gain", f"{path} {name}", found, right)
-        if "cleaning" in request:
+            if name in last["gain_tables"] and not step["discarded"]:
+                solving, found = table = self._table(path, name)
+                self._close("gain", f"{path} {name}", found, nights.gains(samples, model, solving))
+        if request["kind"] == "invert" and "cleaning" in request:
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
             kept = len(model[0]) <= done <= request["cleaning"]["niter"]
             self._hold(kept, "cleaning keeps to its iterations", (path, len(model[0]), done))
@@ -146,7 +150,7 @@ class TeamJudge(Judge):
         self._close("restored image", path, self._image(path, "image")[y, x], right)
 
     def _table(self, path: str, name: str | None = None) -> tuple[Line, np.ndarray]:
-        """The axes, and [band, time, antenna] gains that are NaN where flagged."""
+        """What was solved for, and [band, time, antenna] gains that are NaN where flagged."""
         info = self._reads(f"{path}/gains", name)[-1]["answer"]
         axes, tiles = info["solving"]["intervals"], []
         for index in range(info["tiles"]):
@@ -155,7 +159,7 @@ class TeamJudge(Judge):
             tiles.append(self._body(reads[0]))
         rows = np.frombuffer(b"".join(tiles), SOLUTION)
         gains = np.where(rows["flag"], np.nan, rows["gain"]).astype(complex)
-        return axes, gains.reshape(len(axes["bands"]), len(axes["times"]), -1)
+        return info["solving"], gains.reshape(len(axes["bands"]), len(axes["times"]), -1)
 
 
 def _image(
@@ -172,7 +176,7 @@ def _image(
     weights = np.concatenate([nights.weights(part, request.get("weighting", {})) for part in parts])
     values, subtracted = samples["value"], nights.predicted(samples, model)
     if table:
-        places = nights.intervals(samples, table[0])
+        places = nights.intervals(samples, table[0]["intervals"])
         values = values / (table[1][*places, samples["p"]] * table[1][*places, samples["q"]].conj())
     terms = np.array([np.ones(len(samples))] if psf else [values - subtracted, subtracted])
     images = nights.image_sums(samples, terms * weights, y, x) / weights.sum()
