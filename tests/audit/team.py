@@ -32,13 +32,14 @@ class Team(Load):
     """The plain imagers and the archive, with astronomers and a clerk beside them."""
 
     def start_team(self, seed: int, astronomers: int) -> None:
+        """Each astronomer takes the kinds of work in turn, and begins with another."""
         self.kept: list[str] = []
         self.deleted: list[str] = []
         """Folders of the store."""
-        self.rival = self._enrol("rival", {"most_bytes": 1000})
+        self.rival = self.enrol("rival", {"most_bytes": 1000})
         for number in range(astronomers):
-            token = self._enrol(f"user{number}", {"share": 1 + number % 2})
-            seeds = itertools.count(seed * 10**6 + 500_000 + number * 10**3, 2)
+            token = self.enrol(f"user{number}", {"share": 1 + number % 2})
+            seeds = itertools.count(seed * 10**6 + 500_000 + number * 1002, 2)
             self._users.append(self._repeat(partial(_observe, self, token), seeds))
         self._users.append(self._repeat(self._revoke, itertools.count()))
 
@@ -73,14 +74,14 @@ class Team(Load):
             ):
                 self.insist("GET", f"{path}/gains/{index}?product={table}")
 
-    def _enrol(self, name: str, settings: Line) -> str:
+    def enrol(self, name: str, settings: Line) -> str:
         self.insist("PUT", f"/users/{name}", settings)
         return self.insist("POST", f"/users/{name}/tokens", {})["answer"]["token"]
 
     def _revoke(self, number: int) -> None:
         """Every API process that will answer has just seen the token."""
         path = f"/users/guest{number}"
-        token = self._enrol(f"guest{number}", {})
+        token = self.enrol(f"guest{number}", {})
         id = self.insist("GET", f"{path}/tokens")["answer"][-1]["id"]
         for url in self.urls * 2:
             self.ask("GET", "/whoami", url, token=token)
@@ -94,9 +95,10 @@ class Team(Load):
         super()._read_everything()
         for run in self.kept:
             self.read_products(run)
-        time.sleep(15)
+        deadline = time.monotonic() + 30
         for folder in self.deleted:
-            left = list(self._store.keys(folder))
+            while (left := list(self._store.keys(folder))) and time.monotonic() < deadline:
+                time.sleep(1)
             self.record.note("waited", promise="deleting frees the space", kept=not left, left=left)
 
 
@@ -116,7 +118,7 @@ class Astronomer:
     def work(self) -> None:
         self.upload_model(self._model)
         programmes = self._imaging, self._solving, self._cleaning, self._branching
-        *first, last = self._dice.choice(programmes)()
+        *first, last = programmes[self._seed // 2 % len(programmes)]()
         runs = [f"t{self._seed}-{number}" for number in range(len(first) + 1)]
         needs = [self._observation]
         for run, request in zip(runs, first, strict=False):

@@ -1,0 +1,68 @@
+"""A short record with no faults is judged sound, and is not once it has been tampered with."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+from tests.audit.outsider import Outsider
+from tests.audit.team import Astronomer, Team
+from tests.audit.team_judge import TeamJudge
+from tests.audit.users import Line, Record
+
+SOLVING = 2
+"""A seed whose work is a solve, and then an invert with its gains."""
+
+
+def other_weights(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"] == f"/runs/t{SOLVING}-1":
+        line["sent"]["weighting"] = {"scheme": "briggs", "robust": -0.4}
+
+
+def a_chunk_counted_twice(line: Line) -> None:
+    if "/manifest" in line["path"] and line["status"] == 200:
+        line["answer"]["counted"][-1]["chunks"] += 1
+
+
+def a_deleted_thing_is_back(line: Line) -> None:
+    if line["intent"] == "deleted":
+        line["status"] = 204
+
+
+def shares_that_exceed_the_whole(line: Line) -> None:
+    if isinstance(line["answer"], dict) and "steps" in line["answer"]:
+        line["answer"]["steps"][0]["share"] += 0.01
+
+
+TAMPERINGS = {
+    other_weights: "images are within 1e-6",
+    a_chunk_counted_twice: "counts are exact",
+    a_deleted_thing_is_back: "deleted things are gone",
+    shares_that_exceed_the_whole: "steps add up",
+}
+
+
+def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
+    lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
+    for line in lines:
+        if line["event"] == "http":
+            tamper(line)
+    copy.mkdir()
+    (copy / "bodies").symlink_to(folder / "bodies")
+    (copy / "record.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    return copy
+
+
+def test_the_judge_passes_a_true_record_and_no_other(tmp_path: Path) -> None:
+    record, outsider = Record(tmp_path), Outsider(tmp_path / "home")
+    outsider.up(2)
+    try:
+        team = Team(record, *outsider.access())
+        team.start_team(0, astronomers=0)
+        Astronomer(team, team.enrol("user", {}), SOLVING).work()
+        team.finish(60)
+    finally:
+        outsider.kill_everything()
+    assert TeamJudge(tmp_path).problems == []
+    for tamper, promise in TAMPERINGS.items():
+        problems = TeamJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
+        assert any(promise in problem for problem in problems), tamper.__name__
