@@ -2,6 +2,7 @@
 
 import signal
 import time
+from bisect import bisect_left
 from collections.abc import Callable
 from pathlib import Path
 
@@ -24,6 +25,7 @@ class Corners:
             self._user = Astronomer(self._team, "", self._seed)
             self._an_unfinished_run_is_no_model()
             self._an_id_is_never_used_again()
+            self._the_largest_run_that_is_accepted_ends()
             self._losing_a_facet_as_cleaning_begins_spares_a_drain()
         finally:
             self._outsider.kill_everything()
@@ -56,6 +58,24 @@ class Corners:
         self._ask("DELETE", "/runs/cut")
         line = self._user.upload_model("cut")
         self._hold(line["status"] == 409, "a deleted run's id is never a model's", line["status"])
+
+    def _the_largest_run_that_is_accepted_ends(self) -> None:
+        """Its record grows with every step. Here it is swollen by naming one window many times."""
+        request = {"kind": "invert", "image": IMAGE, "psf": True, "channels_out": 8}
+        request["weighting"] = {"scheme": "uniform"}
+
+        def refused(repeats: int, run: str = "") -> bool:
+            selection = {"selection": {"windows": [0] * repeats}}
+            accepted = self._user.submit(run or f"try{repeats}", request | selection)
+            if accepted and not run:
+                self._ask("POST", f"/runs/try{repeats}/cancel")
+                self._ask("DELETE", f"/runs/try{repeats}")
+            return not accepted
+
+        sizes = range(1, 120_000, 50)
+        refused(sizes[max(bisect_left(sizes, True, key=refused) - 2, 0)], "vast")
+        ended = self._within(120, "/runs/vast", lambda status: status["state"] == "complete")
+        self._hold(ended, "an accepted run ends", self._ask("POST", "/runs/vast/cancel"))
 
     def _losing_a_facet_as_cleaning_begins_spares_a_drain(self) -> None:
         """The other facets wait for its survey, and it waits for a home that a drain withholds."""
