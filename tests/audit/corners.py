@@ -25,8 +25,8 @@ class Corners:
             self._user = Astronomer(self._team, "", self._seed)
             self._an_unfinished_run_is_no_model()
             self._an_id_is_never_used_again()
-            self._the_largest_run_that_is_accepted_ends()
             self._losing_a_facet_as_cleaning_begins_spares_a_drain()
+            self._the_largest_run_that_is_accepted_ends()
         finally:
             self._outsider.kill_everything()
         return self._kept
@@ -91,6 +91,8 @@ class Corners:
         send(victims, signal.SIGKILL)
         ended = self._within(90, drain, lambda answer: answer["state"] == "drained")
         self._hold(ended, "the leader's drain ends", self._ask("GET", "/runs/stuck")["live"])
+        self._ask("DELETE", drain)
+        self._ask("POST", "/runs/stuck/cancel")
 
     def _rest_before(self, run: str, kind: str) -> None:
         """Pause it again and again, until it rests with a step of this kind next."""
