@@ -201,7 +201,7 @@ class Epoch:
         self.schedule.loaded(incarnation, ledger)
 
     def save(self, incarnation: Incarnation) -> Activity:
-        copies, ledger = self.facets[incarnation].save()
+        copies, ledger = self.facets[incarnation].snapshot().save()
         yield
         yield from self.turn()
         garbage = copies

@@ -1,3 +1,4 @@
+import weakref
 from dataclasses import replace
 from fractions import Fraction
 from pathlib import Path
@@ -38,7 +39,7 @@ def test_half_a_unit_poisons_the_facet(facet: ResidentFacet) -> None:
     facet.apply(0, tally, subgrids, contributions)
     with pytest.raises(IndexError):
         facet.apply(1, tally, subgrids * 2, contributions)
-    for use in (facet.save, facet.finish, lambda: facet.apply(2, *unit())):
+    for use in (facet.snapshot, facet.finish, lambda: facet.apply(2, *unit())):
         with pytest.raises(RuntimeError, match="half changed"):
             use()
 
@@ -70,6 +71,16 @@ def test_a_checkpoint_with_no_sound_copy_is_not_reported(facet, store, monkeypat
     put, spoilt = store.put, iter([True, True, True, False])
     monkeypatch.setattr(store, "put", lambda key, *parts: put(key, *parts[next(spoilt) :]))
     with pytest.raises(UnavailableError):
-        facet.save()
+        facet.snapshot().save()
     assert not list(store.keys("runs/"))
-    assert facet.save()[1].sum() == 1
+    assert facet.snapshot().save()[1].sum() == 1
+
+
+def test_a_facet_is_freed_while_its_snapshot_is_still_to_be_saved(facet, store) -> None:
+    dropped = ResidentFacet(store, facet._job, 0, None)
+    dropped.apply(0, *unit())
+    snapshot, remains = dropped.snapshot(), weakref.ref(dropped)
+    del dropped
+    assert remains() is None
+    copies, _ = snapshot.save()
+    assert 0 in ResidentFacet(store, facet._job, 0, copies[0]).ledger

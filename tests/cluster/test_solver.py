@@ -38,7 +38,7 @@ def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, 
     for facet in range(4):
         first = ResidentSolver(store, job, facet, None)
         first.apply(0, Tally(), [], [halves[0].cut(facet)])
-        second = ResidentSolver(store, job, facet, first.save()[0][0])
+        second = ResidentSolver(store, job, facet, first.snapshot().save()[0][0])
         for unit, half in enumerate(halves):
             second.apply(unit, Tally(), [], [half.cut(facet)])
         tiles += second.finish()[0].gains

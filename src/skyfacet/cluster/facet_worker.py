@@ -128,7 +128,7 @@ class FacetWorker(Actor[_State]):
         return {ticket: None if each.flawless else each for ticket, each in deliveries}
 
     def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
-        return _resident(self._state(job).facets, incarnation).save()
+        return _resident(self._state(job).facets, incarnation).snapshot().save()
 
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
         return _resident(self._state(job).facets, incarnation).finish()

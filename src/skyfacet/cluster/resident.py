@@ -9,6 +9,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -36,6 +37,23 @@ TILE_WRITERS = 8
 NOTHING_TO_IMAGE = (
     "No unflagged sample lies on the grid: use a smaller pixel scale, or wider uv limits."
 )
+
+
+@dataclass(frozen=True, eq=False)
+class Snapshot:
+    """Apart from its facet, which can take units, or be dropped and freed, while this is saved."""
+
+    store: Store
+    run: str
+    facet: int
+    ledger: Ledger
+    sums: NDArray[np.float64]
+
+    def save(self) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
+        """Write it as a checkpoint. Returns the copies, and the units that are in them."""
+        copies = write_checkpoint(self.store, self.run, self.facet, self.ledger, self.sums)
+        require_a_sound_copy(self.store, copies)
+        return copies, self.ledger.units
 
 
 class Resident(ABC, Generic[A]):
@@ -72,19 +90,15 @@ class Resident(ABC, Generic[A]):
                 self._add(subgrids, contributions)
                 self.ledger.add(unit, tally)
 
-    def save(self) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
-        """Write a checkpoint. Units can be applied again while the store is at work."""
+    def snapshot(self) -> Snapshot:
         with self._changing():
-            ledger, pixels = self.ledger.copy(), self._snapshot()
-        copies = write_checkpoint(self._store, self._job.run, self._facet, ledger, pixels)
-        del pixels
-        require_a_sound_copy(self._store, copies)
-        return copies, ledger.units
+            ledger, sums = self.ledger.copy(), self._copy_sums()
+        return Snapshot(self._store, self._job.run, self._facet, ledger, sums)
 
     def _add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
         self._accumulator.add(subgrids, contributions)
 
-    def _snapshot(self) -> NDArray[np.float64]:
+    def _copy_sums(self) -> NDArray[np.float64]:
         """A copy of the sums, from which `_new_accumulator` can go on."""
         return self._accumulator.fold().copy()
 

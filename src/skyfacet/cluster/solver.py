@@ -55,7 +55,7 @@ class ResidentSolver(ResidentFacet):
         super()._add(subgrids, contributions[:-1])
         self._shard.add(contributions[-1])
 
-    def _snapshot(self) -> NDArray[np.float64]:
+    def _copy_sums(self) -> NDArray[np.float64]:
         pixels = [self._accumulator.fold().ravel()] if self._imaging else []
         return np.concatenate([*pixels, self._shard.fold()])[None]
 

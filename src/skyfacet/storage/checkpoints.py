@@ -2,6 +2,7 @@
 
 import secrets
 import struct
+from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Self
@@ -13,10 +14,11 @@ from skyfacet.chunks import Tally
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.storage.records import decode, encode
 from skyfacet.storage.runs import folder
-from skyfacet.storage.store import Ref, Store, read, write
+from skyfacet.storage.store import Ref, Store, read, read_in_parts, write
 
 _LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 64
+_PART = 16 * 2**20  # read back at a time
 
 COPIES = 2
 """Progress can never be taken back, so what it reports must outlive a damaged object."""
@@ -72,7 +74,8 @@ def require_a_sound_copy(store: Store, copies: tuple[Ref, ...]) -> None:
     """A spell of bad writes spoils both copies, and naming them would cost the last good one."""
     for copy in copies:
         with suppress(DamagedError):
-            read(store, copy)
+            parts = (min(_PART, copy.size - start) for start in range(0, copy.size, _PART))
+            deque(read_in_parts(store, copy, parts), maxlen=0)
             return
     for copy in copies:
         store.delete(copy.key)

@@ -1,6 +1,7 @@
 """Equivalent servers, of which one is used for as long as it works."""
 
 import random
+import traceback
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
@@ -38,9 +39,15 @@ class Failover(Generic[Server]):
 
     def repeat(self, request: Callable[[Server], T]) -> T:
         """Ask until one answers, or all have been tried and patience has run out."""
-        return Retrying(
+        retrying = Retrying(
             retry=retry_if_exception_type(UnavailableError),
             stop=stop_after_attempt(len(self._servers)) & stop_after_delay(self._patience),
             wait=wait_random_exponential(multiplier=0.02, max=0.5),
             reraise=True,
-        )(self.once, request)
+        )
+        try:
+            return retrying(self.once, request)
+        except UnavailableError as error:
+            # Tenacity's frames refer to the error, and that cycle would keep the request's bytes.
+            traceback.clear_frames(error.__traceback__)
+            raise

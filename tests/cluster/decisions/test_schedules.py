@@ -169,6 +169,18 @@ class TestInvert:
             schedule.tick(now)
         assert begun == [0, 1, 0, 1]
 
+    def test_a_slow_store_is_not_asked_for_every_checkpoint_at_once(self, monkeypatch) -> None:
+        monkeypatch.setattr("skyfacet.cluster.decisions.invert.FEW_SAVES", 1)
+        schedule, begun = inverting(checkpoint_seconds=1), []
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        for now in range(10, 40, 10):
+            schedule.tick(now)
+            [save] = taken(schedule, Save)
+            schedule.saved(save.incarnation, now + 1)
+            begun.append(save.incarnation.facet)
+        assert begun == [0, 1, 2]
+
     def test_a_straggling_unit_is_gridded_again_and_the_loser_called_off(self) -> None:
         schedule = inverting(units=2)
         slow = feed(schedule, G1)

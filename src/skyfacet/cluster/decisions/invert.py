@@ -23,6 +23,10 @@ REST = 2.0
 """After a checkpoint, its worker begins no other for this many times as long as that one took.
 A facet takes no units while it is folded, so a short interval could otherwise stop the stream."""
 
+FEW_SAVES = 4
+"""So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
+average. If a slow store were asked for all at once, it would finish none for a long time."""
+
 
 @dataclass(frozen=True)
 class Collect:
@@ -217,7 +221,9 @@ class InvertSchedule(Schedule):
 
     def saved(self, incarnation: Incarnation, now: float) -> None:
         """A `Save` is over, whether or not it led to a commit."""
-        self._resting[incarnation.host] = now + REST * (now - self._saving.pop(incarnation))
+        seconds = now - self._saving.pop(incarnation)
+        self.counts["saving_seconds"] += round(seconds)
+        self._resting[incarnation.host] = now + REST * seconds
         facet = incarnation.facet
         self._saved_at[facet], self._save_due[facet] = now, now + self._interval
         if incarnation in self._leaving:
@@ -282,7 +288,10 @@ class InvertSchedule(Schedule):
             self._save_due = [min(due, now) for due in self._save_due]
         self._resting = {host: until for host, until in self._resting.items() if now < until}
         occupied = {incarnation.host for incarnation in self._saving} | self._resting.keys()
+        most = max(FEW_SAVES, len(self.facets.counts()) / (1 + REST))
         for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
+            if len(self._saving) >= most and not self.winding_down:
+                break
             incarnation = self.facets.current[facet]
             wanted = self._is_unsaved(facet) and not self._is_whole(facet)
             if wanted and now >= self._due(facet) and incarnation.host not in occupied:

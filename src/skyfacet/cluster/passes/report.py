@@ -19,6 +19,7 @@ COUNTS = (
     "facets_moved",
     "facets_restored",
     "checkpoints",
+    "saving_seconds",
     "contributions",
     "exchanged_bytes",
 )
