@@ -44,3 +44,69 @@ def test_what_follows_a_round_of_minor_cycles(rounds, to_come, model, residual):
     assert (run.product_meant_by("model"), run.product_meant_by("residual")) == (model, residual)
     assert sum(step.share for step in run.steps) == pytest.approx(1)
     assert bool(run.warnings) == (model == "model-1")
+
+
+def test_a_last_major_cycle_that_diverges_is_restored_again_without_it():
+    run = after({}, {"converged": 1})
+    run = end(end(run), peak=2.5)
+    assert (run.step.name, run.step.manifest) == ("image", None)
+    assert run.product_meant_by("model") == "model-1"
+    assert sum(step.share for step in run.steps) == pytest.approx(1)
+    run = end(run, peak=1.0)
+    assert run.steps_done == len(run.steps) and len(run.warnings) == 1
+
+
+SOLVED = {"times": 60, "flagged_fraction": 0, "snr": 100, "phase_rms": 30, "amplitude_rms": 0}
+
+
+def end(run: Run, **found: float) -> Run:
+    step = replace(run.step, manifest=REF, statistics=GOING | SOLVED | {"model_flux": 1} | found)
+    steps = tuple(step if each is run.step else each for each in run.steps)
+    return revised(replace(run, steps=steps))
+
+
+def selfcal() -> Run:
+    """Two fused cycles of two major cycles each, and the final clean, after the first model."""
+    steps = [Step("dirty", "image", OBSERVATION, REF, manifest=REF)]
+    for series in ("1", "2", "final"):
+        solving = {"solve": REF, "pooling": 1} if series != "final" else {}
+        for label in (f"{series}-1", f"{series}-2"):
+            step = Step(f"residual-{label}", "image", OBSERVATION, REF, series=series)
+            steps.append(replace(step, name=f"model-{label}", kind="model", cleaning=Cleaning()))
+            steps.append(replace(step, **solving))
+    steps.append(Step("image", "restored", OBSERVATION, REF, cleaning=Cleaning()))
+    return end(Run("id", "owner", "selfcal", OBSERVATION, 1, 0, tuple(steps)))
+
+
+def test_rising_noise_goes_back_to_the_quietest_residual_and_the_gains_that_made_it():
+    run = selfcal()
+    for noise in (0.5, 0.1, 0.25):
+        run = end(end(run), noise=noise)
+    assert not run.warnings and run.step.gains == "residual-2-1"
+    run = selfcal()
+    for noise in (0.5, 0.1, 0.35):
+        run = end(end(run), noise=noise)
+    assert "diverged" in run.warnings[0] and run.step.name == "model-final-1"
+    assert run.product_meant_by("model") == "model-1-2"
+    assert run.product_meant_by("residual") == "residual-1-2"
+    assert run.steps[-2].gains == run.chief_gains == "residual-1-1"
+
+
+@pytest.mark.parametrize(
+    ("found", "gains", "pooling"),
+    [
+        ({}, "residual-1-1", 1),
+        ({"snr": 4, "flagged_fraction": 0.3}, "residual-1-1", 2),
+        ({"snr": 2, "flagged_fraction": 0.8}, None, 7),
+        ({"snr": 6, "phase_rms": 10}, None, 1),
+    ],
+    ids=["strong", "weak", "mostly flagged", "only noise"],
+)
+def test_what_a_solve_leaves_to_the_next(found, gains, pooling):
+    run = end(end(selfcal(), **found))
+    assert (run.step.gains, run.step.pooling, run.warnings) == (gains, pooling, ())
+
+
+def test_a_flagged_solve_stops_the_cycles_once_its_intervals_cannot_grow():
+    run = end(selfcal(), snr=2, flagged_fraction=0.8, times=1)
+    assert "flagged 80%" in run.warnings[0] and run.step.name == "model-final-1"

@@ -75,14 +75,14 @@ def _left_out(step: Step) -> str:
 def _after_solve(run: Run, step: Step) -> Run:
     """Good gains are applied from here on. Poor ones get another try, with longer intervals."""
     found = step.statistics
+    pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
     if step.pooling:
-        pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
         run = _changing(run, lambda each: each.pooling > 0, pooling=pooling)
     if step.calibrates:
         return _changing(
             run, lambda each: each.kind == "image", gains=step.name if step.helps else None
         )
-    if found["times"] > 1 and any(each.pooling for each in run.steps[run.steps_done :]):
+    if pooling > step.pooling and any(each.pooling for each in run.steps[run.steps_done :]):
         return run
     cause = f"the solve flagged {found['flagged_fraction']:.0%} of its gains"
     latest = run.latest("model")
