@@ -12,7 +12,16 @@ import numpy as np
 from skyfacet.cluster.messages import Job
 from skyfacet.cluster.resident import write_facet_tile
 from skyfacet.science.cleaning import Cleaning, Orders, Survey
-from skyfacet.science.minor_cycles import Box, Pixels, Region, Scene, boxes, widest_box, within
+from skyfacet.science.minor_cycles import (
+    Box,
+    Pixels,
+    Region,
+    Scene,
+    boxes,
+    damping,
+    widest_box,
+    within,
+)
 from skyfacet.science.restoring import find_sources, restore
 from skyfacet.sky import Beam
 from skyfacet.storage.images import read_region
@@ -71,6 +80,8 @@ class FacetCleaner:
         psf = (
             np.frombuffer(read(self._store, self._materials.psf), "<f4").reshape(side, side).copy()
         )
+        if cleaning.negative:
+            psf[side // 2, side // 2] += damping(layout.image)
         model, total, all_reached = self._model[self._facet.inner].copy(), 0, True
         results = self._each_box(lambda scene: scene.clean(psf, cleaning, orders))
         for place, (components, iterations, reached) in results:

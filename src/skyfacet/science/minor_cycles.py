@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from scipy import fft, ndimage
 
 from skyfacet.science.cleaning import Cleaning, Orders, Survey
+from skyfacet.sky import ImageGeometry
 
 Pixels = NDArray[np.float32]
 Region = tuple[slice, slice]
@@ -26,6 +27,7 @@ LARGEST_CORE = 1024
 MARGIN = 256
 
 _MASK_GROWTH = 2  # pixels around the model, so that a source between pixels can be fitted
+_DAMPING_PER_RADIAN = 0.25  # of the field's width
 _SIGMAS_PER_DEVIATION = 1.4826
 
 
@@ -70,6 +72,15 @@ def far_sidelobe(psf: Pixels) -> float:
     offsets = np.abs(np.arange(len(psf)) - len(psf) // 2)
     far = np.maximum.outer(offsets, offsets) > min(MARGIN, len(psf) // 4)
     return float(np.abs(psf).max(initial=0, where=far))
+
+
+def damping(image: ImageGeometry) -> float:
+    """A spike for the PSF's peak (Cornwell 1983), which keeps a wide field from diverging.
+
+    Away from the centre, w shears the uv coverage. Pairs of opposite components can then be faint
+    by the central PSF and bright in truth, and the spike keeps minor cycles from piling them up.
+    """
+    return _DAMPING_PER_RADIAN * image.size * image.pixel
 
 
 @dataclass(frozen=True)

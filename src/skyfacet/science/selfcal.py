@@ -8,7 +8,7 @@ from skyfacet.science.calibration import Calibration
 from skyfacet.science.cleaning import Cleaning
 
 MOST_CYCLES = 10
-MOST_SOLVES = 60
+MOST_SOLVES = 120
 """In one run. Its record lists every step, and every commit writes it."""
 
 FINAL = "final"
@@ -38,8 +38,8 @@ _FIRST = Cycle(
     Calibration("phase"),
     fused=False,
 )
-_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=4, afresh=True), Calibration("amplitude"))
-_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), Calibration("amplitude"))
+_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), Calibration("amplitude"))
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=20), Calibration("amplitude"))
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:

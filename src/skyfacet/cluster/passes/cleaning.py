@@ -96,16 +96,15 @@ class _SurveyingPass(FacetsOnlyPass):
 class MinorCyclesPass(_SurveyingPass):
     @cached_property
     def _orders(self) -> Orders:
-        run = self._fenced.run
-        earlier = [
-            each.statistics
-            for each in run.steps[: run.steps_done]
-            if each.kind == "model" and each.series == run.step.series
-        ]
-        done = int(sum(each["iterations"] for each in earlier))
+        run, afresh = self._fenced.run, self._materials.cleaning.afresh
+        earlier = [each for each in run.sound_steps if each.kind == "model" and each.cleaning]
+        own = (each for each in earlier if each.series == run.step.series)
+        done = int(sum(each.statistics["iterations"] for each in own))
+        # A model that is made afresh is shallow, so its noise settles at a level of its own.
+        alike = [each for each in earlier if each.cleaning and each.cleaning.afresh == afresh]
         following = run.steps[run.steps_done + 1]
         lag = 2 if following.solve and following.kind == "image" else 1  # until gains show
-        before = earlier[-lag]["noise"] if len(earlier) >= lag else math.inf
+        before = alike[-lag].statistics["noise"] if len(alike) >= lag else math.inf
         return orders_for(self._materials.cleaning, self._surveys, self._sidelobe, done, before)
 
     async def _finish(self, incarnation: Incarnation) -> None:
