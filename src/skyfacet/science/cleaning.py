@@ -13,7 +13,7 @@ SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
 
 _SHALLOWEST = 0.7  # of the peak, however high the sidelobes
-_SETTLED = 0.8  # the noise has stopped falling if a major cycle leaves this much of it
+_SETTLED = 0.9  # the noise has stopped falling if a major cycle leaves this much of it
 
 
 @dataclass(frozen=True)

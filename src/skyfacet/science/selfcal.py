@@ -7,8 +7,8 @@ from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.cleaning import Cleaning
 
-MOST_CYCLES = 10
-MOST_SOLVES = 120
+MOST_CYCLES = 6
+MOST_SOLVES = 80
 """In one run. Its record lists every step, and every commit writes it."""
 
 FINAL = "final"
@@ -38,7 +38,9 @@ _FIRST = Cycle(
     Calibration("phase"),
     fused=False,
 )
-_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), Calibration("amplitude"))
+_MIDDLE = Cycle(
+    replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), Calibration("amplitude")
+)
 _LAST = Cycle(replace(FINAL_CLEANING, nmiter=20), Calibration("amplitude"))
 
 
