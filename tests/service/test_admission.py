@@ -7,6 +7,7 @@ from skyfacet.client import ImageGeometry
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.schemas import NewInvert, NewModel, NewPredict
+from skyfacet.selection import Selection
 from skyfacet.service.limits import Limits
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.store import checksum
@@ -137,3 +138,10 @@ def test_stray_rows_are_planned_for_only_if_they_must_be_filled(service, client,
     assert depth(client.invert("strays", IMAGE)) <= usual
     model = Model(IMAGE, SIMULATION.model)
     assert (depth(client.predict("strays", model)) > usual) == flagged
+
+
+def test_a_run_whose_record_could_outgrow_a_commit_is_refused(client):
+    many = {"channels_out": 8, "psf": True, "selection": Selection(windows=(0,) * 95_000)}
+    with pytest.raises(BadInputError, match="too many parts"):
+        client.submit("a", INVERT.model_copy(update=many))
+    assert not client.runs()

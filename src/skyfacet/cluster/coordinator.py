@@ -32,7 +32,7 @@ from skyfacet.cluster.housekeeping import chores
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.kinds import new_pass
-from skyfacet.errors import NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.errors import BadInputError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
@@ -203,7 +203,12 @@ class Coordinator:
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
-            await persist(fenced.fail, explain(error))
+            try:
+                await persist(fenced.fail, explain(error))
+            except BadInputError:  # which must not end this coordinator, and then each successor
+                log.exception("Run %s cannot be ended, and is set aside", id, extra={"run": id})
+                entry.active = entry.reserved = None
+                await asyncio.Event().wait()
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
         demand, gridder_bytes = await persist(self._needs_of, fenced.run)

@@ -151,7 +151,7 @@ def _plan(
     chunk = source.chunk if duties and not duties.subtracting else None
     footprints = without_strays(image, source.footprints(), source.sampling, chunk)
     drained = all_drains(context.catalog)
-    live = [node for node in live_nodes(context.catalog) if node.cores and node.name not in drained]
+    live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = [node for node in all_nodes(context.catalog) if node.cores]
     if not known:
         raise UnavailableError("No node with cores has joined the cluster yet: start one.")

@@ -82,7 +82,7 @@ def _objections(context: Context, roll: Roll, name: str) -> Iterator[str]:
     drained = {name, *roll.drains}
     if roll.leads(name) and not heirs(roll.live, drained):
         yield "no node may lead"
-    rest = [node for node in roll.live if node.cores and node.name not in drained]
+    rest = [node for node in roll.live if node.can_work and node.name not in drained]
     if not rest:
         yield "no node is left to work"
         return

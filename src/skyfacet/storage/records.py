@@ -87,6 +87,10 @@ class Node:
     memory_available: int = 0
     load: float = 0.0  # of the machine, over the last minute
 
+    @property
+    def can_work(self) -> bool:
+        return bool(self.cores) and self.reaches_store
+
 
 @dataclass(frozen=True)
 class Drain:

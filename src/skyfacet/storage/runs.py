@@ -14,10 +14,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
-from skyfacet.errors import ConflictError, DamagedError, NotFoundError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.storage import chunk_table
-from skyfacet.storage.catalog import ABSENT, Catalog, Entry, delete_all
+from skyfacet.storage.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all
 from skyfacet.storage.records import (
     Live,
     Manifest,
@@ -45,6 +45,12 @@ ACTIVE: tuple[RunState, ...] = ("queued", "running")
 
 RECENT = 100
 """Ended runs that are listed without reading all. Twice as many are kept, as some are deleted."""
+
+LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
+"""A run's last commit holds it twice. The rest is slack, for warnings and steps that are added."""
+
+_STATISTICS_BYTES = 1500  # that a step gains when it ends
+_CHECKPOINT_BYTES = 600
 
 
 def folder(run_id: str) -> str:
@@ -108,6 +114,16 @@ def miscounts(kind: StepKind, manifest: Manifest) -> list[str]:
     ]
 
 
+def _require_room_to_grow(run: Run, facets: int) -> None:
+    """A record that outgrew a commit could be neither ended nor cancelled."""
+    growth = len(run.steps) * _STATISTICS_BYTES + facets * _CHECKPOINT_BYTES
+    if len(encode(run)) + growth > LARGEST_RECORD:
+        raise BadInputError(
+            "This run has too many parts: share its observations, sub-bands or cycles between "
+            "several runs, or simplify its selection."
+        )
+
+
 def _ticket(entry: Entry) -> Ticket:
     ticket = decode(Ticket, entry.value or b"{}")
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
@@ -144,6 +160,7 @@ class Runs:
             )
             size = sum(draft.result_bytes for draft in drafts)
             run = replace(run, priority=priority, stored_bytes=size)
+            _require_room_to_grow(run, max(d.plan.layout.facet_count for d in drafts))
             effort = sum(draft.chance * draft.effort for draft in drafts)
             ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)
             put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
