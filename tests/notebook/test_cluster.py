@@ -13,6 +13,7 @@ from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import NewInvert, NewSolve
+from tests.support.commands import Shell
 from tests.support.service import SIMULATION, TOKEN, running_service
 
 
@@ -50,6 +51,27 @@ def test_quantities_and_text_are_submitted_in_the_service_s_units(cluster):
     sent = NewSolve(**run.status().provenance.settings)
     assert (sent.calibration.seconds, sent.calibration.min_uv) == (300, 100)
     assert sent.options.priority == "low"
+
+
+def test_self_calibration_is_asked_for_as_the_command_asks(cluster, tmp_path):
+    address = cluster.client.connection.locate()
+    shell = Shell(tmp_path, tmp_path, SKYFACET_URL=address.urls[0], SKYFACET_TOKEN=TOKEN)
+    typed = shell.run(
+        "selfcal obs --size 64 --cycles 2 --cycle 2:bands=2 --seconds 5min --threshold 2mJy "
+        "--min-uv 10 --solve-min-uv 50 --weight uniform --detach"
+    )
+    run = cluster.selfcal(
+        "obs",
+        64,
+        cycles=2,
+        cycle=["2:bands=2"],
+        seconds=5 * units.min,
+        threshold=2 * units.mJy,
+        min_uv=10,
+        solve_min_uv=50,
+        weight="uniform",
+    )
+    assert run.status().provenance == cluster.run(typed.strip()).status().provenance
 
 
 def test_a_run_says_how_it_is(cluster):

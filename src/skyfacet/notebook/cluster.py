@@ -5,7 +5,8 @@ from pathlib import Path
 from typing import Self, TypeAlias, Unpack
 
 from skyfacet import quantities
-from skyfacet.client import Client, display, wording
+from skyfacet.client import Client, ImageGeometry, display, wording
+from skyfacet.client import cycles as cycling
 from skyfacet.client.models import Model
 from skyfacet.formats.recordings import open_recording
 from skyfacet.notebook import options
@@ -110,7 +111,7 @@ class Cluster:
     def solve(self, name: str, model: Sky, **keywords: Unpack[options.Solving]) -> Run:
         """Find the antennas' gains, taking a model for the true sky."""
         selecting, calibrating, running = options.grouped(
-            keywords, options.Selecting, options.Calibrating, options.Running
+            keywords, options.Selecting, options.Fitting, options.Running
         )
         settings = options.calibration(calibrating), wording.run_options(**running)
         with display.progress_bar("Sending the model") as update:
@@ -119,6 +120,50 @@ class Cluster:
                 _model(model),
                 *settings,
                 selection=wording.selection(**selecting),
+                progress=update,
+            )
+        return Run(self.client, status.id)
+
+    def selfcal(
+        self,
+        names: str | Sequence[str],
+        size: int | None = None,
+        scale: "Written | None" = None,
+        *,
+        cycles: int | None = None,
+        cycle: Sequence[str] = (),
+        parent: Run | str | None = None,
+        solve_min_uv: "Written | None" = None,
+        mask: Sky | None = None,
+        **keywords: Unpack[options.SelfCalibrating],
+    ) -> Run:
+        """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
+
+        Each text in `cycle` changes one cycle, as in `"2:seconds=5min"`. `parent` is the command's
+        `--from`: a run, or `"RUN:CYCLE"`, to go on from.
+        """
+        groups = options.Selecting, options.Weighing, options.Deconvolving, options.Calibrating
+        selecting, weighing, deconvolving, solving, running = options.grouped(
+            keywords, *groups, options.Running
+        )
+        final, solving["min_uv"] = options.final_cleaning(deconvolving), solve_min_uv
+        origin = parent.id if isinstance(parent, Run) else parent
+        start = cycling.parent_named(self.client, origin) if origin else None
+        if start and size is None and scale is None:
+            image = ImageGeometry(**self.client.status(start.run).provenance.settings["image"])
+        else:
+            image = self.suggest(names, size, scale).image
+        with display.progress_bar("Sending the mask") as update:
+            status = self.client.selfcal(
+                names,
+                image,
+                wording.run_options(**running),
+                cycles=cycling.cycles(cycles, final, solving, cycle, start.cycle if start else 0),
+                cleaning=final,
+                selection=wording.selection(**selecting),
+                weighting=wording.weighting(**weighing),
+                mask=None if mask is None else _model(mask),
+                parent=start,
                 progress=update,
             )
         return Run(self.client, status.id)

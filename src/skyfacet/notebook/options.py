@@ -1,6 +1,7 @@
 """The keywords that jobs take. Each is an option of the command, with `_` in place of `-`."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from datetime import datetime
 from typing import Any, Literal, TypedDict
 
@@ -11,6 +12,7 @@ from skyfacet.client import Calibration, Cleaning
 from skyfacet.errors import BadInputError
 from skyfacet.quantities import Written
 from skyfacet.schemas import Priority
+from skyfacet.science.selfcal import FINAL_CLEANING
 
 
 class Running(TypedDict, total=False):
@@ -59,12 +61,17 @@ class Deconvolving(TypedDict, total=False):
 class Calibrating(TypedDict, total=False):
     """How gains are solved for."""
 
-    mode: Literal["phase", "amplitude"]
     seconds: Written
     bands: int
     reference: str
     min_snr: float
     min_baselines: int
+
+
+class Fitting(Calibrating, total=False):
+    """And what only a single solve is told."""
+
+    mode: Literal["phase", "amplitude"]
     min_uv: Written
     normalise: bool
 
@@ -73,7 +80,11 @@ class Imaging(Selecting, Weighing, Deconvolving, Running, total=False):
     """What `Cluster.invert` takes."""
 
 
-class Solving(Selecting, Calibrating, Running, total=False):
+class SelfCalibrating(Imaging, Calibrating, total=False):
+    """What `Cluster.selfcal` takes."""
+
+
+class Solving(Selecting, Fitting, Running, total=False):
     """What `Cluster.solve` takes."""
 
 
@@ -92,6 +103,10 @@ def calibration(given: Mapping[str, Any]) -> Calibration:
 def cleaning(given: Mapping[str, Any]) -> Cleaning | None:
     """As with the command, there is none without `niter`."""
     return Cleaning(**_numbers(given)) if given.get("niter") else None
+
+
+def final_cleaning(given: Mapping[str, Any]) -> Cleaning:
+    return replace(FINAL_CLEANING, **_numbers(given))
 
 
 def _numbers(given: Mapping[str, Any]) -> dict[str, Any]:
