@@ -54,6 +54,8 @@ def test_the_tutorial(tmp_path, monkeypatch):
 
     assert fits.getdata("first.fits").shape[-1] == 2048
     assert fits.getdata("clean-residual.fits").max() < fits.getdata("dirty.fits").max() / 4
+    before, after = (fits.getdata(f"selfcal-{each}.fits") for each in ("dirty", "residual"))
+    assert after.std() < before.std() / 10 and Path("selfcal-gains.png").exists()
     assert 'taper = "60asec"' in Path("smooth.toml").read_text()
     with table("obs.ms", ack=False) as main:
         assert main.getcol("MODEL_DATA").any()
