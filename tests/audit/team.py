@@ -169,6 +169,8 @@ class Astronomer:
             }
             for mode in ("phase", "amplitude")
         ]
+        if dice.random() < 0.3:  # every gain is flagged, so the cycle is left out
+            cycles[1] |= {"calibration": {"min_snr": 1e9}, "adaptive": False}
         trunk = self._invert() | {"kind": "selfcal", "cleaning": cleaning, "cycles": cycles[:1]}
         branch = trunk | {"cycles": cycles[1:], "parent": {"run": f"t{self._seed}-0", "cycle": 1}}
         return [trunk, branch | dice.choice([{}, {"weighting": dice.choice(WEIGHTINGS)}])]
