@@ -70,7 +70,7 @@ def test_the_defaults_reach_the_noise_with_true_fluxes_on_seams_and_corners(clie
 
     assert [cycle.name for cycle in default.cycles] == ["dirty", "1", "2", "3", "final"]
     assert [cycle.passes for cycle in default.cycles[:2]] == [2, 2]
-    assert sum(cycle.passes for cycle in default.cycles) <= 16
+    assert sum(cycle.passes for cycle in default.cycles) <= 20
     assert default.cycles[-1].noise == pytest.approx(after.rms, rel=0.1)
     assert default.cycles[-1].dynamic_range == pytest.approx(after.dynamic_range, rel=0.1)
 

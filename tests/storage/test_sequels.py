@@ -110,3 +110,23 @@ def test_what_a_solve_leaves_to_the_next(found, gains, pooling):
 def test_a_flagged_solve_stops_the_cycles_once_its_intervals_cannot_grow():
     run = end(selfcal(), snr=2, flagged_fraction=0.8, times=1)
     assert "flagged 80%" in run.warnings[0] and run.step.name == "model-final-1"
+
+
+@pytest.mark.parametrize(
+    ("afresh", "noises", "peaks", "ends"),
+    [
+        (False, (1, 0.97, 0.95), (9, 3, 1), True),
+        (False, (1, 1.3, 0.95), (1, 1, 1), False),
+        (True, (1, 1.3, 0.95), (1, 1, 1), True),
+        (True, (1, 1, 1), (9, 3, 1), False),
+    ],
+)
+def test_a_cycle_ends_when_it_stalls(afresh, noises, peaks, ends):
+    run = selfcal()
+    alike = {"series": "1", "cleaning": Cleaning(afresh=afresh)}
+    first = replace(run.steps[1], statistics=GOING | {"noise": noises[0], "peak": peaks[0]})
+    steps = [replace(each, **alike) for each in (first, *run.steps[2:9])]
+    run = replace(run, steps=(run.steps[0], *steps, *run.steps[9:]))
+    for noise, peak in zip(noises[1:], peaks[1:], strict=True):
+        run = end(end(run), noise=noise, peak=peak)
+    assert (end(run).step.series == "final") == ends

@@ -20,7 +20,7 @@ WANTED_SNR = 5.0
 HARMLESS_SNR = 30.0
 """From here on, the noise in gains does not show in the image."""
 
-FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=4, gain=0.2, auto_threshold=1, auto_mask=5)
+FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=6, gain=0.2, auto_threshold=1, auto_mask=5)
 
 
 @dataclass(frozen=True)
@@ -41,7 +41,7 @@ _FIRST = Cycle(
 _MIDDLE = Cycle(
     replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), Calibration("amplitude")
 )
-_LAST = Cycle(replace(FINAL_CLEANING, nmiter=20), Calibration("amplitude"))
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), Calibration("amplitude"), fused=False)
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:

@@ -17,6 +17,9 @@ NOISIER = 3.0
 """New gains may rightly raise the peak, so self-calibration is judged by the noise instead: it has
 diverged at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
 
+STALLED = 1.1
+"""A cycle ends once three residuals running have the same noise to within this factor."""
+
 
 def revised(run: Run) -> Run:
     """`run` has just had its latest step committed."""
@@ -33,6 +36,7 @@ def revised(run: Run) -> Run:
 def _after_minor_cycles(run: Run, step: Step) -> Run:
     found, following = step.statistics, run.steps[run.steps_done]
     rounds = [each for each in run.sound_steps if each.kind == "model" and not each.inherits]
+    own = [each for each in rounds if each.series == step.series]
     if following.solve:
         best = min(rounds, key=lambda each: each.statistics["noise"])
         if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
@@ -41,13 +45,13 @@ def _after_minor_cycles(run: Run, step: Step) -> Run:
         if not (found["iterations"] or found["model_flux"]):
             return _stopping(run, step, "no source is bright enough", "a lower auto_mask")
     else:
-        own = [each for each in rounds if each.series == step.series][-2:]
-        if _diverged(own[0], step):
-            return _dropping(_discarding(run, own[0], _left_out(own[0])), _series(step))
+        before = own[-2:][0]
+        if _diverged(before, step):
+            return _dropping(_discarding(run, before, _left_out(before)), _series(step))
         residual = run.latest("image")
         if not found["iterations"] and residual and residual.gains == following.gains:
             return _dropping(run, _series(step))  # what it read is still the residual
-    if not found["converged"]:
+    if not (found["converged"] or (following.solve and _stalled(own))):
         return run
     return _dropping(run, _series(step), spared=2 if following.kind == "solve" else 1)
 
@@ -66,6 +70,16 @@ def _after_restoring(run: Run, step: Step) -> Run:
 
 def _diverged(before: Step, after: Step) -> bool:
     return after.statistics["peak"] > DIVERGED * before.statistics["peak"]
+
+
+def _stalled(rounds: list[Step]) -> bool:
+    """A model that is made afresh may swing, and is still improving while its peak falls."""
+    if len(rounds) < 3:
+        return False
+    first, middle, last = (each.statistics for each in rounds[-3:])
+    afresh = rounds[-1].cleaning and rounds[-1].cleaning.afresh
+    noises = [each["noise"] for each in ((first, last) if afresh else (first, middle, last))]
+    return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
 
 
 def _left_out(step: Step) -> str:
