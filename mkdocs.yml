@@ -55,6 +55,7 @@ nav:
       - docs/selection.md
       - docs/cleaning.md
       - docs/calibration.md
+      - docs/selfcal.md
       - docs/formats.md
       - docs/queue.md
       - docs/page.md

@@ -26,7 +26,7 @@ tiles for each facet and image: by calculation 260 GB a round at 65,536 pixels, 
 
 **Draw up every cycle, and drop the rest.** Appending steps would need plans and documents to be written
 inside a commit. Dropping is a pure function of the record. A later cycle's share of the progress is
-discounted by 0.7 for each, and a dropped one's share goes to the step that ended the series.
+discounted by 0.8 for each, and a dropped one's share goes to the step that ended the series.
 
 ## What failed
 
