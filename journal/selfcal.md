@@ -40,8 +40,6 @@ correct, and the noise swings. That matters at both ends:
   After 10 passes of that cycle, on six data sets, fused left 2.42, 1.86, 2.10, 1.37, 1.82 and 2.02, and separate
   2.28, 1.47, 1.77, 1.38, 1.41 and 1.69. The price is a few passes on data that were finished already.
 
-ORDERS
-
 ## Wide fields diverged
 
 On `wide` (30 degrees, w as large as u) the deep cycle came near the noise and then blew up: 65 and 137 times it. The
@@ -77,4 +75,4 @@ run would no longer be deleting a folder.
 
 ## What is missed
 
-MISSED
+Few antennas with constant gains, and faint emission that fills the field, stop short of the noise.
