@@ -300,10 +300,9 @@ class NewSelfcal(PlanRequest):
                 "Self-calibration makes one image, with its own model and gains: "
                 "leave out channels_out, stokes, subtract and gains."
             )
-        most = min(MOST_SOLVES, 2 * MOST_PORTIONS // len(self.observations))
-        if sum(each.cleaning.nmiter for each in self.cycles) > most:
+        if sum(each.cleaning.nmiter for each in self.cycles) > MOST_SOLVES:
             raise errors.BadInputError(
-                f"The cycles may have {most} major cycles in all: "
+                f"The cycles may have {MOST_SOLVES} major cycles in all: "
                 "lower their nmiter, and go on with --from."
             )
         return self
