@@ -120,6 +120,11 @@ class TeamJudge(Judge):
             if name in last["gain_tables"] and not step["discarded"]:
                 solving, found = table = self._table(path, name)
                 self._close("gain", f"{path} {name}", found, nights.gains(samples, model, solving))
+                table = table if _stands_out(step["statistics"]) else None
+        if request["kind"] == "selfcal" and last["state"] == "complete":
+            chief = self._table(path, last["chief_gains"])[1] if last["chief_gains"] else None
+            same = np.array_equal(chief, applied and applied[1])
+            self._hold(same, "a run names the gains that made its image", path)
         if request["kind"] == "invert" and "cleaning" in request:
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
             kept = len(model[0]) <= done <= request["cleaning"]["niter"]
@@ -160,6 +165,14 @@ class TeamJudge(Judge):
         rows = np.frombuffer(b"".join(tiles), SOLUTION)
         gains = np.where(rows["flag"], np.nan, rows["gain"]).astype(complex)
         return info["solving"], gains.reshape(len(axes["bands"]), len(axes["times"]), -1)
+
+
+def _stands_out(figures: Line) -> bool:
+    """Self-calibration applies no gains whose scatter is mostly noise. A copy has no figures."""
+    if "snr" not in figures:
+        return True
+    scatter = max(np.radians(figures["phase_rms"]), figures["amplitude_rms"])
+    return figures["snr"] >= 30.0 or (scatter * figures["snr"]) ** 2 > 2
 
 
 def _image(
