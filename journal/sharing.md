@@ -99,3 +99,21 @@ The whole cluster, APIs and catalog included, had four cores of a machine that w
 Nobody starved, and light users waited a quarter to a half as long as busy ones. **The aim of 200 ms for
 the slowest 1% of status calls was missed here.** A status costs 3.5 ms of CPU, client included, and each
 read of a local catalog 1.2 ms more, so most of those times are waiting for a core or for the GIL.
+
+### On a quiet machine
+
+    python -m benchmarks.sharing standin --set dumps=40 --nodes 4 --cores-per-node 7 --seconds 25
+
+At `cfaadaa`, with the cluster on 28 of the 32 cores of a VM that ran nothing else:
+
+| load average | 35 | 32 | 32 |
+|---|---|---|---|
+| runs, all complete and checked; worst error | 160; 8e-8 | 188; 8e-8 | 185; 6e-8 |
+| light users' runs: median, worst, s | 2.0, 4.3 | 1.5, 6.1 | 1.3, 4.2 |
+| busy users' runs | 4.7, 8.7 | 5.9, 10.8 | 6.6, 16.0 |
+| the two large runs | 39, 39 | 32, 32 | 32, 33 |
+| status calls: median, 99%, ms | 97, 349 | 79, 263 | 89, 295 |
+| listings: median, 99%, ms | 774, 1,349 | 604, 1,041 | 558, 1,131 |
+
+**The aim is missed here too.** The APIs share their cores with busy gridders, and the forty askers are
+threads of one process, whose wait for its own GIL is in these times. The two were not measured apart.

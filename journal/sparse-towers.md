@@ -80,6 +80,19 @@ write, which is what bounds ingest and `cored`'s predict.
 is the noise. The planner now prices a gridder's scratch instead, at 1 ns a byte, and takes narrower
 towers for short passes.
 
+**Memory faulted in beforehand** (built in 8293559, removed in 0fc8513). Page faults were 12% of a warm
+cluster's `cored` invert on a virtual machine, so each idle gridder with a cap of 1 GiB or more kept
+448 MiB faulted in. Seconds on 32 quiet cores, the two commits in turn, all answers checked:
+
+| | without, 5560295 | with, 8293559 |
+|---|---|---|
+| `cored` invert | 3.47, 2.83, 2.71 | 2.78, 2.86, 2.79 |
+| `cored` predict | 3.24, 3.46, 3.35 | 3.48, 3.62, 3.62 |
+| `standin` invert | 15.74, 14.94, 14.04 | 13.28, 12.72, 14.79 |
+
+The short passes that it was meant for gained nothing, and predict was slower each time. `standin` was
+faster in two pairs of three, but the ranges overlap. That is not worth 14 GiB on a machine of 32 cores.
+
 ## Not built
 
 **Nodes on the grid's columns.** A track could be resampled at whole and half cells of u, so that each
@@ -87,10 +100,6 @@ node needs taps along v and w only: a tenth of the multiplications, for twice th
 a filter of 16 to 32 taps for each track, a second grid for tracks that run along v, and has no reuse
 in the first-level cache. On paper a pass gains 1.2 to 1.35 times, and my paper figures here have been
 too good by about that much.
-
-**Memory faulted in beforehand.** Page faults are still 12% of a warm cluster's `cored` invert on a
-virtual machine. Holding 256 MB for each idle gridder would hide most of that, and would do nothing
-for a pass of hours.
 
 ## Wrong guesses
 
