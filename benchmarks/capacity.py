@@ -18,6 +18,9 @@ RECORDS = Path("docs/figures/scaling.jsonl")
 FITTED_NODES = 32
 """Stored runs on more nodes than this are kept out of the fit, to check it."""
 
+FITTED_AT = 1_799_090_000
+"""When the factors were last fitted, in Unix time. Later runs check them too."""
+
 
 def read_inverts(path: Path = RECORDS) -> list[Record]:
     records = msgspec.json.Decoder(Record).decode_lines(path.read_bytes())
@@ -25,7 +28,7 @@ def read_inverts(path: Path = RECORDS) -> list[Record]:
 
 
 def is_fitted(run: Record) -> bool:
-    return run.generated or run.nodes <= FITTED_NODES
+    return run.submitted < FITTED_AT and (run.generated or run.nodes <= FITTED_NODES)
 
 
 def terms_of(run: Record) -> capacity.Terms:

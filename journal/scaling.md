@@ -20,11 +20,14 @@ Then, with faster gridding, and the changes in [reading-from-s3.md](reading-from
 | 507 machines | 1a3f739 | `karoo` at 16,384 pixels, twice | 158 and 125 s; only some facets checked |
 | 503 machines | 2a1a74a | the same | **stalled**, and cancelled |
 | 4 to 64 machines of 4 cores | 3b537fb | `standin` from S3 at 4,096 pixels, three times at each size | all right, 1.3e-7 at worst |
-| 123 machines of 4 cores, one destroyed | 3b537fb | `karoo` at 65,536 pixels | **unfinished** after 350 s, at 41%: two facets began again, for want of checkpoints |
+| 123 machines of 4 cores, one destroyed | 3b537fb | `karoo` at 65,536 pixels | **unfinished** after 350 s, at 41%: two facets began again, for want of checkpoints ([why](slow-checkpoints.md)) |
+| 17 machines, one gateway | 55479c5, then with the changes of ab54d24 | `karoo` at 32,768 pixels, twice, to starve the store | abandoned as planned, and not checked |
+| 49 machines of 8 cores, one destroyed | ab54d24 | `karoo` at 65,536 pixels; a predict | 540 s, 4.9e-8; 42 s, 4.4e-8 |
 
 Our own time limit killed half of the 64 machines' servers during their ingest. They were restarted,
 and the ingest resumed. We had meant to read from 123 machines as well, for 20 GB/s, and ran out of time.
-These runs took 507 core-hours, of which 67 were charged for two starts that found no machines.
+These runs took 507 core-hours, of which 67 were charged for two starts that found no machines, and the
+last two rows 134 more. The last run's destroyed machine had no volume server. Its predict moved one facet.
 
 The rest of this page is about the first table. The three repeats of a size share one seed. The destroyed machines ran no volume server. The large
 predict shared its cores with the invert's check. It all took 307 core-hours.

@@ -9,8 +9,8 @@ We suspected the facet's lock, for which 16 pulls now compete. That was wrong. O
 shows its copy of the pixels made 50 s into the pass, when it was due. It was then written for 180 s,
 and read back for 30 s more.
 
-**We had starved the store.** All the volumes made during the run belong to two gateways, of the 64
-that were running. They filled at about 240 MB/s in all. A round of checkpoints is 64 x 512 MiB, written
+**We had starved the store.** In the three machines' logs that we kept, the volumes made during the run
+belong to just two gateways. They filled at about 240 MB/s in all. A round of checkpoints is 64 x 512 MiB, written
 twice: 69 GB, or nearly five minutes at that rate. Writing twice had doubled it since the first run.
 
 **Skyfacet made that worse.** Checkpoints are staggered over half an interval, so on a slow store all 64
@@ -42,8 +42,9 @@ answer was checked.
 In the first, a facet worker's connection also timed out, and its facet began again. After the second
 we stopped the gateway for 38 s, and no peak passed 2,310 MiB.
 
-That helps a little. The cure is to give the store what the checkpoints need, which
-[docs/scaling.md](../docs/scaling.md) now says.
+That helps a little. The cure is to give the store what the checkpoints need. With a gateway on each of
+48 machines, a checkpoint took 20 s, and a lost facet resumed from its own
+([docs/scaling.md](../docs/scaling.md)).
 
 ## Not tried
 

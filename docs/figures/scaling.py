@@ -20,7 +20,7 @@ def share(runs: list[Record], state: str) -> float:
 inverts = read_inverts()
 figure, (left, right) = plt.subplots(1, 2, figsize=(11, 3.8), layout="constrained")
 
-karoo = max(inverts, key=lambda run: run.plan["visibilities"])
+karoo = max((run for run in inverts if run.preset == "karoo"), key=lambda run: run.submitted)
 times, gridded, streamed = np.transpose(karoo.trace)
 rates = np.diff(gridded[::SMOOTHING]) / np.diff(times[::SMOOTHING])
 left.stairs(rates / 1e9, times[::SMOOTHING], baseline=None, label="gridded, replays included")
@@ -29,7 +29,7 @@ left.axhline(WANTED_RATE / 1e9, color="grey", linestyle=":", label="20 GB/s")
 left.axvline(times[np.diff(streamed).argmin() + 1], color="C3", label="a lost facet is restored")
 left.set(xlabel="seconds from submit", ylabel="1e9 visibilities/s", ylim=(0, None))
 left.set_title(f"karoo, generated input, {karoo.cores} gridders")
-left.legend(fontsize="small", loc="upper left")
+left.legend(fontsize="small", loc="lower right")
 
 stored = sorted((run for run in inverts if not run.generated), key=lambda run: run.nodes)
 medians = {}
