@@ -40,6 +40,17 @@ correct, and the noise swings. That matters at both ends:
   After 10 passes of that cycle, on six data sets, fused left 2.42, 1.86, 2.10, 1.37, 1.82 and 2.02, and separate
   2.28, 1.47, 1.77, 1.38, 1.41 and 1.69. The price is a few passes on data that were finished already.
 
+The service, on six data sets of 27 antennas with sources on pixels (`benchmarks.selfcal --orders`):
+
+| | passes | in all | residual |
+|---|---|---|---|
+| never fused | 34, 29, 29, 19, 34, 25 | 170 | 1.00 to 1.03 |
+| always fused | 26, 26, 17, 22, 27, 23 | 141 | 1.00 to 1.11 |
+| the default: only the middle cycle | 27, 23, 21, 17, 34, 25 | 147 | 1.00 to 1.12 |
+
+Fusing saves a sixth of the passes, not the half that I expected, because it needs more major cycles. On these skies,
+always fusing is as good as the default. Real sources lie between pixels, and that decided it.
+
 ## Wide fields diverged
 
 On `wide` (30 degrees, w as large as u) the deep cycle came near the noise and then blew up: 65 and 137 times it. The
@@ -75,4 +86,12 @@ run would no longer be deleting a folder.
 
 ## What is missed
 
-Few antennas with constant gains, and faint emission that fills the field, stop short of the noise.
+- **Few antennas with constant gains** stop at up to 4 times the noise, when the peak is 30,000 times it. The slow
+  exchange between model and gains is shortened, not cured, and the deep cycle ends once it stalls.
+- **Extended skies are harmed by the defaults.** On `demo` the middle cycle's shallow model has a third of the flux, its
+  amplitudes are 14% off even on perfect data, and the later cycles never undo it all. Leaving the shortest baselines
+  out of the solves took the flux error from 10% to 0.35%. That should become a default, from the data's own extent,
+  but it has been measured on one sky only, and a cored array has few other baselines.
+- **Multiscale** diverged in the deep cycle on a small `demo`, before the last changes, and the run went back as it should.
+  With `mgain=0.6` it did not.
+- **Passes.** A run takes 17 to 38. The tests that end a cycle need two or three residuals that gain nothing.
