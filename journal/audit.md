@@ -11,6 +11,7 @@ several w-planes, and some samples are flagged, not finite or off the grid.
     python -m tests.audit commands FOLDER SEED    # files, exit codes, bad input, no service
 
 Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
+[A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since.
 
 ## The promises
 
@@ -125,3 +126,119 @@ unless it says otherwise:
 | 2521916 | the harness's volume servers get `--allow-unsynced` | As strict: their disk is a tmpfs |
 | 61f1924 | client tests follow the new route, with more data | As strict |
 | 55c0783, 7939ba2, a0519b3 | tests added beside fixes to the system | Nothing was loosened. We read the new admission and queueing rules and found no hang: an idle gridder is never refused a unit for the tail's sake |
+
+## A second audit: steps, users and drains
+
+By someone else who wrote none of the product. The recorder gained astronomers with tokens of their own
+(`team.py`). Each ingests an observation with times, antennas and gain errors, and then in turn images it
+(weights, taper, selections, sub-bands, two observations, PSF, residual), solves and applies the gains, cleans,
+or self-calibrates and branches. Meanwhile they pause, reorder and cancel, try to delete what their run needs,
+and race deletions against submissions. A rival trespasses, and a clerk revokes tokens. At the end they delete the
+inputs, and the results that are kept are read again. A drain, with a kill of the drained node, is one more fault.
+
+The references are new (`nights.py`): the documents' formulae for weights, a float64 direct sum, and a
+least-squares solver. Residuals of cleaning are held to the model and the gains that the service gave out.
+
+    python -m tests.audit signals FOLDER SEED --cores 4 --astronomers 4
+    python -m tests.audit network FOLDER SEED --store seaweed --strand leader   # cut from the store for good
+    python -m tests.audit corners FOLDER SEED                                   # cases from reading the code
+
+### The new promises
+
+The first audit's campaigns and commands ran again beside these, but not its scripts for the occasion.
+
+| promise | how it was checked | round 1 | round 2 |
+|---|---|---|---|
+| weighted, selected and sub-band images, PSFs and residuals are within 1e-6 | every product, at corners, seams and 100 other pixels | kept | kept |
+| each chunk that a selection touches counts once, in every step | each facet's chunks, samples and exact weight | kept | kept |
+| gains are the least-squares fit, and are applied as documented | every table, to 1e-6; `chief_gains` made the last residual | kept | kept |
+| a restored image is its residual plus its model times the beam | at and beside each component | kept | kept |
+| progress never falls or overstates, though steps are dropped | against intact manifests, tiles and ledgers; shares add up to 1 | kept | kept |
+| a product is readable from when it is listed, and never changes | asked for early, after a cancel, and after its inputs and parent are deleted | kept | kept |
+| only a complete run is a model | a cancelled cleaning | **broken** (D) | kept |
+| every accepted run ends, or can be cancelled | campaigns; the largest run that is accepted | **broken** (F) | kept |
+| a pause holds, and the run comes to rest | at most two more products, and at rest within 150 s | kept | kept |
+| a drain ends | within 150 s under other faults; a worker lost as cleaning begins | **broken** (E) | kept |
+| a node that alone has lost the store stops nothing | the leader or a worker, cut off for the whole campaign | kept, but for H | kept |
+| nothing is deleted that a queued run needs; the rest goes, and its space | races with submission; the store's keys at the end | kept | kept |
+| an id is never used again | a model under a deleted run's id | **broken** (G) | kept |
+| only owners and admins change things; quotas of bytes hold | the rival | kept | kept |
+| a revoked token changes nothing at once, and reads nothing after 2 s | on every node, just after it was used there | kept | kept |
+| an upgrade keeps the queue and the data | runs of 78f3b10 that were queued, half saved, streamed or complete | kept, but for I | kept, but for I |
+
+### Findings
+
+No campaign lost data or gave a wrong answer. These were found by reading the code, or by trying an upgrade.
+
+- **D. A cleaning that was running or cancelled was taken as a model**, silently half cleaned. Fixed in 440307a.
+- **E. Draining the leader could freeze the cluster.** If a facet worker died before its survey, the other facets
+  waited for that survey, the lost ones were given no home during the handover, and the handover waited for the
+  others to leave. Fixed in 440307a.
+- **F. One run could kill every coordinator.** A record just under half of the largest commit was accepted, and grew
+  with each step's statistics. Then it could not be completed, failed or cancelled, and each coordinator died of trying.
+  Any user could do it. Fixed in f97b8f7.
+- **G.** A model could take a deleted run's id. Fixed in 440307a.
+- **H.** Drains and plans counted on a node that had lost the store. Fixed in f97b8f7. We saw this and its fix only in the code.
+- **I.** An ingest that 78f3b10 left unfinished is refused after the upgrade, and must be begun again. The runbook now says so.
+- Not fixed, and harmless: a step that grids nothing reports all its facets as `facets_restored`.
+
+Models of 0 and of 1e-44 to 3e38 Jy, and integers of 1e30, harmed no record and no coordinator. The real client
+finished its jobs with a stranded node first in its list. These cases and the upgrade were scripts for the occasion.
+
+### All the runs
+
+The machine's load was 35 to 106. Round 1's trees were the commits named, with the audit's own on top.
+A check is one comparison by the judge, and most are of statuses.
+
+| round | commit | command and seed | faults (drains) | requests | runs | results held to a reference | checks | worst error | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 82d6d32 | `network` 31, the first audit as it was | 19 | 11,937 | 64 | 61 | 8,907 | 8.4e-8 | **failed** (iii) |
+| 1 | e2b8566 | `signals` 1, 2 cores | 0 | 622 | 6 | 16 | | 9.7e-8 | 0 |
+| 1 | 55479c5 | `signals` 32, 4 cores | 24 (5) | 31,915 | 106 | 258 | 64,081 | 1.3e-7 | 0 |
+| 1 | 55479c5 | `network` 33 | 39 (7) | 21,993 | 36 | 72 | 45,525 | 9.9e-8 | 0 |
+| 1 | 55479c5 | `network` 34, SeaweedFS, leader stranded | 24 (5) | 20,432 | 19 | 28 | 42,402 | 9.5e-8 | 0 |
+| 1 | 8603661 | `signals` 35, 4 cores, 900 MiB for facets | 17 (4) | 17,303 | 46 | 220 | 40,215 | 1.5e-7 | 0 |
+| 1 | 8603661 | `network` 36, 4 cores, SeaweedFS, worker stranded | 29 (6) | 17,538 | 9 | 43 | 44,045 | 1.2e-7 | 0 |
+| 1 | d1bc913 | `network` 42 | 49 (10) | 22,303 | 26 | 121 | 50,166 | 1.3e-7 | 0 |
+| 1 | d1bc913 | `signals` 43, 700 MiB for facets | 44 (12) | 38,241 | 92 | 343 | 83,042 | 1.6e-7 | **failed** (iv) |
+| 1 | d1bc913 | `commands` 41 | | | | | 61 | | 0 |
+| 1 | 55479c5 | `corners` 1 | | | | | 3 | | **D, E, G** |
+| 1 | 8603661 | `corners` 2, stopped by hand | | | | | 3 | | **D, F, G** |
+| 1 | 21047eb | `corners` 3 | | | | | 4 | | **F** |
+| 1 | d1bc913 | `corners` 4 | | | | | 4 | | 0 |
+| 2 | bd6daa2 | `signals` 51, 4 cores, 900 MiB for facets | 25 (6) | 42,513 | 151 | 561 | 90,768 | 1.6e-7 | 0 |
+| 2 | bd6daa2 | `network` 52 | 47 (11) | 24,999 | 34 | 123 | 56,190 | 1.3e-7 | 0 |
+| 2 | bd6daa2 | `network` 53, 4 cores, SeaweedFS, leader stranded | 28 (5) | 25,186 | 18 | 69 | 57,871 | 8.7e-8 | 0 |
+| 2 | bd6daa2 | `commands` 55 | | | | | 61 | | 0 |
+| 2 | bd6daa2 | `corners` 54 | | | | | 4 | | 0 |
+
+(iii) Its witness could not read a record with steps, so no progress was held against the store. It now can.
+(iv) Two residuals were 7% out, because the judge expected every table of gains to be applied, and
+[those that are mostly noise are not](../docs/selfcal.md). bd6daa2 gives it that rule, which is the one thing
+that it takes from the code. The same record then had no violation, and the error shown is from that judgement.
+
+### Can the new checks fail?
+
+We put 13 bugs into a copy of the product, and the judge caught 12: tokens trusted too long, no check of the owner,
+no quota, deleting what is needed, tiles left after a deletion, progress ahead of a step, shares lost with dropped steps,
+gains out by 1e-5, a residual of an old model, a mirrored beam, a pause that is ignored, and a drain that never ends.
+It missed a pause that waits for the step's end, which `test_passes.py` tests. `test_judge.py` tampers with a true record
+in four ways, and runs with the other tests.
+
+Not checked: Stokes Q, U and V, MSv4, multiscale cleaning, masks and source lists; whether a model is a *good* one;
+a cleaning that diverges (only cycles left out for flagged gains); partly flagged gains; fair shares, priorities and
+quotas of runs; that a drain costs no work; TLS and the page; power cuts and damaged objects in the new steps;
+more than three nodes. The astronomers avoid a stranded node's API, which only the watcher asks.
+
+### Changes to fault tests since 78f3b10
+
+| commit | change | verdict |
+|---|---|---|
+| 6bb8ce2, 19998de | the `--crowded` workload; only queued runs count as waiting for memory | Stricter. The plain workload has the same data and requests |
+| adc9091 | its cap went from 335 to 343 MiB on four nodes, after campaign 26 failed | The test was wrong. On 1267daa, with no fault, the planner refused all of 8 runs of 9 facets at 335 MiB, and at 343 gave them 2 or 3 slots. But runs of 4 facets then had 4 to 8 slots, for 2 or 3 before |
+| 5560295 | none to the test, whose cap came from a plan for a 4 GiB worker | **Loosened, unnoticed.** That plan's credit grew, so the cap went from 351 to 493 MiB, and slots from 3 to as many as 18. 81b28d1, which is ours and was checked by another, asks the planner for the least cap with 3 slots: 337 MiB, and 331 on four nodes |
+| 668d086 | the seeded bugs' `get_cached` passes on `start` | As strict |
+| several | new signatures in `test_exactly_once.py` and `test_resident.py` | As strict: no limit or example changed. 80c0efb adds an invariant for `lost_progress` |
+| several | `test_passes.py`'s helpers moved to `tests/support/passes.py`; new tests there and in `test_supervisor.py` | Stricter: the helpers have the same checks and limits |
+
+`tests/test_overload.py` has not changed, nor had `tests/audit`.
