@@ -62,7 +62,7 @@ led the masters. Work resumed within a minute, and everything was read back from
 With the times of the power cuts added to history 4, the checker found two inverts that had saved work
 before one, and both had resumed from it.
 
-### Campaign 6: the same machines, after the last change to `src/`
+### Campaign 6: the same machines, before the work on speed
 
 At `2c877f6`, seed 301, for ten minutes: **50 faults and no violation**, with no help from an operator.
 There were 17 power cuts (one of all the storage machines, and a second later one of all the nodes),
@@ -71,6 +71,22 @@ The history has 41,424 requests (608 unanswered or refused), 4,680 acknowledged 
 of predicted chunks. 161 runs completed and 29 were cancelled by their users; none failed. No clock
 was stepped and no storage machine destroyed, and the checker was not told when the faults fell, so
 it did not check that runs resumed from their checkpoints rather than from the start.
+
+### Campaign 7: after weighting, cleaning and calibration were added
+
+At `bd6daa2`, seed 401, for ten minutes: **37 faults and no violation**, at the first try and with no help
+from an operator. Two of the four nodes had 4 cores, so their API had two processes.
+
+There were 8 power cuts (one of all the storage machines, and a second later one of all the nodes), 11
+partitions (5 one-way, and one that kept a node from the storage machines for 40 s), 6 pauses, 5 clocks
+stepped by an hour, 3 slow disks, 2 lossy and disordered links, and two nodes destroyed for good.
+The history has 29,522 requests (735 unanswered or refused), 2,760 acknowledged chunks and 4,203 reads
+of predicted chunks. 85 runs completed and 21 were cancelled by their users; none failed. Checked again
+with the time of the cut of all nodes added, it had one invert with saved work then, which resumed from it.
+
+Faults came 2 to 6 s apart for the first seven minutes, and four times no run completed for 45 s or
+more. The users made inverts and predicts only, so no cleaning or calibration was tested here. No
+storage machine was destroyed.
 
 ## What failed
 
