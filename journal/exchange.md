@@ -97,3 +97,6 @@ On 2 nodes of 4 cores of the busy Xeon, one run each, so the seconds are only a 
 A page of `np.zeros` that is read before it is written, as `+=` does, is first mapped to the shared page of
 zeros and then copied, which interrupts every core that the process runs on. With both changes all eight cores
 are busy while the pass streams.
+
+At bd6daa2, on 16 cores of a quiet machine and a new cluster each time, invert made 10,422, 11,661 and 12,074
+contributions/s, and predict 13,900, 13,960 and 13,740. So the aim is met, on that machine at least.

@@ -81,6 +81,15 @@ ran just before its harness was committed. LOSSES is
 Setting it up showed that the planner refused runs which would have fitted with fewer slots, because
 it shared out the memory for slots before taking off the messages' (c28c80c).
 
+Once runs had steps, and the queue users, four more ran side by side on a busy machine, each with `--rest 5`:
+
+| | commit | seed | cluster | options | faults | runs complete/cancelled/failed | violations |
+|---|---|---|---|---|---|---|---|
+| 31 | bd6daa2 | 9101 | directory | `--cores 4` | 55 | 86/29/0 | 0 |
+| 32 | bd6daa2 | 9102 | seaweed | | 54 | 72/29/0 | 0 |
+| 33 | bd6daa2 | 9103 | directory | `--crowded` | 55 | 47/33/0 | 0 |
+| 34 | bd6daa2 | 9104 | up | | 55 | 42/32/1 | 0 |
+
 ### What they found
 
 **A. A node that restarted while the directory store was unmounted lost acknowledged data.**
