@@ -200,6 +200,7 @@ def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(client, r
         with pytest.raises(ConflictError):
             client.delete_observation(client.observation(status.observation))
         client.resume("rested")
+        assert "resume" not in getattr(runs.live("rested"), "waiting_for", "")
     assert_right(client, runs, "rested", true_long_products())
     client.delete_run("rested")
     wait_for(lambda: not list(runs.store.keys("runs/rested/")), "its space to be freed")

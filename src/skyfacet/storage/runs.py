@@ -195,7 +195,9 @@ class Runs:
             if entry := self.catalog.get(f"queue/{id}"):
                 run, ticket = replace(run, **wishes), replace(_ticket(entry), **wishes)
                 put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
-                if self.catalog.commit({f"runs/{id}": version}, put) is not None:
+                # Or it would still be said to wait for its owner, until its pass first reports.
+                stale = [f"live/{id}"] if wishes.get("paused") is False else []
+                if self.catalog.commit({f"runs/{id}": version}, put, stale) is not None:
                     return run
 
     def cancel(self, id: str) -> Run:
