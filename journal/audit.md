@@ -217,6 +217,16 @@ A check is one comparison by the judge, and most are of statuses.
 [those that are mostly noise are not](../docs/selfcal.md). bd6daa2 gives it that rule, which is the one thing
 that it takes from the code. The same record then had no violation, and the error shown is from that judgement.
 
+### Round 3, after one more fix
+
+On 3ab7a5a, which deletes a run's live report when it is resumed, one short campaign (`signals` 61, with
+`--seconds 150 --rest 6 --cores 4 --astronomers 4`) had 10 faults, one of them a drain, 21,962 requests, 100 runs
+and 20 pauses of runs, with no violation and a worst error of 1.4e-7; `network` was not run again.
+The test of pauses that had failed only gained an assertion, and on the commit before the fix we saw its likely cause in 1 of 9
+pauses: the last pause's report was still there, with checkpoints of 4 to 23 units, which all came to rest at 55.
+**The fix brings a small fault, which is not mended:** a run that is resumed and paused again before the coordinator
+notices stays paused, with its checkpoints, but no longer says that it waits for its owner (3 of 3 tries).
+
 ### Can the new checks fail?
 
 We put 13 bugs into a copy of the product, and the judge caught 12: tokens trusted too long, no check of the owner,
