@@ -1,7 +1,6 @@
 """Cleaning through the service: against the true sky, against WSClean, and under faults."""
 
 import math
-import signal
 
 import numpy as np
 import pytest
@@ -16,7 +15,7 @@ from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
-from tests.support.clusters import local_cluster, wait_for
+from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.wsclean import wsclean
 
@@ -79,17 +78,9 @@ def test_each_source_is_found_once_and_the_same_when_workers_and_the_leader_die(
         assert row["flux"].value == pytest.approx(SKY[y, x], rel=0.005, abs=8 * noise)
         assert near(model, y, x).sum() == pytest.approx(SKY[y, x], rel=0.005, abs=8 * noise)
 
-    again, seen = submit(client), [0.0]
-    for name, role in (("model-1", "facet_worker"), ("model-2", "coordinator")):
-
-        def reached(name=name):
-            status = client.status(again)
-            seen.append(status.progress)
-            names = [step.name for step in status.steps]
-            return status.steps[names.index(name) - 1].progress == 1
-
-        wait_for(reached, name)
-        cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+    again = submit(client)
+    roles = {"model-1": "facet_worker", "model-2": "coordinator"}
+    seen = kill_as_steps_begin(cluster, client, again, roles)
     client.wait(again)
     assert seen == sorted(seen)
     assert np.abs(client.image(again) - client.image(run.id)).max() < noise

@@ -1,6 +1,5 @@
 """Self-calibration through the service: against the true sky, under faults, and when it fails."""
 
-import signal
 from dataclasses import replace
 
 import numpy as np
@@ -15,7 +14,7 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.science.selfcal import FINAL_CLEANING
 from skyfacet.simulate import Simulation
 from tests.support.browser import browsing
-from tests.support.clusters import local_cluster, wait_for
+from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.selfcal import GAIN_ERRORS, quality
 
@@ -80,17 +79,9 @@ def test_the_defaults_reach_the_noise_with_true_fluxes_on_seams_and_corners(clie
 
 
 def test_the_image_is_the_same_when_workers_and_the_leader_die(cluster, client, default):
-    again, seen = client.selfcal("drifting", IMAGE, FOUR).id, [0.0]
-    for name, role in (("gains-1-1", "facet_worker"), ("residual-2-2", "coordinator")):
-
-        def reached(name=name):
-            status = client.status(again)
-            seen.append(status.progress)
-            names = [step.name for step in status.steps]
-            return status.steps[names.index(name) - 1].progress == 1
-
-        wait_for(reached, name)
-        cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+    again = client.selfcal("drifting", IMAGE, FOUR).id
+    roles = {"gains-1-1": "facet_worker", "residual-2-2": "coordinator"}
+    seen = kill_as_steps_begin(cluster, client, again, roles)
     client.wait(again)
     assert seen == sorted(seen)
     assert np.abs(client.image(again) - client.image(default.id)).max() < default.cycles[-1].noise

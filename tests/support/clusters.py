@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -122,6 +123,24 @@ def signal_all(processes: Iterable[psutil.Process], number: int) -> None:
     for process in processes:
         with suppress(psutil.NoSuchProcess):
             process.send_signal(number)
+
+
+def kill_as_steps_begin(
+    cluster: Nodes, client: Any, run: str, roles: dict[str, str]
+) -> list[float]:
+    """For each step named, kill that role on the leader. Returns all the progress that was seen."""
+    seen = [0.0]
+    for name, role in roles.items():
+
+        def reached(name: str = name) -> bool:
+            status = client.status(run)
+            seen.append(status.progress)
+            names = [step.name for step in status.steps]
+            return status.steps[names.index(name) - 1].progress == 1
+
+        wait_for(reached, name)
+        cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+    return seen
 
 
 def await_end(processes: Iterable[psutil.Process]) -> None:
