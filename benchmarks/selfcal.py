@@ -1,11 +1,15 @@
 """Time self-calibration on data with gain errors, and judge it against the true sky.
 
 The dynamic range before is that of the same data, cleaned as deeply with no gains.
+
+It uses the cluster at SKYFACET_URL, if that is set. There, bring about faults yourself during a
+second call, which gives the same --seed and names the first call's run with --against.
 """
 
 import argparse
 import signal
 import sys
+from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
@@ -23,9 +27,11 @@ from tests.support.selfcal import GAIN_ERRORS, quality
 TOLERANCE = 1.0
 """Of any restored pixel between runs with and without faults, in sigmas of the thermal noise."""
 
+PHASES = {"load": "loading", "stream": "streaming", "finish": "finishing"}
+
 
 def main(arguments: argparse.Namespace) -> None:
-    with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
+    with setting.scratch(arguments) as home, setting.service(arguments, home) as client:
         for recipe in setting.recipes(arguments):
             measure(arguments, client, home, recipe)
 
@@ -50,6 +56,7 @@ def measure(
         found = quality(client, id, simulation)
         print(f"seed {recipe.seed}, {title}: {run.seconds:.1f} s, {passes} passes, {found}")
         display.print_cycles(run)
+        print(f"Run {id}: {timeline(run)}")
         print(*run.warnings, flush=True)
         return run
 
@@ -63,11 +70,28 @@ def measure(
     if arguments.kill:
         kill_along(client, LocalCluster(home), again := submit())
         report("with nodes killed", again)
-        worst = np.abs(client.image(again) - client.image(calm.id)).max()
-        sigmas = worst / quality(client, calm.id, simulation).thermal
-        print(f"The restored images differ by at most {sigmas:.2g} sigma.")
-        if sigmas > TOLERANCE or client.verify(again):
-            sys.exit("The faults have changed the answer.")
+        compare(client, calm.id, again, simulation)
+    if arguments.against:
+        compare(client, arguments.against, calm.id, simulation)
+
+
+def timeline(run: RunStatus) -> str:
+    """Where the seconds went. What faults cost mostly counts as time between steps."""
+    seconds: defaultdict[str, float] = defaultdict(float)
+    for step in run.steps:
+        for phase, name in PHASES.items():
+            on_facets = step.kind in ("model", "restored")
+            seconds[step.kind if on_facets else name] += step.statistics[f"{phase}_seconds"]
+    seconds["between steps"] = run.seconds - sum(seconds.values())
+    return ", ".join(f"{name} {total:.1f} s" for name, total in seconds.items())
+
+
+def compare(client: Client, calm: str, faulted: str, simulation: Simulation) -> None:
+    worst = np.abs(client.image(faulted) - client.image(calm)).max()
+    sigmas = worst / quality(client, calm, simulation).thermal
+    print(f"The restored images differ by at most {sigmas:.2g} sigma.")
+    if sigmas > TOLERANCE or client.verify(faulted):
+        sys.exit("The faults have changed the answer.")
 
 
 def kill_along(client: Client, cluster: LocalCluster, run: str) -> None:
@@ -93,5 +117,6 @@ if __name__ == "__main__":
     add("--multiscale", action="store_true")
     add("--orders", action="store_true", help="also with no cycle fused, and with all")
     add("--before", action="store_true", help="also clean with no gains")
-    add("--kill", action="store_true", help="also while nodes are killed, and compare")
+    add("--kill", action="store_true", help="also while local nodes are killed, and compare")
+    add("--against", metavar="RUN", help="compare with this run of the same data")
     main(parser.parse_args())

@@ -87,11 +87,11 @@ def local_service(arguments: argparse.Namespace, home: Path) -> Iterator[Client]
 
 
 @contextmanager
-def service(arguments: argparse.Namespace) -> Iterator[Client]:
-    """The cluster at SKYFACET_URL, or else a new one here that leaves nothing behind."""
+def service(arguments: argparse.Namespace, home: Path | None = None) -> Iterator[Client]:
+    """The cluster at SKYFACET_URL, or else a new one here, in `home` or a temporary folder."""
     if os.environ.get("SKYFACET_URL"):
         with Client() as client:
             yield client
     else:
-        with scratch(arguments) as home, local_service(arguments, home) as client:
+        with scratch(arguments) as folder, local_service(arguments, home or folder) as client:
             yield client
