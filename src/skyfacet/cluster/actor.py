@@ -40,6 +40,7 @@ class Actor(ABC, Generic[State]):
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
+        gc.freeze()  # or tidying would walk all the libraries, and hold up a run's next step
 
     @ray.method(concurrency_group="control")
     def ping(self) -> int:

@@ -61,9 +61,15 @@ class FacetCleaner:
         self._store, self._job, self._materials, self._threads = store, job, materials, threads
         layout, beam = job.layout, materials.beam
         self._facet = Box.around(layout.facet_region(facet), layout.image.size)
-        self._beam_width = math.sqrt(beam.major * beam.minor) / layout.image.pixel
-        self._mask = self._read(materials.mask) != 0 if materials.mask else None
-        self._residual, self._model = self._read(materials.residual), self._read(materials.model)
+        width = math.sqrt(beam.major * beam.minor) / layout.image.pixel
+        mask = self._read(materials.mask) != 0 if materials.mask else None
+        residual, model = self._read(materials.residual), self._read(materials.model)
+        self._model = model[self._facet.inner]
+        self._scenes = []  # views, which remember what the survey has worked out
+        for box in boxes(self._facet.core, layout.image.size):
+            place = within(box.whole, self._facet.whole)
+            allowed = None if mask is None else mask[place]
+            self._scenes.append(Scene(box, residual[place], model[place], allowed, width))
 
     def survey(self) -> list[Survey]:
         def work(scene: Scene) -> Survey:
@@ -82,7 +88,7 @@ class FacetCleaner:
         )
         if cleaning.negative:
             psf[side // 2, side // 2] += damping(layout.image)
-        model, total, all_reached = self._model[self._facet.inner].copy(), 0, True
+        model, total, all_reached = self._model.copy(), 0, True
         results = self._each_box(lambda scene: scene.clean(psf, cleaning, orders))
         for place, (components, iterations, reached) in results:
             model[place] += components
@@ -95,7 +101,7 @@ class FacetCleaner:
             found = find_sources(scene, pixels, noise)
             return pixels[scene.box.inner].copy(), found.tobytes()
 
-        image, rows = np.empty_like(self._residual[self._facet.inner]), []
+        image, rows = np.empty_like(self._model), []
         for place, (pixels, found) in self._each_box(work):
             image[place] = pixels
             rows.append(found)
@@ -107,14 +113,8 @@ class FacetCleaner:
 
     def _each_box(self, work: Callable[[Scene], T]) -> Iterator[tuple[Region, T]]:
         """With each result, the place of the box's core in the facet."""
-
-        def on(box: Box) -> tuple[Region, T]:
-            place = within(box.whole, self._facet.whole)
-            mask = None if self._mask is None else self._mask[place]
-            scene = Scene(box, self._residual[place], self._model[place], mask, self._beam_width)
-            return within(box.core, self._facet.core), work(scene)
-
-        return self._threads.map(on, boxes(self._facet.core, self._job.layout.image.size))
+        places = (within(scene.box.core, self._facet.core) for scene in self._scenes)
+        return zip(places, self._threads.map(work, self._scenes), strict=True)
 
     def _read(self, image: StoredImage | None) -> Pixels:
         if image is None:

@@ -1,12 +1,13 @@
 """From a model and its residual to the restored image, and to a list of sources."""
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy import fft, ndimage
 
-from skyfacet.science.minor_cycles import MARGIN, Pixels, Scene
+from skyfacet.science.minor_cycles import MARGIN, Pixels, Region, Scene
 from skyfacet.science.sources import SOURCE
 from skyfacet.sky import Beam
 
@@ -28,14 +29,26 @@ def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
 
 def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
     """residual + model * beam, in Jy/beam, margin included."""
-    if not scene.model.any():
-        return scene.residual
-    kernel = beam_pixels(beam, pixel)
-    reach, (height, width) = len(kernel) // 2, scene.model.shape
-    shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
-    spectrum = fft.rfft2(scene.model.astype(np.float64), shape) * fft.rfft2(kernel, shape)
-    smooth = fft.irfft2(spectrum, shape)[reach : reach + height, reach : reach + width]
-    return (smooth + scene.residual).astype(np.float32)
+    restored, kernel = scene.residual.copy(), beam_pixels(beam, pixel)
+    reach = len(kernel) // 2
+    for patch in _patches(scene.model, reach):
+        height, width = scene.model[patch].shape
+        shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
+        spectrum = fft.rfft2(scene.model[patch].astype(np.float64), shape)
+        spectrum *= fft.rfft2(kernel, shape)
+        restored[patch] += fft.irfft2(spectrum, shape)[reach:, reach:][:height, :width]
+    return restored
+
+
+def _patches(model: Pixels, reach: int) -> Iterator[Region]:
+    """Disjoint, and holding every pixel within reach of a component. Most of a model is empty."""
+
+    def runs(pixels: Pixels) -> list[slice]:
+        labels, _ = ndimage.label(ndimage.maximum_filter1d(pixels.any(axis=1), 2 * reach + 1))
+        return [run for (run,) in ndimage.find_objects(labels)]
+
+    for rows in runs(model):
+        yield from ((rows, columns) for columns in runs(model[rows].T))
 
 
 def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.void]:

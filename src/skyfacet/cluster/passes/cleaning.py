@@ -6,10 +6,11 @@ Every facet is surveyed first, because one threshold must hold for them all.
 import asyncio
 import math
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 from skyfacet.cluster.cleaner import Materials
+from skyfacet.cluster.decisions.placement import MOST_RUNS
 from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.base import Context
 from skyfacet.cluster.passes.mean import FacetsOnlyPass
@@ -21,7 +22,7 @@ from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import Manifest, Run, StoredImage, decode
 from skyfacet.storage.runs import Runs
-from skyfacet.storage.store import read
+from skyfacet.storage.store import Ref, read
 
 
 def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float]:
@@ -32,12 +33,19 @@ def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float
     if not (imaged.image and psf and psf.beam):
         raise BadInputError("There is no beam to clean with: check the flags and the selection.")
     side = widest_box(plan.layout.facet_size, size)
-    middle = slice((size - side) // 2, (size + side) // 2)
-    pixels = read_region(runs.store, psf, middle, middle)
-    cut_out = runs.write_document(run.id, "psf", pixels.astype("<f4").tobytes())
+    cut_out, sidelobe = _cut_out(runs, run.id, psf, side)
     mask = decode(StoredImage, read(runs.store, step.mask)) if step.mask else None
     materials = Materials(step.cleaning, imaged.image, runs.model(run), mask, cut_out, psf.beam)
-    return materials, imaged, far_sidelobe(pixels)
+    return materials, imaged, sidelobe
+
+
+@lru_cache(maxsize=4 * MOST_RUNS)
+def _cut_out(runs: Runs, run: str, psf: StoredImage, side: int) -> tuple[Ref, float]:
+    """Store the PSF's middle, and find its far sidelobe. Every round of a run wants the same."""
+    size = psf.geometry.size
+    middle = slice((size - side) // 2, (size + side) // 2)
+    pixels = read_region(runs.store, psf, middle, middle)
+    return runs.write_document(run, "psf", pixels.astype("<f4").tobytes()), far_sidelobe(pixels)
 
 
 class _SurveyingPass(FacetsOnlyPass):
