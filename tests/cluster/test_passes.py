@@ -60,7 +60,7 @@ def test_a_pause_frees_the_workers_and_no_unit_is_done_twice(service: Service, k
     service.streaming(id)
     streamed = service.runs.live(id).streamed
     service.runs.amend(id, paused=True)
-    wait_for(lambda: "resume" in service.runs.live(id).waiting_for, "the pause")
+    wait_for(lambda: not service.runs.live(id).placement, "the pause")
     saved = service.runs.get(id).progress
     assert saved >= streamed - 1e-9
     service.checked(service.submit("invert", TINY), TINY)

@@ -187,12 +187,25 @@ def test_a_run_cancelled_in_its_last_step_keeps_the_products_before(client, runs
         client.image("halted")
 
 
+def waiting_for(client: Client, id: str) -> str:
+    return getattr(client.status(id).live, "waiting_for", "")
+
+
+def test_a_paused_run_says_so_however_briefly_it_was_resumed(client, runs) -> None:
+    submit_long(runs, "fitful")
+    for _ in range(4):
+        client.pause("fitful")
+        wait_for(lambda: "resume" in waiting_for(client, "fitful"), "a pause", 30)
+        client.resume("fitful")
+    client.cancel("fitful")
+
+
 def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(client, runs) -> None:
     submit_long(runs, "rested")
     for step in ("density", "psf", "image"):
         saved_in(runs, "rested", step, [])
         streamed = client.pause("rested").progress
-        wait_for(lambda: (live := runs.live("rested")) and "resume" in live.waiting_for, "a pause")
+        wait_for(lambda: "resume" in waiting_for(client, "rested"), "a pause")
         status, run = client.status("rested"), runs.get("rested")
         assert (status.state, status.paused) == ("queued", True)
         assert status.progress >= streamed
@@ -200,7 +213,7 @@ def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(client, r
         with pytest.raises(ConflictError):
             client.delete_observation(client.observation(status.observation))
         client.resume("rested")
-        assert "resume" not in getattr(runs.live("rested"), "waiting_for", "")
+        assert "resume" not in waiting_for(client, "rested")
     assert_right(client, runs, "rested", true_long_products())
     client.delete_run("rested")
     wait_for(lambda: not list(runs.store.keys("runs/rested/")), "its space to be freed")

@@ -35,6 +35,7 @@ def assert_right(client, id, edges, dumps=slice(None), model=None):
     """Sub-bands begin at these channels, and the last ends there."""
     status = client.wait(id, timeout=400)
     assert client.verify(id) == []
+    assert status.statistics["facets_restored"] == 0  # the mean has no checkpoints
     spans = [*map(slice, edges, edges[1:]), slice(edges[0], edges[-1])]
     for product, span in zip(status.products, spans, strict=True):
         blocks = [

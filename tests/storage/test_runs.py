@@ -77,6 +77,20 @@ def test_nothing_is_committed_after_a_cancellation(runs: Runs) -> None:
     assert (runs.cancel("run"), runs.live("run"), runs.predicted(run)) == (run, None, [])
 
 
+def test_a_run_is_said_to_wait_for_its_owner_only_while_it_is_paused_and_at_rest(runs):
+    fenced = FencedRun(runs, submit(runs), new_epoch(runs.catalog))
+    fenced.publish(replace(LIVE, waiting_for="memory"))
+    for paused in (False, True, False, True):
+        run = runs.amend("run", paused=paused)
+        assert runs.live("run").of(run).waiting_for.startswith("its owner" if paused else "memory")
+    assert not fenced.start() and fenced.run.state == "queued" and runs.live("run")
+    runs.amend("run", paused=False)
+    assert fenced.start() and runs.live("run") is None
+    fenced.publish(working := replace(LIVE, placement={"node": [0]}))
+    assert fenced.start()
+    assert runs.live("run").of(runs.amend("run", paused=True)) == working
+
+
 def test_a_deposed_coordinator_commits_nothing(runs: Runs) -> None:
     fenced = started(runs)
     new_epoch(runs.catalog)

@@ -47,7 +47,7 @@ class SimulatedCluster:
         self.tickets = self.sharing.tickets = {}
         self.jobs: dict[str, Job] = {}
         self.core_seconds = Counter()  # by owner
-        self._gridders = {Worker(f"g{i}", f"g{i}", 64 * GIB) for i in range(gridders)}
+        self.gridders = {Worker(f"g{i}", f"g{i}", 64 * GIB) for i in range(gridders)}
         self._hosts = {Worker("host", "host", PROCESS_BYTES + 100 * FACETS)}
         self._work = defaultdict(list)  # by gridder: [job, attempt, seconds left]
 
@@ -85,7 +85,7 @@ class SimulatedCluster:
         for _ in range(round(seconds / STEP)):
             self.now += STEP
             self._compute()
-            for run in self.sharing.tick(self.active, self._gridders, self.now):
+            for run in self.sharing.tick(self.active, self.gridders, self.now):
                 self.jobs[run].schedule = None
                 self.jobs[run].suspensions += 1
             self._admit()
@@ -108,7 +108,7 @@ class SimulatedCluster:
         for run in self.tickets:
             plan, schedule = self.jobs[run].plan, self.jobs[run].schedule
             demand = Demand(plan.facet_bytes, 0, range(FACETS), {})
-            small = is_small(plan.costs.sum(), len(self._gridders))
+            small = is_small(plan.costs.sum(), len(self.gridders))
             demands[run] = replace(schedule.demand(self.now) if schedule else demand, small=small)
         admission = self.sharing.admit(demands, self.active, self._hosts, (), self.now)
         for run, homes in admission.homes.items():
@@ -118,9 +118,9 @@ class SimulatedCluster:
 
     def _feed(self) -> None:
         runs = {schedule: run for run, schedule in self.active.items()}
-        for gridder in 2 * sorted(self._gridders):
+        for gridder in 2 * sorted(self.gridders):
             barred = self.sharing.lending.barred(gridder)
-            if choice := choose(gridder, runs, len(self._gridders), self.now, barred):
+            if choice := choose(gridder, runs, len(self.gridders), self.now, barred):
                 attempt = choice[0].begin(choice[1], gridder, self.now)
                 run = runs[choice[0]]
                 self._work[gridder].append([run, attempt, self.jobs[run].plan.costs[attempt.unit]])

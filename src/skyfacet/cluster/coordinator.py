@@ -218,9 +218,10 @@ class Coordinator:
         entry.wants = demand
         try:
             homes = await self._await_admission(fenced, entry)
+            if not await persist(fenced.start):
+                return  # it has just been paused, and queues again
             if fenced.run.step is not fenced.run.steps[-1]:
                 entry.reserved = entry.wants
-            await persist(fenced.start)
             entry.active = active = await new_pass(self._context, self._runs, fenced)
             entry.active_since = self._clock.now()
         finally:
@@ -264,13 +265,9 @@ class Coordinator:
 
     async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
         self._admit()
-        told = None
-        while not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
-            paused = self._sharing.tickets[fenced.run.id].paused
-            reason = "its owner to resume it" if paused else "memory on the facet workers"
-            if reason != told:
-                await self._say_waiting(fenced, told := reason)
-        return entry.admitted.result()
+        if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
+            await self._say_waiting(fenced, "memory on the facet workers")
+        return await asyncio.shield(entry.admitted)
 
     # Sharing the workers
 

@@ -103,7 +103,7 @@ def _of_active_runs(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     yield _gauge("run_progress", "0 to 1, durable work only.", progress, "run")
     warnings = {(run.id,): len(run.warnings) for run in active}
     yield _gauge("run_warnings", "Such as of a damaged checkpoint.", warnings, "run")
-    lives = {run.id: live for run in active if (live := runs.live(run.id))}
+    lives = {run.id: live.of(run) for run in active if (live := runs.live(run.id))}
     streamed = {(id,): live.streamed for id, live in lives.items()}
     yield _gauge("run_streamed", "Of the present pass, saved or not.", streamed, "run")
     rates = {(id,): live.rate for id, live in lives.items()}

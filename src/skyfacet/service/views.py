@@ -48,7 +48,7 @@ def run_status(run: Run, live: Live | None = None) -> RunStatus:
         "observation": run.observation.name,
         "chunks": accepted.chunks,
         "visibilities": accepted.visibilities,
-        "live": live,
+        "live": live and live.of(run),
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
         "products": run.products,

@@ -73,9 +73,20 @@ class FencedRun:
         self._fence = fence
         self._step = run.steps_done
 
-    def start(self) -> None:
-        """Take the run over. From here on, `run` holds all that earlier epochs committed."""
-        self._commit(lambda run: replace(run, state="running", started=run.started or time.time()))
+    def start(self) -> bool:
+        """Take the run over. From here on, `run` holds all that earlier epochs committed.
+
+        A paused run is not started, and one that starts is no longer said to wait. So a run that
+        is shown as paused and at rest does nothing more until it is resumed.
+        """
+
+        def change(run: Run) -> Run:
+            started = replace(run, state="running", started=run.started or time.time())
+            return run if run.paused else started
+
+        live = self._runs.live(self.run.id)
+        self._commit(change, ends_wait=bool(live and not live.placement))
+        return not self.run.paused
 
     def name_checkpoint(self, facet: int, checkpoint: Checkpoint, facet_count: int) -> list[Ref]:
         """Make this the facet's checkpoint, if it is worth more than the one that it has.
@@ -158,7 +169,12 @@ class FencedRun:
             expect = {"leader": self._fence, queued: entry.version}
             catalog.commit(expect, {f"live/{self.run.id}": encode(live)})
 
-    def _commit(self, change: Callable[[Run], Run], new: Mapping[str, bytes] | None = None) -> None:
+    def _commit(
+        self,
+        change: Callable[[Run], Run],
+        new: Mapping[str, bytes] | None = None,
+        ends_wait: bool = False,
+    ) -> None:
         """Apply `change` to the record, and create those keys of `new` that do not exist."""
         catalog, new = self._runs.catalog, dict(new or {})
         while True:
@@ -174,6 +190,7 @@ class FencedRun:
             run = change(run)
             put, delete = changes(run)
             delete += [key for key in starting if key not in put]
+            delete += [f"live/{run.id}"] if ends_wait and not run.paused else []
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
             if catalog.commit(expect, put | new, delete) is not None:
                 self.run = run

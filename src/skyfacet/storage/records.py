@@ -383,6 +383,11 @@ class Live:
     facets_streamed: tuple[float, ...] = ()  # invert: the share of the pass that each facet holds
     sample_streamed: bytes = b""  # a bit for each chunk of `Plan.sample`
 
+    def of(self, run: Run) -> "Live":
+        """As users are told it. Only the record says whether a run is paused, so the two agree."""
+        at_rest = run.paused and not self.placement
+        return replace(self, waiting_for="its owner to resume it") if at_rest else self
+
 
 def encode(record: object) -> bytes:
     return msgspec.json.encode(record, enc_hook=_fraction_to_text)

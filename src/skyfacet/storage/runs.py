@@ -124,6 +124,11 @@ def _require_room_to_grow(run: Run, facets: int) -> None:
         )
 
 
+def _no_result(run: Run) -> ConflictError:
+    state = "paused" if run.paused else run.state
+    return ConflictError(f"Run {run.id} has no result: its state is {state}.")
+
+
 def _ticket(entry: Entry) -> Ticket:
     ticket = decode(Ticket, entry.value or b"{}")
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
@@ -195,9 +200,7 @@ class Runs:
             if entry := self.catalog.get(f"queue/{id}"):
                 run, ticket = replace(run, **wishes), replace(_ticket(entry), **wishes)
                 put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
-                # Or it would still be said to wait for its owner, until its pass first reports.
-                stale = [f"live/{id}"] if wishes.get("paused") is False else []
-                if self.catalog.commit({f"runs/{id}": version}, put, stale) is not None:
+                if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
 
     def cancel(self, id: str) -> Run:
@@ -219,7 +222,7 @@ class Runs:
         """The run, for another to build on. An unfinished one's latest result is not its last."""
         run = self.get(id)
         if run.state != "complete":
-            raise ConflictError(f"Run {id} has no result: its state is {run.state}.")
+            raise _no_result(run)
         return run
 
     def versioned(self, id: str) -> tuple[Run, int]:
@@ -289,7 +292,7 @@ class Runs:
             names = ", ".join(each.name for each in run.steps if each.kind != "density")
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
         if (ref := run.result_of(name)) is None:
-            raise ConflictError(f"Run {run.id} has no result: its state is {run.state}.")
+            raise _no_result(run)
         return decode(Manifest, read(self.store, ref))
 
     def receipts(self, run: Run) -> Iterator[tuple[int, Receipt]]:

@@ -4,6 +4,7 @@ import pytest
 
 from skyfacet.cluster.decisions.placement import MOST_RUNS
 from skyfacet.cluster.decisions.turns import SLICE
+from skyfacet.cluster.passes.report import Report
 from tests.support.simulated_cluster import SimulatedCluster
 
 DAY_LONG = {"units": 6000, "unit_seconds": 60}
@@ -29,6 +30,18 @@ class TestFairShare:
             cluster.submit("ann", **STEADY, priority="high")
         cluster.submit("bob", **STEADY, priority="low")
         assert self.ratio(cluster) == pytest.approx(1, rel=0.15)
+
+    def test_a_run_says_when_it_is_its_share_that_holds_it_back(self, cluster):
+        def waiting_for(run):
+            cluster.advance(10.5)
+            report = Report(cluster.active[run], cluster.now)
+            return report.live(cluster.gridders, cluster.now).waiting_for
+
+        run = cluster.submit("ann", **DAY_LONG)
+        assert waiting_for(run) == "the gridders"
+        assert waiting_for(cluster.submit("bob", **DAY_LONG)) == "its share of the gridders"
+        cluster.amend(run, paused=True)
+        assert waiting_for(run) == "its work to be saved"
 
     def test_an_admin_can_give_one_user_a_larger_share(self):
         cluster = SimulatedCluster(gridders=12)

@@ -89,6 +89,8 @@ class Schedule(ABC):
         self.paused_until = -math.inf
         self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
         self.portion = Portion()
+        self.crowded = False
+        """If so, the gridders are all at work, and some of them for other runs."""
         self.winding_down = False
         """If so, it begins no more units, and makes all its work durable."""
         self._ids = count()
@@ -148,6 +150,11 @@ class Schedule(ABC):
     def _best_turns(self) -> NDArray[np.float64]:
         """For each unit; the least goes first. That is the costliest, to keep the tail short."""
         return -self.plan.costs
+
+    @property
+    def has_units_left(self) -> bool:
+        """Whether it could use another gridder."""
+        return any(map(self._is_open, self._is_pending))
 
     def attempts_on(self, gridder: Worker) -> list[Attempt]:
         return self._by_gridder.get(gridder, [])

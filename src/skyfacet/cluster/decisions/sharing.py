@@ -59,8 +59,11 @@ class Sharing:
         unpaused = {run for run, ticket in self.tickets.items() if not ticket.paused}
         self._turns.follow(unpaused, streaming, now)
         portions = self.shares.portions(self.tickets, schedules)
+        at_work = {a.gridder for each in schedules.values() for a in each.running.values()}
+        units = sum(len(each.running) for each in schedules.values())
         for run, schedule in schedules.items():
             schedule.portion = portions[run]
+            schedule.crowded = at_work >= gridders and units > len(schedule.running)
             schedule.winding_down = run not in unpaused or run in self._turns.making_way
         going_on = [each for each in schedules.values() if not each.winding_down]
         self.lending.update(going_on, gridders, now)

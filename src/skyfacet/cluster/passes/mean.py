@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.cluster.decisions.invert import InvertSchedule
 from skyfacet.cluster.messages import Incarnation
@@ -13,6 +14,10 @@ from skyfacet.planning import Plan
 class _Whole(InvertSchedule):
     def __init__(self, plan: Plan, _: Collection[int], seconds: float, now: float) -> None:
         super().__init__(plan, range(plan.layout.facet_count), seconds, now)
+
+    def loaded(self, incarnation: Incarnation, ledger: NDArray[np.bool_]) -> None:
+        super().loaded(incarnation, ledger)
+        del self.counts["facets_restored"]  # its full ledger comes from no checkpoint
 
 
 class FacetsOnlyPass(InvertPass):

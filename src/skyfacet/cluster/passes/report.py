@@ -70,6 +70,8 @@ class Report:
             "a gridder with enough memory": not usable,
             "a unit that has failed": schedule.suspicion.accused is not None,
             "the network": all(schedule.cuts.benched(each, now) for each in usable),
+            "its work to be saved": schedule.winding_down,
+            "its share of the gridders": schedule.crowded and schedule.has_units_left,
             "the facet workers": not schedule.running or 2 * idle > len(usable),
         }
         return next((reason for reason, holds in reasons.items() if holds), "the gridders")
