@@ -15,8 +15,9 @@ from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing, Stokes
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
-MOST_CHUNKS_AT_ONCE = 16  # in one request, and so in one commit
 """XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
+
+MOST_CHUNKS_AT_ONCE = 16  # in one request, and so in one commit
 
 LARGEST_TILE = 2048
 """Pixels along the side of a model's tile."""

@@ -7,6 +7,9 @@ from typing import Literal
 
 from skyfacet.errors import BadInputError
 
+HALF_POWER = 4 * math.log(2)
+"""A Gaussian is exp(-HALF_POWER x^2), for x in full widths at half maximum."""
+
 SPEED_OF_LIGHT = 299_792_458.0
 SMALLEST_IMAGE = 32
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square

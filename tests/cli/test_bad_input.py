@@ -14,6 +14,7 @@ from tests.support.commands import Shell
 from tests.support.service import SIMULATION, TOKEN, running_service
 
 IMAGE = "--size 128 --scale 1amin"
+SKY = f"--size 128 --scale {SIMULATION.image.pixel!r}rad"
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +91,21 @@ def test_refusal(place, line, hint):
     before = service.contents(), sorted(shell.folder.iterdir())
     assert hint in shell.refusal(line.format(cancelled=service.client.runs()[0].id))
     assert (service.contents(), sorted(shell.folder.iterdir())) == before
+
+
+@pytest.mark.parametrize(
+    ("line", "hint"),
+    [
+        ("solve obs --model good.fits --subgrids 3", "square"),
+        ("solve obs --model good.fits --reference nobody", "no antenna"),
+        (f"invert obs {SKY} --mask good.fits", "--niter"),
+        (f"selfcal obs {SKY} --mask good.fits --spw 7", "no spectral window"),
+    ],
+)
+def test_a_run_that_is_refused_leaves_no_model_behind(place, line, hint):
+    service, shell = place
+    assert hint in shell.refusal(f"{line} --detach")
+    assert service.client.models() == []
 
 
 def test_a_locked_measurement_set(place):

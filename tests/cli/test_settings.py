@@ -1,3 +1,5 @@
+import json
+
 import numpy as np
 import pytest
 
@@ -54,6 +56,11 @@ def test_a_run_s_settings_repeat_it(place, line):
     text = shell.run(f"settings {run}")
     (shell.folder / "THIS-FILE").write_text(text)
     assert submitted(place, text.splitlines()[1].removeprefix("# skyfacet "))[1] == first
+
+
+def test_a_plan_takes_the_same_file(place):
+    (place[1].folder / "plan.toml").write_text('size = 96\nscale = "1amin"\nfacets = 9')
+    assert json.loads(place[1].run("plan obs --json --settings plan.toml"))["facets"] == 9
 
 
 def test_flags_overrule_the_file(place):

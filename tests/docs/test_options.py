@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 import typer
+from typer.testing import CliRunner
 
 from skyfacet.cli import app
 
@@ -21,6 +22,12 @@ def options_of(command):
 
 def flags_in(code):
     return set(re.findall(r"(?<!\S)--?[a-z][a-z-]*", code))
+
+
+@pytest.mark.parametrize("name", COMMANDS)
+def test_every_command_has_help(name):
+    result = CliRunner().invoke(app, [name, "--help"])
+    assert result.exit_code == 0 and f" {name} " in result.output and "…" not in result.output
 
 
 def test_the_table_from_wsclean_s_options_to_ours():

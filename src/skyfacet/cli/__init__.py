@@ -5,9 +5,11 @@ import os
 import signal
 import sys
 from collections.abc import Callable
+from typing import Any
 
 import typer
 from pydantic import ValidationError
+from typer.core import TyperCommand
 
 from skyfacet.cli import (
     cluster,
@@ -22,8 +24,18 @@ from skyfacet.cli import (
     sizing,
     users,
 )
+from skyfacet.cli.groups import expanded
 from skyfacet.errors import SkyfacetError
 from skyfacet.schemas import explain
+
+
+class _PlainHelp(TyperCommand):
+    """A table of options cuts examples short, and takes square brackets for markup."""
+
+    def __init__(self, *arguments: Any, **settings: Any) -> None:
+        super().__init__(*arguments, **settings)
+        self.rich_markup_mode = None
+
 
 app = typer.Typer(
     help="Turn interferometer recordings into wide-field images, and models into visibilities.",
@@ -54,7 +66,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
 }
 for panel, commands in _PANELS.items():
     for command in commands:
-        app.command(rich_help_panel=panel)(command)
+        app.command(cls=_PlainHelp, rich_help_panel=panel)(expanded(command))
 app.command(rich_help_panel="Users")(users.whoami)
 app.add_typer(users.users, name="users", rich_help_panel="Users")
 app.add_typer(users.tokens, name="tokens", rich_help_panel="Users")

@@ -8,7 +8,9 @@ import typer
 
 from skyfacet import quantities
 from skyfacet.cli import gains, outputs
-from skyfacet.client import Client
+from skyfacet.cli.groups import Group
+from skyfacet.client import Cleaning, Client
+from skyfacet.science.selfcal import FINAL_CLEANING
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """Those that lie beside the restored image."""
@@ -30,8 +32,34 @@ AutoMask = Annotated[
 Mask = Annotated[
     str | None, typer.Option(metavar="MASK.fits", help="Clean only where this is not 0.")
 ]
-Multiscale = Annotated[bool, typer.Option("--multiscale", help="Clean with extended components.")]
+Multiscale = Annotated[bool, typer.Option(help="Clean with extended components.")]
 Negative = Annotated[bool, typer.Option(help="Allow negative components.")]
+
+
+def _group(usual: Cleaning, optional: bool) -> Group:
+    """If cleaning is `optional`, there is none without --niter."""
+
+    def cleaning(
+        niter: Niter = 0 if optional else usual.niter,
+        nmiter: Nmiter = usual.nmiter,
+        gain: Gain = usual.gain,
+        mgain: Mgain = usual.mgain,
+        threshold: Threshold = usual.threshold,
+        auto_threshold: AutoThreshold = usual.auto_threshold,
+        auto_mask: AutoMask = usual.auto_mask,
+        multiscale: Multiscale = usual.multiscale,
+        negative: Negative = usual.negative,
+    ) -> Cleaning | None:
+        if optional and not niter:
+            return None
+        levels = threshold, auto_threshold, auto_mask
+        return Cleaning(niter, nmiter, gain, mgain, *levels, multiscale, negative)
+
+    return Group(cleaning)
+
+
+Options = Annotated[Cleaning | None, _group(Cleaning(), optional=True)]
+FinalOptions = Annotated[Cleaning, _group(FINAL_CLEANING, optional=False)]
 
 
 def beside(image: Path, product: str, suffix: str | None = None) -> Path:

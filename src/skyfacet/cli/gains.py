@@ -6,7 +6,8 @@ from typing import Annotated, Literal
 import typer
 
 from skyfacet import quantities
-from skyfacet.client import Client
+from skyfacet.cli.groups import Group
+from skyfacet.client import Calibration, Client
 
 Applied = Annotated[
     str | None, typer.Option("--gains", metavar="RUN", help="Correct the data by this run's gains.")
@@ -41,6 +42,22 @@ Table = Annotated[
     Path | None, typer.Option("--gains", metavar="GAINS.zarr", help="Write the gains.")
 ]
 Plot = Annotated[Path | None, typer.Option(metavar="GAINS.png", help="Plot the gains.")]
+
+
+def _calibration(
+    mode: Mode = Calibration.mode,
+    seconds: Seconds = Calibration.seconds,
+    bands: Bands = Calibration.bands,
+    reference: Reference = None,
+    min_snr: MinSnr = Calibration.min_snr,
+    min_baselines: MinBaselines = Calibration.min_baselines,
+    min_uv: MinUv = Calibration.min_uv,
+    normalise: Normalise = Calibration.normalise,
+) -> Calibration:
+    return Calibration(mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise)
+
+
+Options = Annotated[Calibration, Group(_calibration)]
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:

@@ -8,9 +8,10 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing, weights
+from skyfacet.cli.groups import Group
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
-from skyfacet.client import Calibration, Cleaning, display, wording
+from skyfacet.client import RunOptions, display, wording
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import Priority
 
@@ -29,20 +30,38 @@ CheckpointSeconds = Annotated[
 ]
 
 
-def plan(
-    name: Name,
-    size: sizing.Size = None,
-    scale: sizing.Scale = None,
-    weight: weights.Weight = "natural",
-    residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
+def _run_options(
+    priority: Rank = None,
+    checkpoint_seconds: CheckpointSeconds = None,
     accuracy: Accuracy = None,
     facets: Facets = None,
     subgrids: Subgrids = None,
+    file: settings.File = None,
+) -> RunOptions:
+    """`file` has done its work by now, by setting the other options' defaults."""
+    return wording.run_options(
+        accuracy=accuracy,
+        facets=facets,
+        subgrids=subgrids,
+        checkpoint_seconds=checkpoint_seconds,
+        priority=priority,
+    )
+
+
+Options = Annotated[RunOptions, Group(_run_options)]
+
+
+def plan(
+    name: Name,
+    *,
+    size: sizing.Size = None,
+    scale: sizing.Scale = None,
+    weighting: weights.Options,
+    residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
+    options: Options,
     json: Json = False,
 ) -> None:
     """Show how a run would be laid out and what an invert would need here, without running it."""
-    weighting = wording.weighting(weight)
-    options = wording.run_options(accuracy=accuracy, facets=facets, subgrids=subgrids)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         image = sizing.geometry(client, name, size, scale)
@@ -56,58 +75,28 @@ def plan(
 
 def invert(
     names: selecting.Names,
+    *,
     size: sizing.Size = None,
     scale: sizing.Scale = None,
-    spw: selecting.Windows = None,
-    channel_range: selecting.ChannelRange = None,
-    freq_range: selecting.FrequencyRange = None,
-    interval: selecting.Interval = None,
-    time_range: selecting.TimeRange = None,
+    selection: selecting.Options,
     channels_out: selecting.ChannelsOut = 1,
     stokes: selecting.StokesOption = None,
-    weight: weights.Weight = "natural",
-    taper: weights.Taper = None,
-    min_uv: weights.MinUv = None,
-    max_uv: weights.MaxUv = None,
+    weighting: weights.Options,
     subtract: Annotated[
         str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
     ] = None,
     applied: gains.Applied = None,
-    niter: cleaning.Niter = 0,
-    nmiter: cleaning.Nmiter = Cleaning.nmiter,
-    gain: cleaning.Gain = Cleaning.gain,
-    mgain: cleaning.Mgain = Cleaning.mgain,
-    threshold: cleaning.Threshold = Cleaning.threshold,
-    auto_threshold: cleaning.AutoThreshold = None,
-    auto_mask: cleaning.AutoMask = None,
+    clean: cleaning.Options,
     mask: cleaning.Mask = None,
-    multiscale: cleaning.Multiscale = False,
-    negative: cleaning.Negative = True,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
     with_psf: Annotated[
         bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
     ] = False,
     detach: Detach = False,
-    priority: Rank = None,
-    checkpoint_seconds: CheckpointSeconds = None,
-    accuracy: Accuracy = None,
-    facets: Facets = None,
-    subgrids: Subgrids = None,
-    file: settings.File = None,
+    options: Options,
 ) -> None:
     """Make the dirty image of one or more observations, or with --niter the cleaned one."""
-    selection = wording.selection(spw, channel_range, freq_range, interval, time_range)
-    weighting = wording.weighting(weight, taper, min_uv, max_uv)
-    options = wording.run_options(
-        accuracy=accuracy,
-        facets=facets,
-        subgrids=subgrids,
-        checkpoint_seconds=checkpoint_seconds,
-        priority=priority,
-    )
-    levels = threshold, auto_threshold, auto_mask
-    clean = Cleaning(niter, nmiter, gain, mgain, *levels, multiscale, negative) if niter else None
     files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
     for product, path in files.items():
         require_waiting(detach, "--psf" if product == "psf" else "-o")
@@ -152,23 +141,12 @@ def invert(
 def predict(
     name: Name,
     model: Sky,
+    *,
     to_ms: outputs.ToMs = None,
     detach: Detach = False,
-    priority: Rank = None,
-    checkpoint_seconds: CheckpointSeconds = None,
-    accuracy: Accuracy = None,
-    facets: Facets = None,
-    subgrids: Subgrids = None,
-    file: settings.File = None,
+    options: Options,
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
-    options = wording.run_options(
-        accuracy=accuracy,
-        facets=facets,
-        subgrids=subgrids,
-        checkpoint_seconds=checkpoint_seconds,
-        priority=priority,
-    )
     if to_ms:
         require_waiting(detach, "--to-ms")
     sky = model_named(model)
@@ -190,39 +168,17 @@ def predict(
 def solve(
     name: Name,
     model: Sky,
-    spw: selecting.Windows = None,
-    channel_range: selecting.ChannelRange = None,
-    freq_range: selecting.FrequencyRange = None,
-    interval: selecting.Interval = None,
-    time_range: selecting.TimeRange = None,
-    mode: gains.Mode = Calibration.mode,
-    seconds: gains.Seconds = Calibration.seconds,
-    bands: gains.Bands = Calibration.bands,
-    reference: gains.Reference = None,
-    min_snr: gains.MinSnr = Calibration.min_snr,
-    min_baselines: gains.MinBaselines = Calibration.min_baselines,
-    min_uv: gains.MinUv = Calibration.min_uv,
-    normalise: gains.Normalise = Calibration.normalise,
+    *,
+    selection: selecting.Options,
+    calibration: gains.Options,
     table: Annotated[
         Path | None, typer.Option("--output", "-o", help="Write the gains: GAINS.zarr.")
     ] = None,
     plot: gains.Plot = None,
     detach: Detach = False,
-    priority: Rank = None,
-    checkpoint_seconds: CheckpointSeconds = None,
-    accuracy: Accuracy = None,
-    facets: Facets = None,
-    subgrids: Subgrids = None,
-    file: settings.File = None,
+    options: Options,
 ) -> None:
     """Find the antennas' gains, taking a model for the true sky."""
-    selection = wording.selection(spw, channel_range, freq_range, interval, time_range)
-    calibration = Calibration(
-        mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise
-    )
-    options = wording.run_options(
-        accuracy=accuracy, facets=facets, checkpoint_seconds=checkpoint_seconds, priority=priority
-    )
     if table or plot:
         require_waiting(detach, "the gains")
     gains.check_outputs(table, plot)

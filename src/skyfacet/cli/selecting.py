@@ -5,10 +5,10 @@ from typing import Annotated
 import typer
 from pydantic import TypeAdapter
 
+from skyfacet.cli.groups import Group
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
-from skyfacet.client import display
-from skyfacet.client.wording import date_text
+from skyfacet.client import Selection, display, wording
 from skyfacet.contents import Contents
 
 Names = Annotated[
@@ -36,6 +36,19 @@ StokesOption = Annotated[
 ]
 
 
+def _selection(
+    spw: Windows = None,
+    channel_range: ChannelRange = None,
+    freq_range: FrequencyRange = None,
+    interval: Interval = None,
+    time_range: TimeRange = None,
+) -> Selection:
+    return wording.selection(spw, channel_range, freq_range, interval, time_range)
+
+
+Options = Annotated[Selection, Group(_selection)]
+
+
 def describe(name: Annotated[str, typer.Argument(metavar="NAME")], json: Json = False) -> None:
     """Show an observation's spectral windows, times and antennas."""
     with connect() as client:
@@ -43,7 +56,7 @@ def describe(name: Annotated[str, typer.Argument(metavar="NAME")], json: Json = 
     if json:
         print(TypeAdapter(Contents).dump_json(contents).decode())
         return
-    first, last = map(date_text, contents.times)
+    first, last = map(wording.date_text, contents.times)
     print(f"{name}: Stokes {stokes} of {contents.field or 'a field without a name'}")
     print(f"{len(contents.antennas)} antennas")
     print(f"{len(contents.dumps) or 'Very many'} dumps, from {first} to {last}")

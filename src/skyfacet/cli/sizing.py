@@ -6,10 +6,9 @@ from typing import Annotated
 
 import typer
 
-from skyfacet import quantities
 from skyfacet.cli.selecting import Names
 from skyfacet.cli.service import connect
-from skyfacet.client import Client
+from skyfacet.client import Client, wording
 from skyfacet.sky import ImageGeometry
 
 Size = Annotated[
@@ -24,7 +23,7 @@ Scale = Annotated[
 def suggest(names: Names, size: Size = None, scale: Scale = None) -> None:
     """Show the size and scale that suit the data, and why. Give one to have the other fit it."""
     with connect() as client:
-        print(client.suggest(names, size, _pixel(scale)))
+        print(client.suggest(names, size, wording.pixel(scale)))
 
 
 def geometry(
@@ -34,11 +33,7 @@ def geometry(
     scale: str | None,
     stokes: str | None = None,
 ) -> ImageGeometry:
-    suggestion = client.suggest(names, size, _pixel(scale), stokes)
+    suggestion = client.suggest(names, size, wording.pixel(scale), stokes)
     if suggestion.reasons:
         print(*suggestion.reasons, f"Using {suggestion.options}.", sep="\n", file=sys.stderr)
     return suggestion.image
-
-
-def _pixel(scale: str | None) -> float | None:
-    return None if scale is None else quantities.angle(scale)

@@ -1,51 +1,34 @@
-"""What users do with the service: whole jobs, each made of many requests."""
+"""What users do with the service, apart from `jobs`: send data, wait, and fetch the results."""
 
 from __future__ import annotations
 
 import getpass
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
 import httpx
 
 from skyfacet.client.address import Locator, locator
-from skyfacet.client.api import Api, new_id
 from skyfacet.client.connection import Connection
+from skyfacet.client.jobs import Jobs
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
-    NotFoundError,
     SkyfacetError,
     UnavailableError,
 )
 from skyfacet.schemas import (
     DrainInfo,
-    NewInvert,
     NewObservation,
-    NewPredict,
-    NewRun,
-    NewSelfcal,
-    NewSolve,
     NewStreamedObservation,
     ObservationInfo,
-    Parent,
-    PlanRequest,
-    RunOptions,
     RunStatus,
     SimulationRecipe,
 )
-from skyfacet.science.calibration import Calibration
-from skyfacet.science.cleaning import Cleaning
-from skyfacet.science.selfcal import FINAL_CLEANING, Cycle, default_cycles
-from skyfacet.science.suggestion import Suggestion, suggest
-from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.selection import EVERYTHING, Selection
-from skyfacet.sky import ImageGeometry, Stokes, stokes_in, stokes_name
 from skyfacet.storage.store import checksum
 
 if TYPE_CHECKING:
@@ -55,7 +38,6 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
     from skyfacet.chunks import Chunk
-    from skyfacet.client.models import Model
     from skyfacet.client.parallel import Progress
     from skyfacet.formats.sorting import Recording
 
@@ -69,7 +51,7 @@ class RunEndedError(SkyfacetError):
         self.status = status
 
 
-class Client(Api):
+class Client(Jobs):
     """A connection to a cluster, through any of its nodes. Safe to share between threads.
 
     With no arguments it finds the service as the `skyfacet` command does, but never starts one.
@@ -171,172 +153,6 @@ class Client(Api):
         processes = processes or ingest.suitable_processes(simulation.visibilities // shards)
         return ingest.ingest(self, {name: new}, source, processes, progress)[0]
 
-    def suggest(
-        self,
-        names: str | Sequence[str],
-        size: int | None = None,
-        pixel: float | None = None,
-        stokes: str | None = None,
-    ) -> Suggestion:
-        """An image that suits the observations, with whichever of `size` and `pixel` is given."""
-        if size is not None and pixel is not None:
-            return Suggestion(ImageGeometry(size, pixel), ())
-        return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
-
-    def plan(
-        self,
-        name: str,
-        image: ImageGeometry,
-        options: RunOptions | None = None,
-        *,
-        weighting: Weighting = NATURAL,
-        subtracting: bool = False,
-    ) -> dict[str, float]:
-        """What the last pass of such an invert would need, without running it."""
-        request = PlanRequest(
-            observation=name,
-            image=image,
-            options=options or RunOptions(),
-            weighting=weighting,
-            subtract="any" if subtracting else None,
-        )
-        return self.estimate(request, self.observation(name).accepted.chunks)
-
-    def invert(
-        self,
-        names: str | Sequence[str],
-        image: ImageGeometry,
-        options: RunOptions | None = None,
-        *,
-        selection: Selection = EVERYTHING,
-        channels_out: int = 1,
-        stokes: str | None = None,
-        weighting: Weighting = NATURAL,
-        psf: bool = False,
-        subtract: Model | str | None = None,
-        gains: str | None = None,
-        cleaning: Cleaning | None = None,
-        mask: Model | str | None = None,
-        progress: Progress | None = None,
-    ) -> RunStatus:
-        """Queue a run that makes the dirty image, and return without waiting for it.
-
-        With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
-        run, to take from the data first; `progress` follows its upload. `gains` is a run whose
-        gains correct the data. Several observations are imaged together. `channels_out`, or
-        `stokes` such as "IQUV", gives a product for each. With `cleaning`, `image` is the restored
-        image, and there are `dirty`, `psf`, `model` and `residual` too.
-        """
-        options = options or RunOptions()
-        name, *combined = (each.name for each in self.find(names, stokes))
-        stored = partial(self._overlay_id, name, image, options, progress)
-        new = NewInvert(
-            owner=self.owner,
-            observation=name,
-            image=image,
-            options=options,
-            weighting=weighting,
-            psf=psf,
-            subtract=stored(subtract),
-            cleaning=cleaning,
-            mask=stored(mask),
-            gains=gains,
-            combined=combined,
-            selection=selection,
-            channels_out=channels_out,
-            stokes=list(stokes_in(stokes)) if stokes is not None else [],
-        )
-        return self._queue(new)
-
-    def selfcal(
-        self,
-        names: str | Sequence[str],
-        image: ImageGeometry,
-        options: RunOptions | None = None,
-        *,
-        cycles: Sequence[Cycle] | None = None,
-        cleaning: Cleaning = FINAL_CLEANING,
-        selection: Selection = EVERYTHING,
-        weighting: Weighting = NATURAL,
-        mask: Model | str | None = None,
-        parent: Parent | None = None,
-        progress: Progress | None = None,
-    ) -> RunStatus:
-        """Queue a run that cleans and solves for gains in `cycles`, and ends with `cleaning`.
-
-        With a `parent`, it goes on from the end of one of that run's cycles.
-        """
-        options = options or RunOptions()
-        name, *combined = (each.name for each in self.find(names))
-        defaults = default_cycles(done=parent.cycle if parent else 0)
-        new = NewSelfcal(
-            owner=self.owner,
-            observation=name,
-            combined=combined,
-            image=image,
-            options=options,
-            selection=selection,
-            weighting=weighting,
-            cycles=list(defaults if cycles is None else cycles),
-            cleaning=cleaning,
-            mask=self._overlay_id(name, image, options, progress, mask),
-            parent=parent,
-        )
-        return self._queue(new)
-
-    def find(self, names: str | Sequence[str], stokes: str | None = None) -> list[ObservationInfo]:
-        """The observations of these names, or else those that hold these parameters of them."""
-        if not names:
-            raise BadInputError("Name at least one observation.")
-        names = [names] if isinstance(names, str) else names
-        if stokes is None:
-            return list(map(self.observation, names))
-        return [self._holder(name, each) for each in stokes_in(stokes) for name in names]
-
-    def predict(
-        self,
-        name: str,
-        model: Model | str,
-        options: RunOptions | None = None,
-        progress: Progress | None = None,
-    ) -> RunStatus:
-        """Queue a run that predicts a model, which may be the id of a complete invert run."""
-        options = options or RunOptions()
-        model = self._model_id(name, model, options, progress)
-        return self._queue(
-            NewPredict(owner=self.owner, observation=name, model=model, options=options)
-        )
-
-    def solve(
-        self,
-        name: str,
-        model: Model | str,
-        calibration: Calibration | None = None,
-        options: RunOptions | None = None,
-        *,
-        selection: Selection = EVERYTHING,
-        residual: bool = False,
-        gains: str | None = None,
-        progress: Progress | None = None,
-    ) -> RunStatus:
-        """Queue a run that finds the antennas' gains, taking the model for the true sky.
-
-        With `residual`, the same pass images the data minus the model, after correcting them by
-        the `gains` of an earlier run, if one is named.
-        """
-        options = options or RunOptions()
-        new = NewSolve(
-            owner=self.owner,
-            observation=name,
-            model=self._model_id(name, model, options, progress),
-            calibration=calibration or Calibration(),
-            selection=selection,
-            residual=residual,
-            gains=gains,
-            options=options,
-        )
-        return self._queue(new)
-
     def wait(
         self,
         run: str,
@@ -434,53 +250,6 @@ class Client(Api):
                 f"{name} holds Stokes {stokes}, and only Stokes I can be written to MODEL_DATA: "
                 "predict without --to-ms, and read the visibilities with the Python client."
             )
-
-    def _holder(self, name: str, stokes: Stokes) -> ObservationInfo:
-        for candidate in (stokes_name(name, stokes), name):
-            with suppress(NotFoundError):
-                if (found := self.observation(candidate)).pointing.stokes == stokes:
-                    return found
-        raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
-
-    def _model_id(
-        self, name: str, model: Model | str, options: RunOptions, progress: Progress | None
-    ) -> str:
-        """Upload the model, unless it is an id already."""
-        if isinstance(model, str):
-            return model
-        from skyfacet.client.models import upload_model
-
-        pointing = self.observation(name).pointing
-        if model.check_pointing:
-            model.check_pointing(pointing)
-        self.plan(name, model.geometry, options)  # to be refused before anything is stored
-        self.nodes()
-        return upload_model(self, model, pointing, progress)
-
-    def _overlay_id(
-        self,
-        name: str,
-        image: ImageGeometry,
-        options: RunOptions,
-        progress: Progress | None,
-        model: Model | str | None,
-    ) -> str | None:
-        """Of a model or a mask, which must have the image's pixels."""
-        if model is not None and not isinstance(model, str):
-            image.require_pixels_of(model.geometry)
-        return None if model is None else self._model_id(name, model, options, progress)
-
-    def _queue(self, new: NewRun) -> RunStatus:
-        id, inverting = new_id(), new if isinstance(new, NewInvert) else None
-        found = self.find(inverting.observations if inverting else new.observation)
-        # Each sub-band is planned by itself, from a sweep of the whole chunk table.
-        chunks = sum(each.accepted.chunks for each in found)
-        chunks *= inverting.channels_out if inverting else 1
-        try:
-            return self.submit(id, new, chunks)
-        except UnavailableError as error:
-            sentence = f"{str(error).rstrip('.')} (if the run was queued after all, it is {id})."
-            raise type(error)(sentence, error.retry_after) from error
 
 
 def _user_name() -> str:

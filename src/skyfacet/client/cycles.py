@@ -14,6 +14,7 @@ from skyfacet.schemas import Parent, explain
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.selfcal import Cycle, default_cycles
+from skyfacet.sky import ImageGeometry
 
 _METHOD = "niter", "gain", "mgain", "threshold", "multiscale"
 _GROUPS = {
@@ -55,6 +56,11 @@ def parent_named(api: Api, text: str) -> Parent:
     if not (cycle or good):
         raise BadInputError(f"Run {run} has no good cycle to go on from: name a selfcal run's.")
     return Parent.model_validate({"run": run, "cycle": cycle or good[-1]})
+
+
+def image_of(api: Api, parent: Parent) -> ImageGeometry:
+    """The pixels that a branch must have."""
+    return ImageGeometry(**api.status(parent.run).provenance.settings["image"])
 
 
 def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:

@@ -28,6 +28,10 @@ def run_options(**given: object) -> RunOptions:
     return RunOptions(**chosen)
 
 
+def pixel(scale: "Written | None") -> float | None:
+    return None if scale is None else quantities.angle(scale)
+
+
 def weighting(
     weight: str = "natural",
     taper: "Written | None" = None,

@@ -4,8 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self, TypeAlias, Unpack
 
-from skyfacet import quantities
-from skyfacet.client import Client, ImageGeometry, display, wording
+from skyfacet.client import Client, display, wording
 from skyfacet.client import cycles as cycling
 from skyfacet.client.models import Model
 from skyfacet.formats.recordings import open_recording
@@ -58,7 +57,7 @@ class Cluster:
         self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
     ) -> Suggestion:
         """The size and scale that suit the data, and why. Give one to have the other fit it."""
-        return self.client.suggest(names, size, _pixel(scale))
+        return self.client.suggest(names, size, wording.pixel(scale))
 
     def invert(
         self,
@@ -84,7 +83,7 @@ class Cluster:
         with display.progress_bar("Sending the model") as update:
             status = self.client.invert(
                 names,
-                self.client.suggest(names, size, _pixel(scale), stokes).image,
+                self.client.suggest(names, size, wording.pixel(scale), stokes).image,
                 wording.run_options(**running),
                 selection=wording.selection(**selecting),
                 channels_out=channels_out,
@@ -150,7 +149,7 @@ class Cluster:
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
         if start and size is None and scale is None:
-            image = ImageGeometry(**self.client.status(start.run).provenance.settings["image"])
+            image = cycling.image_of(self.client, start)
         else:
             image = self.suggest(names, size, scale).image
         with display.progress_bar("Sending the mask") as update:
@@ -175,10 +174,6 @@ class Cluster:
     def runs(self) -> list[Run]:
         """The queue and the last 100 runs to end, oldest first."""
         return [Run(self.client, each.id) for each in self.client.runs(recent=True)]
-
-
-def _pixel(scale: "Written | None") -> float | None:
-    return None if scale is None else quantities.angle(scale)
 
 
 def _model(sky: Sky) -> Model | str:

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage, optimize
 
-from skyfacet.sky import Beam
+from skyfacet.sky import HALF_POWER, Beam
 
 CUT_OUT = 1024
 """Pixels along the side of the most of a PSF that is looked at."""
@@ -15,7 +15,6 @@ WIDTHS = 4
 """How far the fit reaches from the peak, in widths of the main lobe. A Gaussian is 5e-20 there."""
 
 _NARROWEST = 0.1  # pixels: any narrower Gaussian has the same samples
-_HALF_POWER = 4 * math.log(2)
 
 
 def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
@@ -34,7 +33,7 @@ def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
     def misfit(guess: NDArray[np.float64]) -> NDArray[np.float64]:
         """`guess` is a triangular root of the quadratic form, which so stays positive."""
         form = (guess[0] * north - guess[1] * west) ** 2 + (guess[2] * west) ** 2
-        return (np.exp(-_HALF_POWER * form) - wanted).ravel()
+        return (np.exp(-HALF_POWER * form) - wanted).ravel()
 
     start = math.sqrt(math.pi / 4 / len(lobe))  # from the lobe's area
     a, b, c = optimize.least_squares(misfit, [start, 0, start], xtol=1e-12, ftol=1e-12).x

@@ -9,12 +9,11 @@ from scipy import fft, ndimage
 
 from skyfacet.science.minor_cycles import MARGIN, Pixels, Region, Scene
 from skyfacet.science.sources import SOURCE
-from skyfacet.sky import Beam
+from skyfacet.sky import HALF_POWER, Beam
 
 FAINTEST_SOURCE = 5.0
 """In sigmas, at its peak in the restored image."""
 
-_HALF_POWER = 4 * math.log(2)
 _REACH = 3  # widths of the beam, where it is 1e-11
 
 
@@ -24,7 +23,7 @@ def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
     north, west = np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel
     along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
     across = north * math.sin(beam.angle) + west * math.cos(beam.angle)
-    return np.exp(-_HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
+    return np.exp(-HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
 
 
 def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
@@ -74,6 +73,6 @@ def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.voi
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
             flux = components.sum() + scene.residual[tuple(places[top])]
-            width = math.sqrt(2 * _HALF_POWER * variance)
+            width = math.sqrt(2 * HALF_POWER * variance)
             found.append((*(middle + corner), flux, heights[top], width))
     return np.array(found, SOURCE)

@@ -1,0 +1,277 @@
+"""Queueing runs: finding their observations, uploading their models, and submitting them."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING
+
+from pydantic import ValidationError
+
+from skyfacet.client.api import Api, new_id
+from skyfacet.errors import (
+    BadInputError,
+    NotFoundError,
+    SkyfacetError,
+    UnavailableError,
+)
+from skyfacet.schemas import (
+    NewInvert,
+    NewPredict,
+    NewRun,
+    NewSelfcal,
+    NewSolve,
+    ObservationInfo,
+    Parent,
+    PlanRequest,
+    RunOptions,
+    RunStatus,
+)
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.selfcal import FINAL_CLEANING, Cycle, default_cycles
+from skyfacet.science.suggestion import Suggestion, suggest
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.selection import EVERYTHING, Selection
+from skyfacet.sky import ImageGeometry, Stokes, stokes_in, stokes_name
+
+if TYPE_CHECKING:
+    from skyfacet.client.models import Model
+    from skyfacet.client.parallel import Progress
+
+
+class Jobs(Api):
+    owner: str
+    """Written on what is submitted, if the token is the cluster's own."""
+
+    def suggest(
+        self,
+        names: str | Sequence[str],
+        size: int | None = None,
+        pixel: float | None = None,
+        stokes: str | None = None,
+    ) -> Suggestion:
+        """An image that suits the observations, with whichever of `size` and `pixel` is given."""
+        if size is not None and pixel is not None:
+            return Suggestion(ImageGeometry(size, pixel), ())
+        return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
+
+    def plan(
+        self,
+        name: str,
+        image: ImageGeometry,
+        options: RunOptions | None = None,
+        *,
+        weighting: Weighting = NATURAL,
+        subtracting: bool = False,
+    ) -> dict[str, float]:
+        """What the last pass of such an invert would need, without running it."""
+        request = PlanRequest(
+            observation=name,
+            image=image,
+            options=options or RunOptions(),
+            weighting=weighting,
+            subtract="any" if subtracting else None,
+        )
+        return self.estimate(request, self.observation(name).accepted.chunks)
+
+    def invert(
+        self,
+        names: str | Sequence[str],
+        image: ImageGeometry,
+        options: RunOptions | None = None,
+        *,
+        selection: Selection = EVERYTHING,
+        channels_out: int = 1,
+        stokes: str | None = None,
+        weighting: Weighting = NATURAL,
+        psf: bool = False,
+        subtract: Model | str | None = None,
+        gains: str | None = None,
+        cleaning: Cleaning | None = None,
+        mask: Model | str | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that makes the dirty image, and return without waiting for it.
+
+        With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
+        run, to take from the data first; `progress` follows its upload. `gains` is a run whose
+        gains correct the data. Several observations are imaged together. `channels_out`, or
+        `stokes` such as "IQUV", gives a product for each. With `cleaning`, `image` is the restored
+        image, and there are `dirty`, `psf`, `model` and `residual` too.
+        """
+        options = options or RunOptions()
+        name, *combined = (each.name for each in self.find(names, stokes))
+        with self._sending(name, options, progress, image) as stored:
+            new = NewInvert(
+                owner=self.owner,
+                observation=name,
+                image=image,
+                options=options,
+                weighting=weighting,
+                psf=psf,
+                subtract=None if subtract is None else stored(subtract),
+                cleaning=cleaning,
+                mask=None if mask is None else stored(mask),
+                gains=gains,
+                combined=combined,
+                selection=selection,
+                channels_out=channels_out,
+                stokes=list(stokes_in(stokes)) if stokes is not None else [],
+            )
+            return self._queue(new)
+
+    def selfcal(
+        self,
+        names: str | Sequence[str],
+        image: ImageGeometry,
+        options: RunOptions | None = None,
+        *,
+        cycles: Sequence[Cycle] | None = None,
+        cleaning: Cleaning = FINAL_CLEANING,
+        selection: Selection = EVERYTHING,
+        weighting: Weighting = NATURAL,
+        mask: Model | str | None = None,
+        parent: Parent | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that cleans and solves for gains in `cycles`, and ends with `cleaning`.
+
+        With a `parent`, it goes on from the end of one of that run's cycles.
+        """
+        options = options or RunOptions()
+        name, *combined = (each.name for each in self.find(names))
+        defaults = default_cycles(done=parent.cycle if parent else 0)
+        with self._sending(name, options, progress, image) as stored:
+            new = NewSelfcal(
+                owner=self.owner,
+                observation=name,
+                combined=combined,
+                image=image,
+                options=options,
+                selection=selection,
+                weighting=weighting,
+                cycles=list(defaults if cycles is None else cycles),
+                cleaning=cleaning,
+                mask=None if mask is None else stored(mask),
+                parent=parent,
+            )
+            return self._queue(new)
+
+    def find(self, names: str | Sequence[str], stokes: str | None = None) -> list[ObservationInfo]:
+        """The observations of these names, or else those that hold these parameters of them."""
+        if not names:
+            raise BadInputError("Name at least one observation.")
+        names = [names] if isinstance(names, str) else names
+        if stokes is None:
+            return list(map(self.observation, names))
+        return [self._holder(name, each) for each in stokes_in(stokes) for name in names]
+
+    def predict(
+        self,
+        name: str,
+        model: Model | str,
+        options: RunOptions | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that predicts a model, which may be the id of a complete invert run."""
+        options = options or RunOptions()
+        with self._sending(name, options, progress) as stored:
+            new = NewPredict(
+                owner=self.owner, observation=name, model=stored(model), options=options
+            )
+            return self._queue(new)
+
+    def solve(
+        self,
+        name: str,
+        model: Model | str,
+        calibration: Calibration | None = None,
+        options: RunOptions | None = None,
+        *,
+        selection: Selection = EVERYTHING,
+        residual: bool = False,
+        gains: str | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that finds the antennas' gains, taking the model for the true sky.
+
+        With `residual`, the same pass images the data minus the model, after correcting them by
+        the `gains` of an earlier run, if one is named.
+        """
+        options = options or RunOptions()
+        with self._sending(name, options, progress) as stored:
+            new = NewSolve(
+                owner=self.owner,
+                observation=name,
+                model=stored(model),
+                calibration=calibration or Calibration(),
+                selection=selection,
+                residual=residual,
+                gains=gains,
+                options=options,
+            )
+            return self._queue(new)
+
+    def _holder(self, name: str, stokes: Stokes) -> ObservationInfo:
+        for candidate in (stokes_name(name, stokes), name):
+            with suppress(NotFoundError):
+                if (found := self.observation(candidate)).pointing.stokes == stokes:
+                    return found
+        raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
+
+    @contextmanager
+    def _sending(
+        self,
+        name: str,
+        options: RunOptions,
+        progress: Progress | None,
+        image: ImageGeometry | None = None,
+    ) -> Iterator[Callable[[Model | str], str]]:
+        """Gives a function from a model, which must have the pixels of any `image`, to its id.
+
+        What it uploads is deleted again if the run is refused.
+        """
+        sent = []
+
+        def stored(model: Model | str) -> str:
+            if isinstance(model, str):
+                return model
+            if image:
+                image.require_pixels_of(model.geometry)
+            sent.append(self._upload(name, model, options, progress))
+            return sent[-1]
+
+        try:
+            yield stored
+        except UnavailableError:
+            raise  # the run may have been queued
+        except (SkyfacetError, ValidationError):
+            for id in sent:
+                with suppress(SkyfacetError):
+                    self.delete_model(id)
+            raise
+
+    def _upload(
+        self, name: str, model: Model, options: RunOptions, progress: Progress | None
+    ) -> str:
+        from skyfacet.client.models import upload_model
+
+        pointing = self.observation(name).pointing
+        if model.check_pointing:
+            model.check_pointing(pointing)
+        self.plan(name, model.geometry, options)  # to be refused before anything is stored
+        self.nodes()
+        return upload_model(self, model, pointing, progress)
+
+    def _queue(self, new: NewRun) -> RunStatus:
+        id, imaging = new_id(), new if isinstance(new, PlanRequest) else None
+        found = self.find(imaging.observations if imaging else new.observation)
+        # Each sub-band is planned by itself, from a sweep of the whole chunk table.
+        chunks = sum(each.accepted.chunks for each in found)
+        chunks *= imaging.channels_out if imaging else 1
+        try:
+            return self.submit(id, new, chunks)
+        except UnavailableError as error:
+            sentence = f"{str(error).rstrip('.')} (if the run was queued after all, it is {id})."
+            raise type(error)(sentence, error.retry_after) from error
