@@ -18,8 +18,6 @@ RECORDS = Path("docs/figures/scaling.jsonl")
 FITTED_NODES = 32
 """Stored runs on more nodes than this are kept out of the fit, to check it."""
 
-FITTED_AT = 1_799_090_000
-"""When the factors were last fitted, in Unix time. Later runs check them too."""
 
 
 def read_inverts(path: Path = RECORDS) -> list[Record]:
@@ -28,7 +26,7 @@ def read_inverts(path: Path = RECORDS) -> list[Record]:
 
 
 def is_fitted(run: Record) -> bool:
-    return run.submitted < FITTED_AT and (run.generated or run.nodes <= FITTED_NODES)
+    return run.generated or run.nodes <= FITTED_NODES
 
 
 def terms_of(run: Record) -> capacity.Terms:

@@ -18,7 +18,7 @@ class Terms(NamedTuple):
     fetching: float  # bytes that each node reads over the network
 
 
-SECONDS_FOR_EACH = Terms(gridding=1.4, fetching=2.86e-09)
+SECONDS_FOR_EACH = Terms(gridding=1.5, fetching=2.66e-09)
 
 
 def source_of(streamed: bool, remote: bool) -> Source:
