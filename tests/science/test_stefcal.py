@@ -7,6 +7,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.science import stefcal
 from skyfacet.science.calibration import Calibration, Flag, Solving
 from skyfacet.science.gain_table import GainTable
+from skyfacet.science.selfcal import default_cycles
 from skyfacet.science.stefcal import Fit, solve
 from skyfacet.selection import Selection
 from skyfacet.simulate import Simulation
@@ -88,6 +89,20 @@ def test_short_baselines_can_be_left_out():
         solved(simulation, replace(AMPLITUDE, min_uv=least), with_a_large_source)[1].misfit_after
         < 1e-12
     )
+
+
+def test_the_cycles_amplitudes_do_not_take_up_the_extended_flux_that_a_model_lacks():
+    simulation = Simulation("demo", 4, antennas=48, channels=4, size=256, noise=0.01)
+
+    def without_the_broadest(chunk, model):
+        lengths = np.hypot(*chunk.sampling.uvw[:, :2].T) / simulation.tracks.extent[0]
+        return chunk, model * np.where(lengths < 0.03, 0.5, 1).astype(np.float32)[:, None]
+
+    plain, default = (
+        solved(simulation, each, without_the_broadest)[1].amplitude_rms
+        for each in (AMPLITUDE, default_cycles()[-1].calibration)
+    )
+    assert default < 0.02 and plain > 0.04
 
 
 @pytest.mark.parametrize(

@@ -122,10 +122,10 @@ def shard_bytes(layout: Layout, duties: Duties) -> int:
 
 
 def solver_bytes(duties: Duties) -> int:
-    """A facet worker solves one interval at a time."""
+    """A facet worker solves one interval at a time, and may weight a copy of its sums."""
     if not duties.solving:
         return 0
-    return _SOLUTIONS + _INTERVALS + interval_bytes(len(duties.solving.antennas))
+    return _SOLUTIONS + _INTERVALS + 2 * interval_bytes(len(duties.solving.antennas))
 
 
 def pixel_bytes(layout: Layout) -> int:

@@ -29,6 +29,7 @@ class Calibration:
     min_baselines: int = 4
     min_uv: float = 0.0  # wavelengths: shorter samples are left out of the solve
     normalise: bool = True  # to a geometric mean amplitude of 1, over the whole table
+    balanced: bool = False  # no baseline counts for more than the median one
 
     def __post_init__(self) -> None:
         if not all(0 <= each < math.inf for each in (self.seconds, self.min_snr, self.min_uv)):

@@ -33,15 +33,14 @@ class Cycle:
     adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
 
 
+_AMPLITUDES = Calibration("amplitude", balanced=True)
 _FIRST = Cycle(
     replace(FINAL_CLEANING, nmiter=1, auto_threshold=3, auto_mask=7, negative=False),
-    Calibration("phase"),
+    replace(_AMPLITUDES, mode="phase"),
     fused=False,
 )
-_MIDDLE = Cycle(
-    replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), Calibration("amplitude")
-)
-_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), Calibration("amplitude"), fused=False)
+_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), _AMPLITUDES)
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), _AMPLITUDES, fused=False)
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:

@@ -62,6 +62,8 @@ class Fit(NamedTuple):
 
 def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray[np.void], Fit]:
     """A `SOLUTION` for each antenna. The next good one stands in for a flagged reference."""
+    if calibration.balanced:
+        sums = _balanced(sums)
     flags, baselines = _connected(sums, calibration.min_baselines)
     used = flags == Flag.GOOD
     gains, steps = _iterate(sums, used, calibration.mode == "phase")
@@ -96,6 +98,16 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
         logarithm_squares=logarithms @ logarithms,
         snrs=float(snr.sum()),
     )
+
+
+def _balanced(sums: Sums) -> Sums:
+    """A baseline counts as the square of its flux. The short ones of an extended sky would outvote
+    all the others, and theirs is the flux that an unfinished model lacks."""
+    present = sums.power[sums.power > 0]
+    if not present.size:
+        return sums
+    power = np.minimum(sums.power, np.median(present))
+    return Sums(sums.cross * _ratio(power, sums.power), power)
 
 
 def _connected(sums: Sums, fewest: int) -> tuple[NDArray[np.uint8], float]:
