@@ -44,7 +44,7 @@ def submitted(place, line):
         f"--auto-threshold 1 --multiscale --no-negative --mask sky.fits --subtract sky.fits {SKY}",
         f"predict obs --model sky.fits {RUNNING}",
         "solve obs --model sky.fits --mode amplitude --seconds 90min --bands 2 --reference A0003 "
-        "--min-snr 1 --min-baselines 3 --min-uv 0.05klambda --no-normalise",
+        "--min-snr 1 --min-baselines 3 --min-uv 0.05klambda --no-normalise --balanced",
         "selfcal obs --cycles 4 --cycle 2:seconds=5min,auto_mask=none --bands 2 --min-uv 10m "
         f"--solve-min-uv 50 --multiscale --nmiter 2 --mask sky.fits {SKY} {RUNNING}",
     ],

@@ -38,6 +38,9 @@ MinUv = Annotated[
     ),
 ]
 Normalise = Annotated[bool, typer.Option(help="Keep the data's flux scale, and not the model's.")]
+Balanced = Annotated[
+    bool, typer.Option(help="Let no baseline count for more than the median: for extended skies.")
+]
 Table = Annotated[
     Path | None, typer.Option("--gains", metavar="GAINS.zarr", help="Write the gains.")
 ]
@@ -53,8 +56,11 @@ def _calibration(
     min_baselines: MinBaselines = Calibration.min_baselines,
     min_uv: MinUv = Calibration.min_uv,
     normalise: Normalise = Calibration.normalise,
+    balanced: Balanced = Calibration.balanced,
 ) -> Calibration:
-    return Calibration(mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise)
+    return Calibration(
+        mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise, balanced
+    )
 
 
 Options = Annotated[Calibration, Group(_calibration)]

@@ -74,6 +74,7 @@ class Fitting(Calibrating, total=False):
     mode: Literal["phase", "amplitude"]
     min_uv: Written
     normalise: bool
+    balanced: bool
 
 
 class Imaging(Selecting, Weighing, Deconvolving, Running, total=False):
