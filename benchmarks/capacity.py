@@ -19,7 +19,6 @@ FITTED_NODES = 32
 """Stored runs on more nodes than this are kept out of the fit, to check it."""
 
 
-
 def read_inverts(path: Path = RECORDS) -> list[Record]:
     records = msgspec.json.Decoder(Record).decode_lines(path.read_bytes())
     return [run for run in records if run.kind == "invert"]
