@@ -48,12 +48,12 @@ class ImageGeometry:
             )
 
     def require_pixels_of(self, model: "ImageGeometry") -> None:
-        """A model that is subtracted shares the image's facets."""
+        """A mask, or a model that is subtracted, shares the image's facets."""
         if model.size != self.size or abs(model.pixel / self.pixel - 1) > _SAME_SCALE:
             scale = math.degrees(model.pixel) * 3600
             raise BadInputError(
-                "The model to subtract has other pixels than the image: "
-                f"ask for --size {model.size} --scale {scale:.15g}asec, or regrid the model."
+                "The model or mask has other pixels than the image: "
+                f"ask for --size {model.size} --scale {scale:.15g}asec, or regrid it."
             )
 
     @property

@@ -80,7 +80,8 @@ def main() -> None:
     try:
         sys.exit(app(sys.argv[1:] or ["--help"], prog_name="skyfacet", standalone_mode=False))
     except typer.TyperException as error:
-        _fail(f"{error.format_message().rstrip('.')} (see --help).", 2)
+        complaint = error.format_message().replace("Value error, ", "")
+        _fail(f"{complaint.rstrip('.')} (see --help).", 2)
     except SkyfacetError as error:
         _fail(str(error), 1)
     except ValidationError as error:

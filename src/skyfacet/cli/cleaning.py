@@ -1,6 +1,7 @@
 """The options of cleaning, under WSClean's names, and where its results go."""
 
 import shutil
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +10,13 @@ import typer
 from skyfacet import quantities
 from skyfacet.cli import gains, outputs
 from skyfacet.cli.groups import Group
-from skyfacet.client import Cleaning, Client
+from skyfacet.client import Cleaning, Client, wording
 from skyfacet.science.selfcal import FINAL_CLEANING
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """Those that lie beside the restored image."""
 
-Niter = Annotated[int, typer.Option(help="Clean, with at most this many minor iterations in all.")]
+Niter = Annotated[int | None, typer.Option(help="Clean, with at most this many minor iterations.")]
 Nmiter = Annotated[int, typer.Option(help="The most major cycles.")]
 Gain = Annotated[float, typer.Option(help="Of a minor iteration.")]
 Mgain = Annotated[float, typer.Option(help="How much of the peak a major cycle takes away.")]
@@ -40,7 +41,7 @@ def _group(usual: Cleaning, optional: bool) -> Group:
     """If cleaning is `optional`, there is none without --niter."""
 
     def cleaning(
-        niter: Niter = 0 if optional else usual.niter,
+        niter: Niter = None if optional else usual.niter,
         nmiter: Nmiter = usual.nmiter,
         gain: Gain = usual.gain,
         mgain: Mgain = usual.mgain,
@@ -50,10 +51,9 @@ def _group(usual: Cleaning, optional: bool) -> Group:
         multiscale: Multiscale = usual.multiscale,
         negative: Negative = usual.negative,
     ) -> Cleaning | None:
-        if optional and not niter:
-            return None
         levels = threshold, auto_threshold, auto_mask
-        return Cleaning(niter, nmiter, gain, mgain, *levels, multiscale, negative)
+        method = Cleaning(usual.niter, nmiter, gain, mgain, *levels, multiscale, negative)
+        return wording.cleaning(method, niter) if optional else replace(method, niter=niter or 0)
 
     return Group(cleaning)
 
@@ -64,7 +64,8 @@ FinalOptions = Annotated[Cleaning, _group(FINAL_CLEANING, optional=False)]
 
 def beside(image: Path, product: str, suffix: str | None = None) -> Path:
     """OUT.fits or OUT-image.fits gives OUT-model.fits."""
-    return image.with_name(f"{image.stem.removesuffix('-image')}-{product}{suffix or image.suffix}")
+    stem, own = outputs.split_name(image)
+    return image.with_name(f"{stem.removesuffix('-image')}-{product}{suffix or own}")
 
 
 def check_outputs(image: Path, calibrated: bool = False) -> None:

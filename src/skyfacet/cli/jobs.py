@@ -101,10 +101,12 @@ def invert(
     for product, path in files.items():
         require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
-    if output and psf and output.resolve() == psf.resolve():
-        raise BadInputError("The image and the PSF would overwrite each other: name two files.")
+    taken = [output] if output else []
     if clean and output:
         cleaning.check_outputs(output)
+        taken += [cleaning.beside(output, each) for each in cleaning.PRODUCTS if each != "psf"]
+    if psf and psf.resolve() in map(Path.resolve, taken):
+        raise BadInputError("An image and the PSF would overwrite each other: name two files.")
     sky, window = (None if each is None else model_named(each) for each in (subtract, mask))
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)

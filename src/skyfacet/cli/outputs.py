@@ -7,6 +7,7 @@ import typer
 
 from skyfacet.client import Client
 from skyfacet.client.display import progress_bar
+from skyfacet.errors import BadInputError
 
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
@@ -19,10 +20,20 @@ ToMs = Annotated[
     Path | None, typer.Option(help="Write MODEL_DATA in the Measurement Set that was ingested.")
 ]
 
+_OTHER_FORMATS = ".gz", ".fz", ".png", ".jpg", ".pdf"
+
+
+def split_name(path: Path) -> tuple[str, str]:
+    """What the names of several images begin and end with. A bare name gives FITS files."""
+    is_known = path.suffix.lower() in (".fits", ".zarr")
+    return (path.stem, path.suffix) if is_known else (path.name, ".fits")
+
 
 def check_image_output(path: Path) -> None:
     from skyfacet.formats.output import check_destination
 
+    if path.suffix.lower() in _OTHER_FORMATS:
+        raise BadInputError(f"An image cannot be written as {path.suffix}: name a .fits or .zarr.")
     check_destination(path, replace=path.suffix != ".zarr")
 
 
@@ -40,9 +51,8 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
     names = [step.name for step in steps if step.kind == product and not cleaned]
     places = {product: path}
     if len(names) > 1:
-        suffix = path.suffix if path.suffix.lower() in (".fits", ".zarr") else ""
-        stem = path.name.removesuffix(suffix)
-        places = {name: path.with_name(f"{stem}-{name}{suffix or '.fits'}") for name in names}
+        stem, suffix = split_name(path)
+        places = {name: path.with_name(f"{stem}-{name}{suffix}") for name in names}
     for name, place in places.items():
         with progress_bar(f"Writing the {name}") as update:
             client.export_image(run, place, update, name)

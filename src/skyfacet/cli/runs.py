@@ -144,9 +144,13 @@ def export(
             "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
             "or --to-ms OBS.ms for a predict."
         )
+    if output:
+        outputs.check_image_output(output)
     gains.check_outputs(table, plot)
     with connect() as client:
         status = client.status(run)
+        if table or plot:
+            client.gains_info(run, product)  # to be refused before any image is written
         if output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
             cleaning.write_outputs(client, run, output)

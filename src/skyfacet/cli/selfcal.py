@@ -7,7 +7,7 @@ import typer
 from skyfacet.cli import cleaning, gains, jobs, outputs, selecting, sizing, weights
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
-from skyfacet.client import Calibration, cycles
+from skyfacet.client import Calibration, cycles, wording
 
 Count = Annotated[int | None, typer.Option("--cycles", help="Before the final clean. Default: 3.")]
 Each = Annotated[
@@ -66,8 +66,8 @@ def selfcal(
         client.find(names)
         parent = cycles.parent_named(client, origin) if origin else None
         chosen = cycles.cycles(count, final, solving, cycle or (), parent.cycle if parent else 0)
-        if parent and size is None and scale is None:
-            image = cycles.image_of(client, parent)
+        if parent:
+            image = cycles.image_of(client, parent, size, wording.pixel(scale))
         else:
             image = sizing.geometry(client, names, size, scale)
         ensure_workers()

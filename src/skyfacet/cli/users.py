@@ -7,8 +7,8 @@ import typer
 from skyfacet import quantities
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
-from skyfacet.client import display
-from skyfacet.errors import NotFoundError
+from skyfacet.client import Client, display
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.user_schemas import UserSettings
 
 users = typer.Typer(help="Add, list, change and remove users.")
@@ -107,14 +107,14 @@ def add_token(
 ) -> None:
     """Print a new token."""
     with connect() as client:
-        _hand_over(client.users.issue(user or client.users.me().name, label).token)
+        _hand_over(client.users.issue(_holder(client, user), label).token)
 
 
 @tokens.command("list")
 def list_tokens(user: Holder = None, json: Json = False) -> None:
     """List the tokens' ids. The tokens themselves are not kept."""
     with connect() as client:
-        found = client.users.tokens(user or client.users.me().name)
+        found = client.users.tokens(_holder(client, user))
     if json:
         display.print_json(found)
         return
@@ -126,11 +126,18 @@ def list_tokens(user: Holder = None, json: Json = False) -> None:
 def revoke_token(id: Annotated[str, typer.Argument(metavar="ID")], user: Holder = None) -> None:
     """Make a token useless, within two seconds."""
     with connect() as client:
-        user = user or client.users.me().name
+        user = _holder(client, user)
         if id not in [token.id for token in client.users.tokens(user)]:
             raise NotFoundError(f"{user} has no token {id}: `skyfacet tokens list` lists them.")
         client.users.revoke(user, id)
     print(f"Token {id} is revoked.")
+
+
+def _holder(client: Client, named: str | None) -> str:
+    name = named or client.users.me().name
+    if name == "cluster":
+        raise BadInputError("The cluster's own token is no user's: name a user with --user.")
+    return name
 
 
 def _hand_over(token: str) -> None:

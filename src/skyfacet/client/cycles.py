@@ -53,14 +53,17 @@ def parent_named(api: Api, text: str) -> Parent:
     run, _, cycle = text.partition(":")
     found = api.status(run).cycles
     good = [each.name for each in found if each.name.isdigit() and each.ended and not each.diverged]
-    if not (cycle or good):
+    if not good:
         raise BadInputError(f"Run {run} has no good cycle to go on from: name a selfcal run's.")
+    if cycle and not cycle.isdigit():
+        raise BadInputError(f"Give the cycle to go on from by its number, as in {run}:{good[-1]}.")
     return Parent.model_validate({"run": run, "cycle": cycle or good[-1]})
 
 
-def image_of(api: Api, parent: Parent) -> ImageGeometry:
-    """The pixels that a branch must have."""
-    return ImageGeometry(**api.status(parent.run).provenance.settings["image"])
+def image_of(api: Api, parent: Parent, size: int | None, pixel: float | None) -> ImageGeometry:
+    """A branch takes whichever it is not given from its parent."""
+    own = ImageGeometry(**api.status(parent.run).provenance.settings["image"])
+    return ImageGeometry(own.size if size is None else size, own.pixel if pixel is None else pixel)
 
 
 def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:

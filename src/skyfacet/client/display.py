@@ -90,20 +90,14 @@ def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> No
 
 def print_cycles(status: RunStatus) -> None:
     """Of a run that cleans, those that have begun."""
-    rows = [
-        [
-            cycle.name,
-            *(
-                "" if (value := getattr(cycle, name)) is None else style.format(value)
-                for name, style in _CYCLE_COLUMNS.values()
-            ),
-            "diverged" if cycle.diverged else "",
-        ]
-        for cycle in status.cycles
-        if cycle.passes or cycle.ended
-    ]
-    if rows:
-        print_table(["cycle", *_CYCLE_COLUMNS, ""], rows)
+    cycles = [cycle for cycle in status.cycles if cycle.passes or cycle.ended]
+    columns = {"cycle": [cycle.name for cycle in cycles]}
+    for heading, (name, style) in _CYCLE_COLUMNS.items():
+        values = (getattr(cycle, name) for cycle in cycles)
+        columns[heading] = ["" if value is None else style.format(value) for value in values]
+    columns[""] = ["diverged" if cycle.diverged else "" for cycle in cycles]
+    if filled := {heading: cells for heading, cells in columns.items() if any(cells)}:
+        print_table(list(filled), zip(*filled.values(), strict=True))
 
 
 def print_figures(figures: Mapping[str, object]) -> None:
@@ -145,10 +139,10 @@ def saved(run: RunStatus | StepInfo) -> str:
 def activity(status: RunStatus) -> str:
     """What an unfinished run is doing."""
     live = status.live
-    if live is None or (status.paused and not live.placement):
+    if live is None:
         return state(status)
-    holding_back = f", waiting for {live.waiting_for}" if live.waiting_for else ""
-    return f"{live.streamed:.0%} streamed, {live.rate:.3g} visibilities/s{holding_back}"
+    pace = f"{live.streamed:.0%} streamed, {live.rate:.3g} visibilities/s, "
+    return f"{pace if live.placement else ''}waiting for {live.waiting_for}"
 
 
 def outcome(status: RunStatus) -> str:

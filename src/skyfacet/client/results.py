@@ -87,9 +87,8 @@ class RemoteImage:
             return math.prod(side * len([*overlaps(each, side)]) for each in (rows, columns))
 
         side, fetch = self.info.tile, self.tile
-        if self.info.dtype == "float32" and _PATCH_COST * pixels_fetched(SIDE) < pixels_fetched(
-            side
-        ):
+        is_small = _PATCH_COST * pixels_fetched(SIDE) < pixels_fetched(side)
+        if is_small and self.info.dtype == "float32":
             side, fetch = SIDE, self._patch
         region = np.empty((len(rows), len(columns)), self._dtype)
 

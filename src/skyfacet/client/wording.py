@@ -5,6 +5,7 @@ Each argument has the name of the command's option.
 
 import re
 from collections.abc import Sequence
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -12,6 +13,7 @@ from skyfacet import quantities
 from skyfacet.errors import BadInputError
 from skyfacet.quantities import Written
 from skyfacet.schemas import RunOptions
+from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.selection import Selection
 
@@ -48,6 +50,13 @@ def weighting(
     if taper is not None:
         fields["taper"] = quantities.angle(taper)
     return Weighting(**fields, **_limit("min", min_uv), **_limit("max", max_uv))
+
+
+def cleaning(method: Cleaning, niter: int | None) -> Cleaning | None:
+    """There is none without `niter`. Only an explicit 0 sets the other options aside."""
+    if niter is None and method != Cleaning():
+        raise BadInputError("The options of cleaning do nothing by themselves: give --niter too.")
+    return replace(method, niter=niter) if niter else None
 
 
 def selection(

@@ -266,7 +266,7 @@ class Coordinator:
     async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
         self._admit()
         if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
-            await self._say_waiting(fenced, "memory on the facet workers")
+            await self._say_waiting(fenced, "memory on the facet workers, or its turn")
         return await asyncio.shield(entry.admitted)
 
     # Sharing the workers

@@ -14,6 +14,7 @@ from skyfacet.science.calibration import Flag, Intervals
 _MJD_ZERO = np.datetime64("1858-11-17", "us")
 _AXES = "time", "frequency", "antenna"
 _MOST_COLUMNS = 2000  # of the picture
+_PICTURES = {".pdf": "pdf", ".svg": "svg", ".jpg": "jpeg"}
 
 
 def gain_dataset(
@@ -81,7 +82,7 @@ def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:
     bottom.set_xlabel("interval in time" + (f", in each of {bands} bands" if bands > 1 else ""))
     top.set_title(f"Gains of run {gains.attrs['run']} (green: flagged)")
     with atomic_output(path, replace=True) as draft:
-        figure.savefig(draft, format="png", dpi=110)
+        figure.savefig(draft, format=_PICTURES.get(Path(path).suffix, "png"), dpi=110)
 
 
 def _instants(seconds: NDArray[np.float64]) -> NDArray[np.datetime64]:

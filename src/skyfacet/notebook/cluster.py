@@ -148,8 +148,8 @@ class Cluster:
         final, solving["min_uv"] = options.final_cleaning(deconvolving), solve_min_uv
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
-        if start and size is None and scale is None:
-            image = cycling.image_of(self.client, start)
+        if start:
+            image = cycling.image_of(self.client, start, size, wording.pixel(scale))
         else:
             image = self.suggest(names, size, scale).image
         with display.progress_bar("Sending the mask") as update:

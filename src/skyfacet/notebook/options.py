@@ -8,7 +8,7 @@ from typing import Any, Literal, TypedDict
 from astropy.time import Time
 
 from skyfacet import quantities
-from skyfacet.client import Calibration, Cleaning
+from skyfacet.client import Calibration, Cleaning, wording
 from skyfacet.errors import BadInputError
 from skyfacet.quantities import Written
 from skyfacet.schemas import Priority
@@ -102,8 +102,9 @@ def calibration(given: Mapping[str, Any]) -> Calibration:
 
 
 def cleaning(given: Mapping[str, Any]) -> Cleaning | None:
-    """As with the command, there is none without `niter`."""
-    return Cleaning(**_numbers(given)) if given.get("niter") else None
+    numbers = _numbers(given)
+    niter = numbers.pop("niter", None)
+    return wording.cleaning(Cleaning(**numbers), niter)
 
 
 def final_cleaning(given: Mapping[str, Any]) -> Cleaning:

@@ -12,7 +12,7 @@ from skyfacet.science.sources import SOURCE
 from skyfacet.sky import HALF_POWER, Beam
 
 FAINTEST_SOURCE = 5.0
-"""In sigmas, at its peak in the restored image."""
+"""In sigmas, of both its peak and its flux: the peak may be only a bright neighbour's wing."""
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 
@@ -67,12 +67,12 @@ def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.voi
         ours = all(
             side.start <= at < side.stop for side, at in zip(inner, places[top], strict=True)
         )
-        if ours and abs(heights[top]) > FAINTEST_SOURCE * noise:
+        flux = components.sum() + scene.residual[tuple(places[top])]
+        if ours and min(abs(heights[top]), abs(flux)) > FAINTEST_SOURCE * noise:
             weights = np.maximum(components * np.sign(heights[top]), 0)
             weights[top] += 1e-30
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
-            flux = components.sum() + scene.residual[tuple(places[top])]
             width = math.sqrt(2 * HALF_POWER * variance)
             found.append((*(middle + corner), flux, heights[top], width))
     return np.array(found, SOURCE)

@@ -80,5 +80,5 @@ async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> 
 def _prediction(context: Context, id: str) -> Run:
     run = context.runs.get(id)
     if run.kind != "predict":
-        raise NotFoundError(f"Run {id} made an image, not visibilities: export it with -o.")
+        raise NotFoundError(f"Run {id} made no visibilities: export it with -o or --gains.")
     return run
