@@ -97,6 +97,15 @@ def test_nothing_is_cleaned_outside_a_mask_or_beyond_the_iterations(client):
     assert 100 < sum(step.statistics.get("iterations", 0) for step in run.steps) <= 150
 
 
+def test_a_bright_source_outside_the_mask_is_not_taken_for_divergence(client):
+    y, x = np.unravel_index(SKY.argmax(), SKY.shape)
+    mask = np.ones((SIZE, SIZE), np.float32)
+    near(mask, y, x, 20)[:] = 0
+    cleaning = Cleaning(nmiter=3)
+    run = client.wait(submit(client, cleaning, mask=Model.from_array(mask, IMAGE.pixel)))
+    assert not (run.warnings or any(step.discarded for step in run.steps))
+
+
 @pytest.mark.parametrize("multiscale", ["", "-multiscale"], ids=["Hogbom", "multiscale"])
 def test_fluxes_and_residual_agree_with_wsclean(cluster, tmp_path, multiscale):
     size = 384

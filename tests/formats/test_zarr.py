@@ -4,6 +4,7 @@ import xarray
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats import zarr
+from skyfacet.formats.output import Label
 from skyfacet.sky import ImageGeometry, Pointing
 
 GEOMETRY = ImageGeometry(40, 1e-3)
@@ -29,3 +30,11 @@ def test_a_group_is_written_whole_and_once(tmp_path):
     with pytest.raises(BadInputError, match="already exists"):
         zarr.write_image(path, GEOMETRY, POINTING, pieces, tile=16)
     assert_opens_as(path, PIXELS.astype(np.float32))
+
+
+def test_a_model_says_everywhere_that_it_is_one(tmp_path):
+    zarr.write_image(
+        tmp_path / "a.zarr", GEOMETRY, POINTING, [(0, 0, PIXELS)], label=Label(unit="Jy/pixel")
+    )
+    attributes = xarray.open_zarr(tmp_path / "a.zarr")["image"].attrs
+    assert (attributes["units"], attributes["wcs"]["BUNIT"]) == ("Jy/pixel", "JY/PIXEL")

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
-from skyfacet.sky import STOKES, Beam, ImageGeometry, Pointing, separation
+from skyfacet.sky import STOKES, ImageGeometry, Pointing, separation
 
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
@@ -28,7 +28,7 @@ _SCALE_TOLERANCE = 1e-9
 
 
 def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
-    """The FITS keywords that place a dirty image on the sky, in frequency and in time."""
+    """The FITS keywords that place an image on the sky, in frequency and in time."""
     scale, centre = math.degrees(geometry.pixel), geometry.size / 2 + 1
     axes = [
         ("RA---SIN", centre, math.degrees(pointing.right_ascension), -scale, "deg"),
@@ -38,7 +38,6 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
     ]
     start = _MJD_ZERO + timedelta(seconds=pointing.start)
     keywords: dict[str, str | float] = {
-        "BUNIT": "JY/BEAM",
         "BTYPE": "Intensity",
         "ORIGIN": "Skyfacet",
         "TELESCOP": pointing.telescope.encode("ascii", "replace").decode(),
@@ -55,9 +54,11 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
     return keywords
 
 
-def beam_keywords(beam: Beam | None) -> dict[str, float]:
+def label_keywords(label: Label) -> dict[str, str | float]:
+    beam = label.beam
     angles = {"BMAJ": beam.major, "BMIN": beam.minor, "BPA": beam.angle} if beam else {}
-    return {name: math.degrees(angle) for name, angle in angles.items()}
+    degrees = {name: math.degrees(angle) for name, angle in angles.items()}
+    return {"BUNIT": label.unit.upper(), **degrees}
 
 
 def _history(name: str, value: Any) -> Iterator[str]:
@@ -74,7 +75,7 @@ def image_header(
 ) -> fits.Header:
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
     header.update(sky_keywords(geometry, pointing), NAXIS1=geometry.size, NAXIS2=geometry.size)
-    header.update(beam_keywords(label.beam), BUNIT=label.unit.upper())
+    header.update(label_keywords(label))
     for line in _history("", label.provenance):
         header.add_history(line)
     return header

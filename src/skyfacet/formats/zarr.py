@@ -10,7 +10,7 @@ import zarr
 from zarr.codecs import BytesCodec
 from zarr.storage import MemoryStore, StoreLike
 
-from skyfacet.formats.fits import beam_keywords, sky_keywords
+from skyfacet.formats.fits import label_keywords, sky_keywords
 from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
 from skyfacet.sky import ImageGeometry, Pointing
 
@@ -79,7 +79,7 @@ def _create_group(
         dimension_names=["m", "l"],
         attributes={
             "units": label.unit,
-            "wcs": {**sky_keywords(geometry, pointing), **beam_keywords(label.beam)},
+            "wcs": {**sky_keywords(geometry, pointing), **label_keywords(label)},
         },
         **bare,
     )

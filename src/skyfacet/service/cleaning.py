@@ -30,12 +30,13 @@ class Cleaner:
                 "series": series or "cleaning",
                 "chance": _CHANCE_OF_ANOTHER**place,
             }
-            yield self._on_facets(f"model-{label}", cleaning, kind="model", mask=self.mask, **own)
+            yield self._on_facets(f"model-{label}", cleaning, kind="model", **own)
             yield replace(self.residual, name=f"residual-{label}", **own)
 
     def restoring(self, cleaning: Cleaning) -> Draft:
         return self._on_facets("image", cleaning, kind="restored")
 
     def _on_facets(self, name: str, cleaning: Cleaning, **more: Any) -> Draft:
+        """Restoring has the mask too, since its peak is compared with the last round's."""
         draft = replace(self.residual, name=name, cleaning=cleaning, plan=self.plan, gains=None)
-        return replace(draft, **more)
+        return replace(draft, mask=self.mask, **more)
