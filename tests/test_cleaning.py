@@ -15,6 +15,8 @@ from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
+from skyfacet.storage.backends import open_store
+from skyfacet.storage.runs import Runs
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.wsclean import wsclean
@@ -104,6 +106,18 @@ def test_a_bright_source_outside_the_mask_is_not_taken_for_divergence(client):
     cleaning = Cleaning(nmiter=3)
     run = client.wait(submit(client, cleaning, mask=Model.from_array(mask, IMAGE.pixel)))
     assert not (run.warnings or any(step.discarded for step in run.steps))
+
+
+def test_model_and_residual_stay_in_the_workers_and_within_the_plan(cluster, client):
+    cluster.await_engine(cluster.nodes())
+    run = client.wait(submit(client, Cleaning(nmiter=2)))
+    # A busy machine may make a worker look slow, and so move facets before some of the steps.
+    assert 0 in [step.statistics.get("tiles_read") for step in run.steps[4:]]
+    runs = Runs(cluster.catalog, open_store(str(cluster.home / "store")))
+    record = runs.get(run.id)
+    most = max(runs.plan(record, step).facet_worker_bytes for step in record.steps)
+    for step in record.steps:
+        assert 0 < step.statistics["facet_worker_peak_bytes"] <= most
 
 
 @pytest.mark.parametrize("multiscale", ["", "-multiscale"], ids=["Hogbom", "multiscale"])

@@ -2,15 +2,16 @@
 
 import math
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from skyfacet.cluster.messages import Job
-from skyfacet.cluster.resident import write_facet_tile
+from skyfacet.cluster.kept import FacetReader, KeptTiles
+from skyfacet.cluster.messages import Job, Worker
+from skyfacet.cluster.resident import read_facet_tile, write_facet_tile
 from skyfacet.science.cleaning import Cleaning, Orders, Survey
 from skyfacet.science.minor_cycles import (
     Box,
@@ -25,7 +26,7 @@ from skyfacet.science.minor_cycles import (
 from skyfacet.science.restoring import find_sources, restore
 from skyfacet.sky import Beam
 from skyfacet.storage.images import read_region
-from skyfacet.storage.records import StoredImage
+from skyfacet.storage.records import StepKind, StoredImage
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, read, write
 
@@ -42,6 +43,11 @@ class Materials:
     beam: Beam
 
 
+class Surveyed(NamedTuple):
+    boxes: list[Survey]
+    tiles_read: int  # of the residual and model, because no worker had kept them
+
+
 class Cleaned(NamedTuple):
     tile: Ref | None
     iterations: int
@@ -55,15 +61,27 @@ class Restored(NamedTuple):
 
 class FacetCleaner:
     def __init__(
-        self, store: Store, job: Job, facet: int, materials: Materials, threads: Executor
+        self,
+        store: Store,
+        kept: KeptTiles,
+        job: Job,
+        facet: int,
+        materials: Materials,
+        hosts: Mapping[int, Worker],
+        threads: Executor,
     ) -> None:
         """`threads` are the job's, and so bound how many boxes a worker has in hand."""
         self._store, self._job, self._materials, self._threads = store, job, materials, threads
+        self._kept, self._index = kept, facet
+        self._reader = FacetReader(store, kept, job, facet, hosts)
         layout, beam = job.layout, materials.beam
         self._facet = Box.around(layout.facet_region(facet), layout.image.size)
         width = math.sqrt(beam.major * beam.minor) / layout.image.pixel
-        mask = self._read(materials.mask) != 0 if materials.mask else None
-        residual, model = self._read(materials.residual), self._read(materials.model)
+        mask = None
+        if materials.mask:
+            mask = read_region(store, materials.mask, *self._facet.whole) != 0
+        residual = self._read("image", materials.residual)
+        model = self._read("model", materials.model)
         self._model = model[self._facet.inner]
         self._scenes = []  # views, which remember what the survey has worked out
         for box in boxes(self._facet.core, layout.image.size):
@@ -71,13 +89,13 @@ class FacetCleaner:
             allowed = None if mask is None else mask[place]
             self._scenes.append(Scene(box, residual[place], model[place], allowed, width))
 
-    def survey(self) -> list[Survey]:
+    def survey(self) -> Surveyed:
         def work(scene: Scene) -> Survey:
             pixels = restore(scene, self._materials.beam, self._job.layout.image.pixel)
             survey = scene.survey(self._materials.cleaning.negative)
             return replace(survey, brightest=float(pixels[scene.box.inner].max()))
 
-        return [found for _, found in self._each_box(work)]
+        return Surveyed([found for _, found in self._each_box(work)], self._reader.tiles_read)
 
     def clean(self, orders: Orders) -> Cleaned:
         """Write the facet's model, with what one round of minor cycles adds to it."""
@@ -116,12 +134,13 @@ class FacetCleaner:
         places = (within(scene.box.core, self._facet.core) for scene in self._scenes)
         return zip(places, self._threads.map(work, self._scenes), strict=True)
 
-    def _read(self, image: StoredImage | None) -> Pixels:
+    def _read(self, kind: StepKind, image: StoredImage | None) -> Pixels:
         if image is None:
             return np.zeros([side.stop - side.start for side in self._facet.whole], np.float32)
-        return read_region(self._store, image, *self._facet.whole).astype(np.float32, copy=False)
+        return self._reader.read(kind, image, self._facet.whole).astype(np.float32, copy=False)
 
     def _write(self, pixels: Pixels) -> Ref:
-        tile = write_facet_tile(self._store, self._job, pixels)
-        read(self._store, tile)
-        return tile
+        job = self._job
+        tile = read_facet_tile(self._store, job, write_facet_tile(self._store, job, pixels))
+        self._kept.keep(job, self._index, job.kind, tile)
+        return tile.ref

@@ -147,6 +147,7 @@ class Coordinator:
             waiting = self._sharing.tickets = await persist(self._runs.tickets)
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
+                self._fleet.announce("forget", id)
                 self._overflows.forget(id)
                 self._deaths.forget(id)
             for id in waiting:

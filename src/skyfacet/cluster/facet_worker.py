@@ -22,7 +22,8 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
-from skyfacet.cluster.cleaner import Cleaned, FacetCleaner, Materials, Restored
+from skyfacet.cluster.cleaner import Cleaned, FacetCleaner, Materials, Restored, Surveyed
+from skyfacet.cluster.kept import FacetReader, KeptTiles, Pixels, Shelf
 from skyfacet.cluster.machine import usable_cores
 from skyfacet.cluster.means import copy_tile, mean_tile
 from skyfacet.cluster.messages import (
@@ -33,14 +34,15 @@ from skyfacet.cluster.messages import (
     Offer,
     Piece,
     UnreachableError,
+    Worker,
     explain,
 )
 from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
 from skyfacet.cluster.resident import Resident, ResidentFacet, ResidentShard
 from skyfacet.cluster.solver import ResidentSolver
 from skyfacet.planning.memory import FOLD_THREADS
-from skyfacet.science.cleaning import Orders, Survey
-from skyfacet.storage.images import read_region
+from skyfacet.science.cleaning import Orders
+from skyfacet.storage.images import Region
 from skyfacet.storage.records import StoredImage
 from skyfacet.storage.store import Ref
 from skyfacet.transform import FacetModel, Subgrid
@@ -77,6 +79,7 @@ class FacetWorker(Actor[_State]):
     def __init__(self, store_url: str) -> None:
         super().__init__(store_url)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
+        self._kept = KeptTiles()
 
     def _new_state(self, job: Job) -> _State:
         state = _State(job, Budget(job.facet_credit_bytes))
@@ -98,6 +101,26 @@ class FacetWorker(Actor[_State]):
         np.sin(_PROBE, out=np.empty_like(_PROBE))
         return time.monotonic() - start
 
+    # Tiles that are kept between steps
+
+    @ray.method(concurrency_group="control")
+    def make_room(self, run: str, facets: list[int]) -> None:
+        """These are to be the run's facets here. Memory is promised only to resident facets, so
+        tiles that are kept for any others, of whichever run, must go."""
+        staying = {(run, facet) for facet in facets}
+        for state in list(self._jobs.values()):
+            residents = [*state.facets, *state.models, *state.cleaners]
+            staying |= {(state.job.run, each.facet) for each in residents}
+        self._kept.give_up(lambda shelf: (shelf.run, shelf.facet) not in staying)
+
+    @ray.method(concurrency_group="control")
+    def forget(self, run: str) -> None:
+        self._kept.give_up(lambda shelf: shelf.run == run)
+
+    @ray.method(concurrency_group="serve")
+    def margin(self, tile: Ref, part: Region) -> Pixels | None:
+        return self._kept.cut(tile, part)
+
     # Invert
 
     def restore(
@@ -105,6 +128,8 @@ class FacetWorker(Actor[_State]):
     ) -> NDArray[np.bool_]:
         """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
         state = self._open(job)
+        replaced = Shelf(job.run, incarnation.facet, job.kind)
+        self._kept.give_up(lambda shelf: shelf == replaced)
         facet = _kind_of(job)(self._store, job, incarnation.facet, checkpoint, self._spread)
         state.facets[incarnation] = facet
         return facet.ledger.units.copy()
@@ -131,7 +156,12 @@ class FacetWorker(Actor[_State]):
         return _resident(self._state(job).facets, incarnation).snapshot().save()
 
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
-        return _resident(self._state(job).facets, incarnation).finish()
+        state = self._state(job)
+        facet = _resident(state.facets, incarnation)
+        result = facet.finish()
+        if facet.tile:
+            self._kept.keep(state.job, incarnation.facet, state.job.kind, facet.tile)
+        return result
 
     def average(self, job: Job, facet: int, manifests: list[Ref]) -> tuple[Ref, Tally]:
         self._open(job)
@@ -167,10 +197,12 @@ class FacetWorker(Actor[_State]):
     # Cleaning
 
     @ray.method(concurrency_group="clean")
-    def survey(self, job: Job, incarnation: Incarnation, materials: Materials) -> list[Survey]:
-        """Make the facet's residual and model resident, with their margins."""
-        state = self._open(job)
-        cleaner = FacetCleaner(self._store, job, incarnation.facet, materials, state.threads)
+    def survey(
+        self, job: Job, incarnation: Incarnation, materials: Materials, hosts: dict[int, Worker]
+    ) -> Surveyed:
+        """Give the facet's residual and model their margins, from the hosts of other facets."""
+        state, facet = self._open(job), incarnation.facet
+        cleaner = FacetCleaner(self._store, self._kept, job, facet, materials, hosts, state.threads)
         state.cleaners[incarnation] = cleaner
         return cleaner.survey()
 
@@ -186,7 +218,8 @@ class FacetWorker(Actor[_State]):
 
     def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
         state = self._open(job)
-        pixels = read_region(self._store, model, *job.layout.facet_region(incarnation.facet))
+        reader = FacetReader(self._store, self._kept, job, incarnation.facet, hosts={})
+        pixels = reader.read("model", model, job.layout.facet_region(incarnation.facet))
         facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
         state.models[incarnation] = facet, threading.Lock()
         state.threads.submit(self._prepare, job, incarnation)

@@ -141,6 +141,16 @@ class Fleet:
                 member.heard = self._clock.now()
             del member.calls[outcome]
 
+    def announce(self, method: str, *arguments: object) -> None:
+        """Call every facet worker, and wait for none."""
+
+        async def tell(worker: Worker) -> None:
+            with suppress(WorkerLostError):
+                await self.call(worker, method, *arguments, seconds=START_SECONDS)
+
+        for worker in self.facet_workers:
+            self._spawn(tell(worker))
+
     def _answered(
         self, worker: Worker, reply: asyncio.Future[Any], outcome: asyncio.Future[Any]
     ) -> None:

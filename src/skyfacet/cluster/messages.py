@@ -50,6 +50,7 @@ class Job:
     gains: Ref | None = None  # the manifest of the step that found those to apply
     solve: Ref | None = None  # the encoded Solving
     may_be_empty: bool = False
+    keeps: bool = False  # a later step cleans or restores, so tiles stay in the facet workers
 
     @property
     def weight_grid(self) -> WeightGrid:

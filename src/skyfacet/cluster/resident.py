@@ -25,7 +25,7 @@ from skyfacet.storage.checkpoints import (
     require_a_sound_copy,
     write_checkpoint,
 )
-from skyfacet.storage.images import write_tile
+from skyfacet.storage.images import Tile, read_tile, write_tile
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, read, write
 from skyfacet.transform import FacetAccumulator, Subgrid
@@ -69,6 +69,8 @@ class Resident(ABC, Generic[A]):
         self._accumulator: A = self._new_accumulator(sums)
         self._lock = threading.Lock()
         self._poisoned = False
+        self.tile: Tile | None = None
+        """The finished image, if it makes one."""
 
     @abstractmethod
     def _new_accumulator(self, sums: NDArray[np.float64] | None) -> A: ...
@@ -125,14 +127,18 @@ class ResidentFacet(Resident[FacetAccumulator]):
             pixels = self._accumulator.finish(float(tally.gridded_weight or 1))
         if not np.isfinite(pixels).all():
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
-        tile = write_facet_tile(self._store, self._job, pixels)
+        ref = write_facet_tile(self._store, self._job, pixels)
         del pixels
-        read(self._store, tile)
-        return tile, tally
+        self.tile = read_facet_tile(self._store, self._job, ref)
+        return ref, tally
 
 
 def write_facet_tile(store: Store, job: Job, pixels: NDArray[np.floating]) -> Ref:
     return write_tile(store, f"{folder(job.run)}tiles", pixels, job.layout.facet_size, "float32")
+
+
+def read_facet_tile(store: Store, job: Job, ref: Ref) -> Tile:
+    return read_tile(store, ref, job.layout.facet_size, "float32")
 
 
 class StoredShard(NamedTuple):

@@ -19,6 +19,7 @@ def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_til
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)
+    facet += 8 * side**2  # the tiles of residual and model that are kept between steps
     box = _BOX_PIXEL_BYTES[multiscale] * widest_box(side, size) ** 2
     each = math.ceil(layout.facet_count / resources.facet_workers)
     fixed = memory.PROCESS_BYTES + _LIBRARY_BYTES + each * facet

@@ -110,7 +110,8 @@ def facet_bytes(layout: Layout, slots: int, duties: Duties) -> int:
     """A facet that subtracts has a model's pixels and spectra too."""
     accumulator = pixel_bytes(layout) + slots * spectrum_bytes(layout)
     model = (duties.subtracting and duties.imaging) * (accumulator - pixel_bytes(layout) // 2)
-    return accumulator + model + shard_bytes(layout, duties)
+    kept = duties.keeping * 4 * layout.facet_size**2
+    return accumulator + model + kept + shard_bytes(layout, duties)
 
 
 def shard_bytes(layout: Layout, duties: Duties) -> int:

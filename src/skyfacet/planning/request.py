@@ -24,6 +24,7 @@ class Duties:
     correcting: bool = False  # the data, by a table of gains
     solving: Intervals | None = None  # for gains, against the model that it subtracts
     imaging: bool = True  # False if it only solves
+    keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
 
 
 @dataclass(frozen=True)

@@ -125,7 +125,7 @@ def _cleaner(
     mask = _model(context, new.mask, observation) if new.mask else None
     if mask:
         new.image.require_pixels_of(mask.geometry)
-    duties = replace(duties, subtracting=True)
+    duties = replace(duties, subtracting=True, keeping=True)
     plan, resources = _plan(context, source, new.image, new.options, duties)
     tiles = (tile.size for image in (sky, mask) if image for tile in image.tiles if tile)
     multiscale = any(each.multiscale for each in cleanings)

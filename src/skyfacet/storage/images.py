@@ -1,9 +1,9 @@
 """Images as checksummed square tiles, so that nobody need hold a whole one."""
 
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import product
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,14 @@ from skyfacet.storage.records import StoredImage
 from skyfacet.storage.store import Ref, Store, read, write
 
 Overlap = tuple[int, slice, slice]
+Region = tuple[slice, slice]
+
+
+class Tile(NamedTuple):
+    """One that has been read from the store, and so checked."""
+
+    ref: Ref
+    pixels: NDArray[np.floating[Any]]  # [y, x], with the padding
 
 
 def write_tile(
@@ -31,10 +39,27 @@ def write_tile(
     return write(store, f"{prefix.rstrip('/')}/{uuid.uuid4().hex}", data)
 
 
+def read_tile(store: Store, ref: Ref, tile: int, dtype: str) -> Tile:
+    return Tile(ref, np.frombuffer(read(store, ref), _little_endian(dtype)).reshape(tile, tile))
+
+
 def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray[np.floating[Any]]:
     """What `pixels[y, x]` would give, reading one tile at a time."""
+
+    def piece(_: int, ref: Ref, part: Region) -> NDArray[np.floating[Any]]:
+        return read_tile(store, ref, image.tile, image.dtype).pixels[part]
+
+    return assemble(image, (y, x), piece)
+
+
+def assemble(
+    image: StoredImage,
+    wanted: Region,
+    piece: Callable[[int, Ref, Region], NDArray[np.floating[Any]]],
+) -> NDArray[np.floating[Any]]:
+    """A region of the image. `piece` is given a tile's index and name, and a part of it to get."""
     size, tile = image.geometry.size, image.tile
-    rows, columns = range(size)[y], range(size)[x]
+    rows, columns = (range(size)[side] for side in wanted)
     if rows.step != 1 or columns.step != 1:
         raise BadInputError("Ask for a region without a step.")
     tiles_per_axis = -(-size // tile)
@@ -42,9 +67,9 @@ def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray
     for (row, from_y, to_y), (column, from_x, to_x) in product(
         overlaps(rows, tile), overlaps(columns, tile)
     ):
-        if ref := image.tiles[row * tiles_per_axis + column]:
-            pixels = np.frombuffer(read(store, ref), _little_endian(image.dtype))
-            region[to_y, to_x] = pixels.reshape(tile, tile)[from_y, from_x]
+        index = row * tiles_per_axis + column
+        if ref := image.tiles[index]:
+            region[to_y, to_x] = piece(index, ref, (from_y, from_x))
     return region
 
 

@@ -101,6 +101,7 @@ class Pass(ABC, Generic[S]):
             run.step.gains if isinstance(run.step.gains, Ref) else run.result_of(run.step.gains),
             run.step.solve,
             run.step.may_be_empty,
+            any(step.cleaning for step in run.steps[run.steps_done + 1 :]),
         )
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
@@ -181,7 +182,7 @@ class Pass(ABC, Generic[S]):
                     self._released.setdefault(attempt.gridder, []).append((self.job.id, attempt.id))
                 self._feed(attempt.gridder)
             case Load(incarnation):
-                await self._tend(incarnation, self._load)
+                await self._tend(incarnation, self._move_in)
                 if not self.schedule.facets.is_current(incarnation):  # its drop came too early
                     await self._perform(Drop(incarnation))
                 elif not self.schedule.facets.away:
@@ -190,6 +191,11 @@ class Pass(ABC, Generic[S]):
                 await self._tell(incarnation.host, "drop", incarnation)
             case Fail(reason):
                 raise SkyfacetError(reason)
+
+    async def _move_in(self, incarnation: Incarnation) -> None:
+        facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
+        await self._call_host(incarnation, "make_room", self.job.run, facets)
+        await self._load(incarnation)
 
     async def _attempt(self, attempt: Attempt) -> None:
         try:

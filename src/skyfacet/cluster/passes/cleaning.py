@@ -9,7 +9,7 @@ from dataclasses import replace
 from functools import cached_property, lru_cache
 from typing import Any
 
-from skyfacet.cluster.cleaner import Materials
+from skyfacet.cluster.cleaner import Materials, Surveyed
 from skyfacet.cluster.decisions.placement import MOST_RUNS
 from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.base import Context
@@ -60,7 +60,7 @@ class _SurveyingPass(FacetsOnlyPass):
     ) -> None:
         super().__init__(context, fenced, plan)
         self._materials, self._imaged, self._sidelobe = materials, imaged, sidelobe
-        self._by_facet: dict[int, list[Survey]] = {}
+        self._by_facet: dict[int, Surveyed] = {}
         self._surveyed = asyncio.Event()
 
     def tick(self) -> None:
@@ -72,7 +72,8 @@ class _SurveyingPass(FacetsOnlyPass):
         super().tick()
 
     async def _load(self, incarnation: Incarnation) -> None:
-        arguments = self.job, incarnation, self._materials
+        hosts = {facet: each.host for facet, each in self.schedule.facets.current.items()}
+        arguments = self.job, incarnation, self._materials, hosts
         self._by_facet[incarnation.facet] = await self._call_host(incarnation, "survey", *arguments)
         if len(self._by_facet) == self.job.layout.facet_count:
             self._surveyed.set()
@@ -80,7 +81,7 @@ class _SurveyingPass(FacetsOnlyPass):
 
     @property
     def _surveys(self) -> list[Survey]:
-        return [each for facet in sorted(self._by_facet) for each in self._by_facet[facet]]
+        return [each for facet in sorted(self._by_facet) for each in self._by_facet[facet].boxes]
 
     async def _have(self, incarnation: Incarnation, method: str, argument: object) -> None:
         result = await self._call_host(incarnation, method, self.job.id, incarnation, argument)
@@ -98,6 +99,7 @@ class _SurveyingPass(FacetsOnlyPass):
             "dynamic_range": brightest / noise if noise else 0.0,
             "peak": max(each.peak for each in self._surveys),
             "model_flux": sum(each.model_flux for each in self._surveys),
+            "tiles_read": sum(each.tiles_read for each in self._by_facet.values()),
         }
 
 

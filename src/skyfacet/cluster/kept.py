@@ -1,0 +1,87 @@
+"""The model and residual that stay in a facet worker from one step of a run to the next.
+
+Each is the checked copy of a tile that is durable in the store, and is found by that tile's name
+and checksum. So it is never stale, no commit knows of it, and it may be given up at any moment.
+"""
+
+import threading
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.cluster.messages import Job, UnreachableError, Worker
+from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
+from skyfacet.storage.images import Region, Tile, assemble, read_tile
+from skyfacet.storage.records import StepKind, StoredImage
+from skyfacet.storage.store import Ref, Store
+
+Pixels = NDArray[np.floating[Any]]
+
+
+class Shelf(NamedTuple):
+    """The place of one tile. The run's plan has memory for it wherever the facet is resident."""
+
+    run: str
+    facet: int
+    kind: StepKind  # "model", or "image" for the residual
+
+
+class KeptTiles:
+    """Those of one worker, for all runs."""
+
+    def __init__(self) -> None:
+        self._shelves: dict[Shelf, Tile] = {}
+        self._lock = threading.Lock()
+
+    def keep(self, job: Job, facet: int, kind: StepKind, tile: Tile) -> None:
+        """In the place of the facet's last, if the run has cleaning still to do."""
+        if job.keeps and kind in ("image", "model"):
+            with self._lock:
+                self._shelves[Shelf(job.run, facet, kind)] = tile
+
+    def give_up(self, chosen: Callable[[Shelf], bool]) -> None:
+        with self._lock:
+            self._shelves = {key: tile for key, tile in self._shelves.items() if not chosen(key)}
+
+    def cut(self, ref: Ref, part: Region) -> Pixels | None:
+        """A part of the tile, if it is here."""
+        with self._lock:
+            return next((t.pixels[part] for t in self._shelves.values() if t.ref == ref), None)
+
+
+class FacetReader:
+    """Gets the pixels in and around a facet: from this worker, else from others, else the store."""
+
+    def __init__(
+        self, store: Store, kept: KeptTiles, job: Job, facet: int, hosts: Mapping[int, Worker]
+    ) -> None:
+        """`hosts` are those of the facets, as far as they are known."""
+        self._store, self._kept, self._job, self._facet = store, kept, job, facet
+        self._peers = {other: host for other, host in hosts.items() if host != hosts.get(facet)}
+        self.tiles_read = 0
+        """From the store."""
+
+    def read(self, kind: StepKind, image: StoredImage, region: Region) -> Pixels:
+        by_facet = image.tile == self._job.layout.facet_size and image.dtype == "float32"
+
+        def piece(index: int, ref: Ref, part: Region) -> Pixels:
+            if by_facet and (pixels := self._find(index, ref, part)) is not None:
+                return pixels
+            tile = read_tile(self._store, ref, image.tile, image.dtype)
+            self.tiles_read += 1
+            if by_facet and index == self._facet:
+                self._kept.keep(self._job, index, kind, tile)
+            return tile.pixels[part]
+
+        return assemble(image, region, piece)
+
+    def _find(self, facet: int, ref: Ref, part: Region) -> Pixels | None:
+        if (host := self._peers.get(facet)) is None:
+            return self._kept.cut(ref, part)
+        try:
+            return PeerCall(host, "margin", ref, part, size=MESSAGE_BYTES).result()
+        except UnreachableError:  # which took a while to find, so it is not asked again
+            self._peers = {other: peer for other, peer in self._peers.items() if peer != host}
+            return None
