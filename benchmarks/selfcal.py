@@ -12,6 +12,7 @@ import sys
 from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -46,15 +47,16 @@ def measure(
     final = replace(FINAL_CLEANING, multiscale=arguments.multiscale)
     chosen = cycles(None, final, {}, arguments.cycle)
 
-    def submit(fused: bool | None = None) -> str:
-        own = [each if fused is None else replace(each, fused=fused) for each in chosen]
+    def submit(**changes: Any) -> str:
+        own = [replace(each, **changes) for each in chosen]
         return client.selfcal(name, simulation.image, running, cycles=own, cleaning=final).id
 
     def report(title: str, id: str) -> RunStatus:
         run = client.wait(id)
         passes = sum(each.passes for each in run.cycles)
+        cost = f"{passes} passes reading {sum(each.data_read for each in run.cycles):.1f}"
         found = quality(client, id, simulation)
-        print(f"seed {recipe.seed}, {title}: {run.seconds:.1f} s, {passes} passes, {found}")
+        print(f"seed {recipe.seed}, {title}: {run.seconds:.1f} s, {cost}, {found}")
         display.print_cycles(run)
         print(f"Run {id}: {timeline(run)}")
         print(*run.warnings, flush=True)
@@ -62,8 +64,10 @@ def measure(
 
     calm = report("as set", submit())
     if arguments.orders:
-        report("never fused", submit(False))
-        report("always fused", submit(True))
+        report("never fused", submit(fused=False))
+        report("always fused", submit(fused=True))
+    if arguments.unthinned:
+        report("not thinned", submit(thin=False))
     if arguments.before:
         plain = replace(final, nmiter=12)
         report("no gains", client.invert(name, simulation.image, running, cleaning=plain).id)
@@ -116,6 +120,7 @@ if __name__ == "__main__":
     add("--cycle", action="append", default=[], help="as for `skyfacet selfcal`")
     add("--multiscale", action="store_true")
     add("--orders", action="store_true", help="also with no cycle fused, and with all")
+    add("--unthinned", action="store_true", help="also with every cycle on all the data")
     add("--before", action="store_true", help="also clean with no gains")
     add("--kill", action="store_true", help="also while local nodes are killed, and compare")
     add("--against", metavar="RUN", help="compare with this run of the same data")

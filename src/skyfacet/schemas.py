@@ -329,6 +329,8 @@ class StepInfo(Answer):
     name: str
     kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
     discarded: bool = Field(default=False, description="It diverged, so nothing builds on it.")
+    thin: bool = Field(default=False, description="It works on a part of the data.")
+    expired: bool = Field(default=False, description="Its image is kept no longer.")
     share: float = Field(description="Of the run's progress.")
     progress: float = Field(description="0 to 1, durable work only. It is 1 only once done.")
     statistics: dict[str, float]
@@ -340,6 +342,7 @@ class CycleInfo(Answer):
     name: str = Field(examples=["dirty", "1", "2", "final"])
     steps: list[str]
     passes: int = Field(description="Over the data, so far.")
+    data_read: float = Field(default=0.0, description="By those, where all the data once are 1.")
     ended: bool
     diverged: bool = Field(description="Some or all of its steps are left out.")
     residual: str | None = Field(description="The product.")

@@ -84,6 +84,7 @@ def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
 
 def cycle_text(number: int, cycle: Mapping[str, Any]) -> str:
     """All the settings of a cycle, from its JSON."""
+    cycle = asdict(TypeAdapter(Cycle).validate_python(cycle))  # an older run's lacks some
     values = {name: (cycle[group] if group else cycle)[name] for name, group in _GROUPS.items()}
     pairs = (f"{name}={'none' if value is None else value}" for name, value in values.items())
     return f"{number}:{','.join(pairs)}"

@@ -14,6 +14,7 @@ from skyfacet.schemas import RunStatus, StepInfo
 _WIDE = 10_000
 _CYCLE_COLUMNS = {
     "passes": ("passes", "{}"),
+    "data read": ("data_read", "{:.2f}"),
     "noise (Jy/beam)": ("noise", "{:.3g}"),
     "dynamic range": ("dynamic_range", "{:,.0f}"),
     "model (Jy)": ("model_flux", "{:.4g}"),

@@ -20,6 +20,8 @@ WANTED_SNR = 5.0
 HARMLESS_SNR = 30.0
 """From here on, the noise in gains does not show in the image."""
 
+_CLOSING_MAJOR_CYCLES = 8
+
 FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=6, gain=0.2, auto_threshold=1, auto_mask=5)
 
 
@@ -31,6 +33,7 @@ class Cycle:
     calibration: Calibration
     fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
     adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
+    thin: bool = True  # it reads only a part of large data: see `thinning`
 
 
 _AMPLITUDES = Calibration("amplitude", balanced=True)
@@ -55,6 +58,16 @@ def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
         _FIRST if number == 1 else _LAST if number == done + count else _MIDDLE
         for number in range(done + 1, done + count + 1)
     ]
+
+
+def closing_cycle(last: Cycle) -> Cycle:
+    """What follows a last cycle that was thinned: the same on all the data, in few passes.
+
+    What is left lay in the noise of the thinned data, so each round may go as deep as two did.
+    """
+    nmiter, mgain = min(last.cleaning.nmiter, _CLOSING_MAJOR_CYCLES), last.cleaning.mgain
+    cleaning = replace(last.cleaning, nmiter=nmiter, mgain=1 - (1 - mgain) ** 2)
+    return replace(last, cleaning=cleaning, fused=True, thin=False)
 
 
 def pooling_for(snr: float, pooling: int) -> int:

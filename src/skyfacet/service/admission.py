@@ -27,10 +27,12 @@ from skyfacet.service.inputs import Inputs, same_centre
 from skyfacet.service.quotas import require_place
 from skyfacet.service.selfcal import finest, selfcal_steps
 from skyfacet.service.steps import duties_of, provenance
+from skyfacet.service.thinning import thin_cleaner
 from skyfacet.sky import ImageGeometry
 from skyfacet.storage.drains import all_drains
 from skyfacet.storage.nodes import all_nodes, live_nodes
 from skyfacet.storage.records import Node, Observation, Run, StoredImage
+from skyfacet.storage.retention import room_for
 from skyfacet.storage.sources import ChunkSource
 from skyfacet.storage.steps import Draft
 from skyfacet.storage.store import Ref
@@ -45,7 +47,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
         return _same_run(context.runs.get(id), new)
     require_place(context.runs.tickets().values(), context.limits.queued_runs, caller)
     observation, drafts = _drafts(context, new)
-    context.holdings.require_room(caller, sum(draft.result_bytes for draft in drafts))
+    context.holdings.require_room(caller, room_for(new.kind, drafts))
     seconds, origin = new.options.checkpoint_seconds, provenance(new, observation, drafts)
     run = context.runs.submit(
         id, new.owner, new.kind, observation, drafts, seconds, origin, new.options.priority
@@ -108,7 +110,13 @@ def _selfcal_drafts(context: Context, new: NewSelfcal, inputs: Inputs) -> list[D
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
     parent = context.runs.get(new.parent.run) if new.parent else None
     cleaner = _cleaner(context, new, inputs, duties, cleanings)
-    return selfcal_steps(new, cleaner, solvings, parent)
+    same_tiles = new.options.model_copy(update={"facets": cleaner.plan.layout.facet_count})
+
+    def plan_for(source: ChunkSource) -> Plan:
+        return _plan(context, source, new.image, same_tiles, replace(duties, subtracting=True))[0]
+
+    thin = thin_cleaner(new, inputs, solvings, cleaner, plan_for)
+    return selfcal_steps(new, cleaner, thin, solvings, parent)
 
 
 def _cleaner(

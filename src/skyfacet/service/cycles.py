@@ -28,6 +28,7 @@ def _info(run: Run, name: str, steps: list[Step]) -> CycleInfo:
             "name": name,
             "steps": [step.name for step in steps],
             "passes": sum(step.reads_data for step in done),
+            "data_read": sum(map(run.part_read, done)),
             "ended": len(done) == len(steps),
             "diverged": any(step.discarded for step in done),
             "residual": residuals[-1].name if residuals else None,

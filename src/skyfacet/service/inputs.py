@@ -1,9 +1,11 @@
 """What an invert reads: its observations, checked against each other and divided up."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from skyfacet.errors import BadInputError
 from skyfacet.schemas import PlanRequest
+from skyfacet.science.calibration import Span
 from skyfacet.selection import Selection
 from skyfacet.service.context import Context
 from skyfacet.sky import STOKES, Pointing, Stokes, separation
@@ -60,6 +62,14 @@ class Inputs:
             return Portion(members[0], sources[0])
         view = View.choose(members, sources, selection)
         return Portion(view.observation, view, view.picks)
+
+    def thinned(self, bands: Collection[Span], most: int) -> Portion:
+        """A part of `whole`: see `View.thinned`."""
+        view = self.whole.source
+        if not isinstance(view, View):
+            view = View.choose(self._members, self._sources, self._request.selection)
+        thin = view.thinned(bands, most)
+        return Portion(thin.observation, thin, thin.picks)
 
     def _require_one_centre(self) -> None:
         first, *others = self._members

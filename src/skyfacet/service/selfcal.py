@@ -6,7 +6,7 @@ from dataclasses import replace
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.schemas import NewSelfcal
 from skyfacet.science.calibration import Intervals, Solving
-from skyfacet.science.selfcal import FINAL, Cycle
+from skyfacet.science.selfcal import FINAL, Cycle, closing_cycle
 from skyfacet.service.cleaning import Cleaner
 from skyfacet.storage.records import Run, Step
 from skyfacet.storage.steps import Draft
@@ -22,18 +22,30 @@ def finest(solvings: list[Solving]) -> Intervals | None:
 
 
 def selfcal_steps(
-    new: NewSelfcal, cleaner: Cleaner, solvings: list[Solving], parent: Run | None
+    new: NewSelfcal,
+    cleaner: Cleaner,
+    thin: Cleaner | None,
+    solvings: list[Solving],
+    parent: Run | None,
 ) -> list[Draft]:
-    drafts, done = cleaner.beginning(), 0
+    """`thin` makes the steps of the cycles that may read thinned data, if there are such data."""
+    beginning, cycles = cleaner.beginning(), list(zip(new.cycles, solvings, strict=True))
+    if thin and new.cycles[-1].thin:
+        cycles.append((closing_cycle(new.cycles[-1]), solvings[-1]))
+    inherited, done = list[Draft](), 0
     if parent:
         assert new.parent
-        done = new.parent.cycle
-        drafts = _branch(new, parent, drafts, cleaner)
-        cleaner = replace(cleaner, residual=replace(cleaner.residual, gains=drafts[-1].gains))
-    for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), done + 1):
-        drafts += _cycle(cleaner, str(number), cycle, solving)
+        first = thin if thin and new.cycles[0].thin else cleaner
+        (beginning, inherited), done = _branch(new, parent, beginning, first), new.parent.cycle
+    drafts = list[Draft]()
+    for number, (cycle, solving) in enumerate(cycles, done + 1):
+        drafts += _cycle(thin if thin and cycle.thin else cleaner, str(number), cycle, solving)
     drafts += cleaner.major_cycles(new.cleaning, FINAL)
-    return [*drafts, cleaner.restoring(new.cleaning)]
+    if inherited:
+        gains = inherited[-1].gains
+        drafts = [replace(each, gains=gains) if each.kind == "image" else each for each in drafts]
+    psf = thin.imaging if thin else []
+    return [*beginning, *psf, *inherited, *drafts, cleaner.restoring(new.cleaning)]
 
 
 def _cycle(cleaner: Cleaner, series: str, cycle: Cycle, solving: Solving) -> Iterator[Draft]:
@@ -49,8 +61,10 @@ def _cycle(cleaner: Cleaner, series: str, cycle: Cycle, solving: Solving) -> Ite
             yield draft
 
 
-def _branch(new: NewSelfcal, parent: Run, beginning: list[Draft], cleaner: Cleaner) -> list[Draft]:
-    """Copies of what the parent had by the end of a cycle, and then the residual of those.
+def _branch(
+    new: NewSelfcal, parent: Run, beginning: list[Draft], cleaner: Cleaner
+) -> tuple[list[Draft], list[Draft]]:
+    """Its beginning; then copies of what the parent had by the end of a cycle, and their residual.
 
     Other weights need their own density, PSF and dirty image, but the model and gains still hold.
     """
@@ -70,11 +84,11 @@ def _branch(new: NewSelfcal, parent: Run, beginning: list[Draft], cleaner: Clean
         steps = {step.name: step for step in parent.steps}
         beginning = [_copy(each, steps[each.name]) for each in beginning]
     residual = replace(cleaner.residual, series=series)
-    drafts = [*beginning, _copy(replace(residual, name=f"model-{series}", kind="model"), model)]
+    drafts = [_copy(replace(residual, name=f"model-{series}", kind="model"), model)]
     if gains and gains.helps:
         drafts.append(_copy(replace(residual, name=f"gains-{series}", kind="solve"), gains))
         residual = replace(residual, gains=drafts[-1].name)
-    return [*drafts, replace(residual, name=f"residual-{series}")]
+    return beginning, [*drafts, replace(residual, name=f"residual-{series}")]
 
 
 def _ending(parent: Run, series: str) -> tuple[Step, Step | None]:
@@ -93,4 +107,6 @@ def _ending(parent: Run, series: str) -> tuple[Step, Step | None]:
 
 
 def _copy(draft: Draft, step: Step) -> Draft:
-    return replace(draft, inherits=step.manifest)
+    """It counts what the original did, whose data may have been thinned otherwise."""
+    observation = replace(draft.observation, accepted=step.observation.accepted)
+    return replace(draft, observation=observation, inherits=step.manifest)

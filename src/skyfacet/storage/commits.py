@@ -16,9 +16,10 @@ checkpoints, which begins the next step. No commit of an earlier step can follow
 
 import time
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import replace
 
-from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnavailableError
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
 from skyfacet.storage.records import (
     Checkpoint,
@@ -156,7 +157,10 @@ class FencedRun:
             run = ended(run, "complete")
             return replace(run, progress=1.0, statistics=statistics, off_grid=counted.off_grid)
 
+        before = self.run
         self._commit(change)
+        with suppress(UnavailableError, DamagedError):  # the sweep will find them
+            spent += self._runs.expired_tiles(before, self.run)
         return spent if self.run.state in ACTIVE else []  # else the sweep takes them
 
     def fail(self, reason: str) -> None:

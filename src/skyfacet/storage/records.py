@@ -201,7 +201,7 @@ class Manifest:
 
 @dataclass(frozen=True)
 class Step:
-    """One pass of a run. Once it has a manifest, it never changes."""
+    """One pass of a run. Once it has a manifest, that never changes."""
 
     name: str  # its own within the run, and that of its product
     kind: StepKind
@@ -221,8 +221,11 @@ class Step:
     cleaned: bool = False  # its model is the latest that the run has made, if it has made any
     series: str = ""  # the cycles that it is dropped with, if they end early: see `sequels`
     pooling: int = 0  # how many of its solve's intervals are joined; 0 if that must stay at 1
+    thin: bool = False  # its observation is a part of the run's: see `thinning`
+    result_bytes: int = 0  # for a quota; 0 if an old version queued it
     inherits: Ref | None = None  # another run's manifest, if it only copies that result
     discarded: bool = False  # it diverged
+    expired: bool = False  # its image is kept no longer: see `retention`
     manifest: Ref | None = None  # set in the commit that ends the step
     statistics: dict[str, float] = field(default_factory=dict)
 
@@ -299,12 +302,30 @@ class Run:
     def products(self) -> list[str]:
         """The images that can be read."""
         kinds = "psf", "image", "model", "restored"
-        return [each.name for each in self.steps if each.manifest and each.kind in kinds]
+        kept = (each for each in self.steps if each.manifest and not each.expired)
+        return [each.name for each in kept if each.kind in kinds]
 
     @property
     def sound_steps(self) -> list[Step]:
         """Those that have finished, and did not diverge."""
         return [each for each in self.steps if each.manifest and not each.discarded]
+
+    @property
+    def rounds(self) -> list[Step]:
+        """The sound steps of minor cycles. Each has measured the residual before it."""
+        return [each for each in self.sound_steps if each.kind == "model" and not each.inherits]
+
+    @property
+    def quietest(self) -> Step:
+        """The round that found the least noise, in as much of the data as the last one saw."""
+        rounds = self.rounds
+        alike = (each for each in rounds if each.thin == rounds[-1].thin)
+        return min(alike, key=lambda each: each.statistics["noise"])
+
+    def part_read(self, step: Step) -> float:
+        """The share of the run's visibilities that the step reads."""
+        whole = self.observation.accepted.visibilities
+        return step.observation.accepted.visibilities / whole if step.reads_data else 0.0
 
     def latest(self, kind: StepKind) -> Step | None:
         return next((each for each in reversed(self.sound_steps) if each.kind == kind), None)

@@ -37,6 +37,7 @@ from skyfacet.storage.records import (
     decode_run,
     encode,
 )
+from skyfacet.storage.retention import room_for
 from skyfacet.storage.steps import Draft, shares
 from skyfacet.storage.store import Ref, Store, checksum, read, write
 
@@ -82,6 +83,9 @@ def receipt_key(run_id: str, unit: int) -> str:
 def ended(run: Run, state: RunState) -> Run:
     """The record in a final state, which has no more use for checkpoints."""
     run = replace(run, state=state, finished=time.time(), checkpoints={}, paused=False)
+    if run.kind != "predict" and any(step.result_bytes for step in run.steps):
+        held = sum(step.result_bytes for step in run.steps if step.manifest)
+        return replace(run, stored_bytes=held)
     if state == "complete":
         return run
     kept = run.progress if run.kind == "predict" else run.steps_done / len(run.steps)
@@ -163,8 +167,7 @@ class Runs:
             run = Run(
                 id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
             )
-            size = sum(draft.result_bytes for draft in drafts)
-            run = replace(run, priority=priority, stored_bytes=size)
+            run = replace(run, priority=priority, stored_bytes=room_for(kind, drafts))
             _require_room_to_grow(run, max(d.plan.layout.facet_count for d in drafts))
             effort = sum(draft.chance * draft.effort for draft in drafts)
             ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)
@@ -293,7 +296,9 @@ class Runs:
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
         if (ref := run.result_of(name)) is None:
             raise _no_result(run)
-        return decode(Manifest, read(self.store, ref))
+        manifest = decode(Manifest, read(self.store, ref))
+        expired = any(step.expired for step in run.steps if step.name == name)
+        return replace(manifest, image=None) if expired else manifest
 
     def receipts(self, run: Run) -> Iterator[tuple[int, Receipt]]:
         """Each unit that has been predicted for good, with its receipt."""
@@ -342,6 +347,14 @@ class Runs:
         """Store a plan, model or manifest, under a key that depends on its content."""
         return write(self.store, f"{folder(id)}{name}-{checksum(data)}", data)
 
+    def expired_tiles(self, before: Run, after: Run) -> set[Ref]:
+        """Those that one record of a run names, and a later one does not."""
+        pairs = zip(before.steps, after.steps, strict=False)
+        expired = [old for old, new in pairs if new.expired and not old.expired]
+        tiles = {tile for step in expired for tile in self._results(before, step)}
+        kept = [*after.products, *(step.name for step in expired)] if expired else []
+        return tiles.difference(*(self.manifest(after, name).tiles for name in kept))
+
     def unswept(self) -> list[str]:
         """The runs that have ended and may have left objects that nothing names."""
         return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]
@@ -377,7 +390,7 @@ class Runs:
             if picks := fields.pop("picks"):
                 table = document("picks", picks)
                 fields["observation"] = replace(draft.observation, table=table)
-            steps.append(Step(**fields))
+            steps.append(Step(**fields, result_bytes=draft.result_bytes))
         return tuple(steps)
 
     def _results(self, run: Run, step: Step) -> Iterator[Ref]:

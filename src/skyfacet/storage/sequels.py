@@ -7,8 +7,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
-from skyfacet.science.selfcal import FINAL, pooling_for
+from skyfacet.science.selfcal import FINAL, WANTED_SNR, pooling_for
 from skyfacet.storage.records import Run, Step
+from skyfacet.storage.retention import pruned
+from skyfacet.storage.thinning import aligned, unthinned
 
 DIVERGED = 2.0
 """A major cycle has diverged if it leaves a peak this many times the one that it began with."""
@@ -23,7 +25,12 @@ STALLED = 1.1
 
 def revised(run: Run) -> Run:
     """`run` has just had its latest step committed."""
-    step = run.steps[run.steps_done - 1]
+    run = pruned(aligned(_after(run, run.steps[run.steps_done - 1])))
+    left = sum(step.result_bytes for step in run.steps)
+    return replace(run, stored_bytes=min(run.stored_bytes, left)) if left else run
+
+
+def _after(run: Run, step: Step) -> Run:
     if step.inherits:
         return run
     if step.kind == "model":
@@ -35,22 +42,25 @@ def revised(run: Run) -> Run:
 
 def _after_minor_cycles(run: Run, step: Step) -> Run:
     found, following = step.statistics, run.steps[run.steps_done]
-    rounds = [each for each in run.sound_steps if each.kind == "model" and not each.inherits]
-    own = [each for each in rounds if each.series == step.series]
+    own = [each for each in run.rounds if (each.series, each.thin) == (step.series, step.thin)]
+    if found.get("nothing_to_gain"):
+        return _dropping(run, _series(step))
     if following.solve:
-        best = min(rounds, key=lambda each: each.statistics["noise"])
+        best = run.quietest
         if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
             cause = f"it diverged, and the noise rose {rise:.1f} times"
             return _stopping(run, best, cause, "longer intervals or a lower --mgain")
         if not (found["iterations"] or found["model_flux"]):
             return _stopping(run, step, "no source is bright enough", "a lower auto_mask")
-    else:
+    elif not step.thin:
         before = own[-2:][0]
         if _diverged(before, step):
             return _dropping(_discarding(run, before, _left_out(before)), _series(step))
         residual = run.latest("image")
         if not found["iterations"] and residual and residual.gains == following.gains:
             return _dropping(run, _series(step))  # what it read is still the residual
+    if step.thin and not following.thin:  # the cycle has yet to see its own data
+        return run
     if not (found["converged"] or (following.solve and _stalled(own))):
         return run
     return _dropping(run, _series(step), spared=2 if following.kind == "solve" else 1)
@@ -59,7 +69,7 @@ def _after_minor_cycles(run: Run, step: Step) -> Run:
 def _after_restoring(run: Run, step: Step) -> Run:
     """Only now has the last major cycle been measured. If it diverged, restore the one before."""
     last = next(each for each in reversed(run.steps) if each.kind == "model")
-    if last.discarded or not _diverged(last, step):
+    if last.discarded or last.thin or not _diverged(last, step):
         return run
     run = _discarding(run, last, _left_out(last))
     *earlier, spoilt = run.steps
@@ -87,15 +97,15 @@ def _left_out(step: Step) -> str:
 
 
 def _after_solve(run: Run, step: Step) -> Run:
-    """Good gains are applied from here on. Poor ones get another try, with longer intervals."""
+    """Good gains are applied from here on. Poor ones get another try, with more data in each."""
     found = step.statistics
+    if step.thin and (found["snr"] < WANTED_SNR or not step.calibrates):
+        return _applying(unthinned(run), step) if step.calibrates else unthinned(run)
     pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
     if step.pooling:
         run = _changing(run, lambda each: each.pooling > 0, pooling=pooling)
     if step.calibrates:
-        return _changing(
-            run, lambda each: each.kind == "image", gains=step.name if step.helps else None
-        )
+        return _applying(run, step)
     if pooling > step.pooling and any(each.pooling for each in run.steps[run.steps_done :]):
         return run
     cause = f"the solve flagged {found['flagged_fraction']:.0%} of its gains"
@@ -103,17 +113,33 @@ def _after_solve(run: Run, step: Step) -> Run:
     return _stopping(run, latest or step, cause, "longer intervals or fewer bands")
 
 
+def _applying(run: Run, solve: Step) -> Run:
+    gains = solve.name if solve.helps else None
+    return _changing(run, lambda each: each.kind == "image", gains=gains)
+
+
 def _stopping(run: Run, first: Step, cause: str, remedy: str) -> Run:
-    """Go back to before `first`, and from there straight to the final clean."""
-    last = run.steps[run.steps_done - 1]
-    earlier = run.steps[: run.steps.index(first)]
-    good = next(each for each in reversed(earlier) if each.kind == "image")
+    """Go back to before `first`, and from there straight to the final clean.
+
+    If the data were thinned then that may be the cause, so the cycles go on with all of them.
+    """
+    last, sound = run.steps[run.steps_done - 1], run.sound_steps
+    earlier = sound[: sound.index(first)]
+    good = next(each for each in reversed(earlier) if each.kind == "image" and not each.expired)
+    first = next(each for each in sound[sound.index(good) :] if each.kind == "model")
     kept = f"the gains of {good.gains}" if good.gains else "no gains"
-    warning = (
-        f"Self-calibration stopped in cycle {last.series}, because {cause}. The final clean "
-        f"goes on from {good.name}, with {kept}: try {remedy}."
-    )
-    run = _dropping(_discarding(run, first, warning), lambda each: each.series != FINAL)
+    if last.thin:
+        warning = (
+            f"Thinning stopped in cycle {last.series}, because {cause}. "
+            f"Self-calibration goes on from {good.name}, with {kept} and all the data."
+        )
+        run = unthinned(_discarding(run, first, warning))
+    else:
+        warning = (
+            f"Self-calibration stopped in cycle {last.series}, because {cause}. The final clean "
+            f"goes on from {good.name}, with {kept}: try {remedy}."
+        )
+        run = _dropping(_discarding(run, first, warning), lambda each: each.series != FINAL)
     return _changing(run, lambda each: each.kind == "image", gains=good.gains)
 
 
@@ -142,8 +168,7 @@ def _dropping(run: Run, chosen: Callable[[Step], bool], spared: int = 0) -> Run:
             last = replace(last, share=last.share + step.share)
         else:
             kept.append(step)
-    stored = round(run.stored_bytes * (len(done) + 1 + len(kept)) / len(run.steps))
-    return replace(run, steps=(*done, last, *kept), stored_bytes=stored)
+    return replace(run, steps=(*done, last, *kept))
 
 
 def _discarding(run: Run, first: Step, warning: str) -> Run:

@@ -38,6 +38,7 @@ class Draft:
     cleaned: bool = False
     series: str = ""
     pooling: int = 0
+    thin: bool = False
     inherits: Ref | None = None
     chance: float = 1.0  # that it is not dropped
     picks: bytes | None = None  # if the observation is a view: what is to be its table

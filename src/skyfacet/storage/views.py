@@ -7,7 +7,7 @@ the passes and the proof of exactly-once treat it as they do any other. It exist
 
 import zlib
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
 from itertools import accumulate
@@ -16,8 +16,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import FOOTPRINT, Chunk, Sampling, Tally, tally_of
-from skyfacet.contents import band
+from skyfacet.contents import Contents, band
 from skyfacet.cuts import Cut
+from skyfacet.science.calibration import Span
+from skyfacet.science.thinning import staggered
 from skyfacet.selection import Selection
 from skyfacet.sky import Pointing
 from skyfacet.storage.records import Observation, encode
@@ -77,8 +79,25 @@ class View(ChunkSource):
             members=tuple(members),
             selection=selection,
         )
-        bits = zlib.compress(np.packbits(np.concatenate(picks)).tobytes())
+        bits = _packed(np.concatenate(picks))
         return cls(observation, sources, lambda: bits)
+
+    def thinned(self, bands: Collection[Span], most: int) -> "View":
+        """With as little as 1 / `most` of its chunks, but each of its rows in each of the bands."""
+        blocks = [list[NDArray[np.float64]]() for _ in self._sources]
+        for member, summaries in self._pages():
+            blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
+        kept = [staggered(np.concatenate(each), bands, most) for each in blocks if each]
+        picks = self._unpacked()
+        picks[picks.copy()] = np.concatenate(kept)
+        bits = _packed(picks)
+        view = View(self.observation, self._sources, lambda: bits)
+        accepted = sum((tally_of(summaries) for _, summaries in view._pages()), Tally())
+        identity = checksum(self.observation.id.encode(), bits)
+        view.observation = replace(
+            self.observation, id=identity, fingerprint=f"view-{identity}", accepted=accepted
+        )
+        return view
 
     @property
     def picks(self) -> bytes:
@@ -87,10 +106,10 @@ class View(ChunkSource):
 
     def footprints(self) -> NDArray[np.void]:
         out, start = np.empty(self.observation.accepted.chunks, FOOTPRINT), 0
-        for source, cut in zip(self._sources, self._cuts, strict=True):
-            for summaries in source.summaries():
-                page = cut.footprints(summaries) if cut else summaries["footprint"]
-                out[start : (start := start + len(page))] = page
+        for member, summaries in self._pages():
+            cut = self._cuts[member]
+            page = cut.footprints(summaries) if cut else summaries["footprint"]
+            out[start : (start := start + len(page))] = page
         return out
 
     def chunk(self, index: int) -> Chunk:
@@ -104,6 +123,18 @@ class View(ChunkSource):
     def sampling(self, index: int) -> Sampling:
         source, cut, own = self._locate(index)
         return cut.sampling(source.sampling(own)) if cut else source.sampling(own)
+
+    def _pages(self) -> Iterator[tuple[int, NDArray[np.void]]]:
+        """The summaries of the chunks that are picked, some at a time, each with its member."""
+        picks, start = self._unpacked(), 0
+        for member, source in enumerate(self._sources):
+            for summaries in source.summaries():
+                own = picks[start : (start := start + len(summaries))]
+                if own.any():
+                    yield member, summaries if own.all() else summaries.compress(own)
+
+    def _unpacked(self) -> NDArray[np.bool_]:
+        return np.unpackbits(np.frombuffer(zlib.decompress(self.picks), np.uint8)).view(bool)
 
     def _locate(self, index: int) -> tuple[WholeSource, Cut | None, int]:
         place = self._places[index]
@@ -134,6 +165,18 @@ class _Ones:
         block = bisect_right(self._before, index) - 1
         places = np.flatnonzero(np.unpackbits(self._blocks[block]))
         return block * _BLOCK_BITS + int(places[index - self._before[block]])
+
+
+def _packed(picks: NDArray[np.bool_]) -> bytes:
+    return zlib.compress(np.packbits(picks).tobytes())
+
+
+def _first_frequencies(summaries: NDArray[np.void], contents: Contents) -> NDArray[np.float64]:
+    out = np.empty(len(summaries))
+    for window in contents.windows:
+        own = summaries["window"] == window.number
+        out[own] = np.take(window.frequencies, summaries["first_channel"][own])
+    return out
 
 
 def _narrowed(pointing: Pointing, source: WholeSource, selection: Selection) -> Pointing:

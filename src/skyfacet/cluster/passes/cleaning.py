@@ -23,6 +23,7 @@ from skyfacet.storage.images import read_region
 from skyfacet.storage.records import Manifest, Run, StoredImage, decode
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.store import Ref, read
+from skyfacet.storage.thinning import has_nothing_to_gain
 
 
 def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float]:
@@ -115,7 +116,14 @@ class MinorCyclesPass(_SurveyingPass):
         following = run.steps[run.steps_done + 1]
         lag = 2 if following.solve and following.kind == "image" else 1  # until gains show
         before = alike[-lag].statistics["noise"] if len(alike) >= lag else math.inf
-        return orders_for(self._materials.cleaning, self._surveys, self._sidelobe, done, before)
+        orders = orders_for(self._materials.cleaning, self._surveys, self._sidelobe, done, before)
+        return replace(orders, iterations=0) if self._nothing_to_gain else orders
+
+    @cached_property
+    def _nothing_to_gain(self) -> bool:
+        """The model then stays as it is, so that its residual needs no further pass."""
+        found, pixels = super()._findings(), self.job.layout.image.size**2
+        return has_nothing_to_gain(self._fenced.run, found["noise"], found["peak"], pixels)
 
     async def _finish(self, incarnation: Incarnation) -> None:
         await self._surveyed.wait()
@@ -133,6 +141,7 @@ class MinorCyclesPass(_SurveyingPass):
             "threshold": orders.threshold,
             "iterations": sum(each.iterations for each in results),
             "converged": float(orders.last and reached),
+            "nothing_to_gain": float(self._nothing_to_gain),
         }
 
 

@@ -23,6 +23,7 @@ export function cycles(run) {
   const row = (cycle) => [
     cycle.name,
     `${cycle.passes}`,
+    cycle.data_read.toFixed(2),
     cycle.dynamic_range
       ? h("div.measured", bar(Math.log(cycle.dynamic_range) / best), whole(cycle.dynamic_range))
       : "–",
@@ -33,7 +34,7 @@ export function cycles(run) {
   const model = run.steps.findLast(
     ({ kind, name, discarded }) => kind === "model" && !discarded && run.products.includes(name),
   );
-  const headings = ["Cycle", "Passes", "Dynamic range", ...Object.keys(FIGURES), "", ""];
+  const headings = ["Cycle", "Passes", "Data read", "Dynamic range", ...Object.keys(FIGURES), "", ""];
   return card(
     "Cycles",
     table(headings, run.cycles.map(row)),

@@ -1,0 +1,50 @@
+"""Early cycles are limited by wrong gains and not by noise, so they read only some of the chunks.
+
+A chunk is a group of rows in a block of channels. Thinning by k keeps every k-th block of each
+group, and begins one block further on for the next group. So every baseline and dump stays, and
+all of the band is sampled. See docs/selfcal.md.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.science.calibration import Span
+
+LEAST_THINNING = 3
+"""Any less would not pay for the PSF of its own and the cycle on all the data that it needs."""
+
+MOST_THINNING = 64
+
+LEAST_PER_PIXEL = 8
+"""Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
+
+_NEAR_THERMAL = 1.1
+_NOISE_PEAK_SLACK = 1.0  # sigmas
+
+
+def staggered(blocks: NDArray[np.float64], bands: Iterable[Span], most: int) -> NDArray[np.bool_]:
+    """Which chunks to keep, given a frequency of each one's block. Each band keeps every group."""
+    distinct, counts = np.unique(blocks, return_counts=True)
+    in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
+    factor = min(most, min(filter(None, in_bands), default=1))
+    kept = np.zeros(len(blocks), bool)
+    for block, groups in enumerate(np.split(np.argsort(blocks, kind="stable"), counts.cumsum())):
+        kept[groups[block % factor :: factor]] = True
+    return kept
+
+
+def thermal_noise(thin: float, whole: float, factor: float) -> float:
+    """Of all the data, from the noise in two residuals of one model.
+
+    Thinning multiplies the thermal variance by `factor`, and leaves that of the errors as it is.
+    """
+    return math.sqrt(max(thin**2 - whole**2, 0) / (factor - 1))
+
+
+def only_noise(noise: float, peak: float, thermal: float, pixels: int) -> bool:
+    """Whether a residual has nothing left that cleaning or calibrating could take away."""
+    highest = math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK
+    return noise <= _NEAR_THERMAL * thermal and peak <= highest * noise
