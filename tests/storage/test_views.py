@@ -40,9 +40,10 @@ class Stores:
             self.observations.accept(name, index, encoded(chunk))
         return self.observations.seal(name, len(chunks))
 
-    def view(self, members, selection):
+    def view(self, members, selection, thinning=1):
         """Its record, and its chunks as another process would open them."""
         view = View.choose(members, [whole_source(self.store, each) for each in members], selection)
+        view = view.thinned([(0, np.inf)], thinning) if thinning > 1 else view
         table = write(self.store, f"runs/run/{view.observation.id}", view.picks)
         kept = replace(view.observation, table=table)
         record = records.decode(records.Observation, records.encode(kept))
@@ -179,3 +180,20 @@ def test_a_chunk_must_agree_with_the_contents_that_choose_it(stores, recording, 
     with pytest.raises(BadInputError):
         stores.ingest("a", recording, [wrong])
     assert stores.observations.received("a") == []
+
+
+@pytest.mark.parametrize("selection", [EVERYTHING, Selection(windows=(2,), channels=(3, 128))])
+def test_a_thinned_view_has_a_part_of_the_chunks_and_counts_just_those(
+    stores, recording, selection
+):
+    chunks = all_chunks(recording)
+    members = [stores.ingest(name, recording, chunks) for name in "ab"]
+    (whole, all_of_it), (thin, source) = (stores.view(members, selection, k) for k in (1, 3))
+    seen = [source.chunk(index) for index in range(thin.accepted.chunks)]
+    every = [all_of_it.chunk(index) for index in range(whole.accepted.chunks)]
+    assert weighted(seen) < weighted(every)
+    assert len(seen) == pytest.approx(len(every) / 3, rel=0.25)
+    assert sum((chunk.tally for chunk in seen), Tally()) == thin.accepted
+    assert thin.id != whole.id and thin.pointing == whole.pointing
+    for footprint, chunk in zip(source.footprints(), seen, strict=True):
+        assert_holds(footprint, chunk.sampling)

@@ -1,0 +1,125 @@
+"""Thinned runs of many cycles, stepped through with whatever their steps might find."""
+
+from dataclasses import replace
+from fractions import Fraction
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skyfacet.chunks import Tally
+from skyfacet.science.cleaning import Cleaning
+from skyfacet.sky import Pointing
+from skyfacet.storage.records import Observation, Run, Step
+from skyfacet.storage.retention import room_for
+from skyfacet.storage.sequels import revised
+from skyfacet.storage.store import Ref
+from skyfacet.storage.thinning import has_nothing_to_gain
+
+REF = Ref("key", 0, "")
+WHOLE = Observation("sky", "id", "", Pointing(0, 0, 1, 1), "", accepted=Tally(16, 16, Fraction(16)))
+THIN = replace(WHOLE, id="thin", accepted=Tally(1, 1, Fraction(1)))
+FOUND = {"noise": 4, "peak": 1, "iterations": 10, "converged": 0, "model_flux": 1}
+FOUND |= {"times": 60, "flagged_fraction": 0, "snr": 100, "phase_rms": 30, "amplitude_rms": 0}
+
+
+def begun(major_cycles: int = 8) -> Run:
+    """Two thinned cycles, one on all the data and the final clean. An image is one byte."""
+    whole = Step("dirty", "image", WHOLE, Ref("whole", 0, ""), 16, psf="psf", result_bytes=1)
+    thin = replace(whole, observation=THIN, plan=REF, share=1, psf="thin-psf", thin=True)
+    cleaner = {"cleaning": Cleaning(), "plan": REF, "share": 1}
+    steps = [whole]
+    for series, like in {"1": thin, "2": thin, "3": whole, "final": whole}.items():
+        solving = {"solve": REF, "pooling": 1} if series != "final" else {}
+        for label in (f"{series}-{number}" for number in range(1, major_cycles + 1)):
+            step = replace(like, name=f"residual-{label}", series=series)
+            steps.append(replace(step, name=f"model-{label}", kind="model", **cleaner))
+            steps.append(replace(step, **solving))
+    steps.append(replace(whole, name="image", kind="restored", **cleaner))
+    total = sum(step.share for step in steps)
+    steps = [replace(step, share=step.share / total) for step in steps]
+    room = room_for("selfcal", steps)
+    return end(Run("id", "", "selfcal", WHOLE, 1, 0, tuple(steps), stored_bytes=room))
+
+
+def end(run: Run, **found: float) -> Run:
+    step = replace(run.step, manifest=REF, statistics=FOUND | found)
+    steps = tuple(step if each is run.step else each for each in run.steps)
+    return revised(replace(run, steps=steps))
+
+
+def until(run: Run, name: str, **found: float) -> Run:
+    while run.step.name != name:
+        run = end(run, **found)
+    return run
+
+
+FINDINGS = st.fixed_dictionaries(
+    {
+        "noise": st.sampled_from([1, 1.3, 1.7, 2.2, 2.9] * 4 + [0.3, 9]),
+        "peak": st.sampled_from([1, 1, 1, 3]),
+        "iterations": st.sampled_from([10] * 5 + [0]),
+        "converged": st.sampled_from([0] * 9 + [1]),
+        "snr": st.sampled_from([100] * 30 + [2]),
+        "flagged_fraction": st.sampled_from([0] * 30 + [1]),
+    }
+)
+
+
+@settings(max_examples=150, deadline=None)
+@given(st.data())
+def test_whatever_is_found_a_run_keeps_what_it_needs_and_ends_on_all_the_data(data):
+    run, branched = begun(), set()
+    room = run.stored_bytes
+    assert room < len(run.steps) / 4
+    while not run.step.manifest:
+        step, residual = run.step, run.latest("image")
+        needed = [each for each in (residual, run.latest("model")) if each]
+        assert not any(each.expired for each in needed)
+        assert step.observation == (THIN if step.thin else WHOLE)
+        if step.cleaning:
+            assert (step.psf, step.observation) == (residual.psf, residual.observation)
+        else:
+            assert (step.plan.key == "whole") != step.thin == (step.psf == "thin-psf")
+        assert sum(each.result_bytes for each in (*run.sound_steps, step)) <= room
+        progress = run.worth(0)
+        run = end(run, **data.draw(FINDINGS))
+        assert run.worth(0) >= progress and sum(s.share for s in run.steps) == pytest.approx(1)
+        going = {each.series for each in run.steps if not each.manifest}
+        ends = {each.series: each.name for each in run.rounds if each.series not in going}
+        branched |= {name for series, name in ends.items() if series != "final"}
+        assert branched <= set(run.products)
+    assert not run.latest("image").thin and not run.steps[-1].thin
+
+
+def test_going_back_finds_the_quietest_residual_however_long_ago_it_was():
+    run = until(begun(12), "model-1-3", noise=9)
+    run = end(run, noise=1)
+    for noise in (1.2, 1.5, 1.8, 2.1, 2.4, 2.8, 2.1, 1.5, 3.1):
+        run = end(end(run), noise=noise)
+    assert "model-1-1" not in run.products
+    assert run.product_meant_by("residual") == "residual-1-2"
+    assert "Thinning stopped in cycle 1" in run.warnings[0]
+    assert (run.step.name, run.step.thin, run.step.gains) == ("residual-1-12", False, "residual-1-1")
+
+
+def test_faint_data_are_all_read_before_any_interval_is_joined():
+    run = end(end(begun()), snr=3, flagged_fraction=0.6)
+    assert not any(step.thin for step in run.steps if not step.manifest and step.reads_data)
+    run = end(run)
+    assert (run.step.pooling, run.step.gains, run.warnings) == (1, None, ())
+    assert end(end(run, snr=3)).step.pooling == 3
+
+
+@pytest.mark.parametrize(
+    ("thin_noises", "noise", "ends"),
+    [((4.1, 4), 1, True), ((4.1, 4), 1.5, False), ((9, 4), 1, False)],
+    ids=["thermal", "errors are left", "no measure of the thermal noise"],
+)
+def test_the_thinned_noise_says_when_all_the_data_are_finished(thin_noises, noise, ends):
+    earlier, later = thin_noises
+    run = end(end(until(begun(), "model-3-1", noise=earlier), noise=later, converged=1))
+    assert run.step.name == "model-3-2" and not has_nothing_to_gain(run, noise, 3, 256**2)
+    run = end(end(run, noise=1.1 * noise))
+    assert has_nothing_to_gain(run, noise, 3, 256**2) == ends
+    assert not has_nothing_to_gain(run, noise, 20, 256**2)
