@@ -73,7 +73,7 @@ def test_what_it_publishes_is_of_all_the_data(client, run):
 def test_only_the_images_that_are_listed_stay_stored(cluster, client, run):
     expired = [step.name for step in run.steps if step.expired]
     assert len(expired) >= 4 and not {*expired} & {*run.products}
-    assert all(cycle.residual in run.products for cycle in run.cycles)
+    assert all(cycle.residual in run.products for cycle in run.cycles if cycle.passes)
     with pytest.raises(NotFoundError, match="no longer"):
         client.image(run.id, expired[0])
     assert client.gains(run.id, next(name for name in expired if name in run.gain_tables))

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from skyfacet.science.thinning import only_noise, staggered, thermal_noise
+from skyfacet.science.thinning import staggered, thermal_noise
 
 GROUPS = 50
 
@@ -26,13 +26,6 @@ def test_every_group_stays_in_every_band_and_every_block_is_sampled(bands, most,
         assert kept[:, inside].any(axis=1).all() == inside.any()
 
 
-@pytest.mark.parametrize(("errors", "finished"), [(0, True), (0.3, True), (0.6, False), (9, False)])
-def test_errors_that_do_not_average_down_are_not_taken_for_thermal_noise(errors, finished):
-    thin, whole = np.hypot(4, errors), np.hypot(1, errors)
-    thermal = thermal_noise(thin, whole, 16)
-    assert thermal == pytest.approx(1)
-    assert only_noise(whole, 4 * whole, thermal, 256**2) == finished
-
-
-def test_a_peak_is_noise_only_in_an_image_that_is_large_enough_to_have_it():
-    assert only_noise(1, 6.5, 1, 65536**2) and not only_noise(1, 6.5, 1, 256**2)
+@pytest.mark.parametrize("errors", [0, 0.6, 9])
+def test_errors_that_do_not_average_down_are_not_taken_for_thermal_noise(errors):
+    assert thermal_noise(np.hypot(4, errors), np.hypot(1, errors), 16) == pytest.approx(1)

@@ -10,11 +10,11 @@ from hypothesis import strategies as st
 from skyfacet.chunks import Tally
 from skyfacet.science.cleaning import Cleaning
 from skyfacet.sky import Pointing
+from skyfacet.storage.finishing import has_nothing_to_gain
 from skyfacet.storage.records import Observation, Run, Step
 from skyfacet.storage.retention import room_for
 from skyfacet.storage.sequels import revised
 from skyfacet.storage.store import Ref
-from skyfacet.storage.thinning import has_nothing_to_gain
 
 REF = Ref("key", 0, "")
 WHOLE = Observation("sky", "id", "", Pointing(0, 0, 1, 1), "", accepted=Tally(16, 16, Fraction(16)))
@@ -60,6 +60,7 @@ FINDINGS = st.fixed_dictionaries(
         "peak": st.sampled_from([1, 1, 1, 3]),
         "iterations": st.sampled_from([10] * 5 + [0]),
         "converged": st.sampled_from([0] * 9 + [1]),
+        "nothing_to_gain": st.sampled_from([0] * 5 + [1]),
         "snr": st.sampled_from([100] * 30 + [2]),
         "flagged_fraction": st.sampled_from([0] * 30 + [1]),
     }
@@ -81,13 +82,16 @@ def test_whatever_is_found_a_run_keeps_what_it_needs_and_ends_on_all_the_data(da
             assert (step.psf, step.observation) == (residual.psf, residual.observation)
         else:
             assert (step.plan.key == "whole") != step.thin == (step.psf == "thin-psf")
-        assert sum(each.result_bytes for each in (*run.sound_steps, step)) <= room
+        held = sum(each.result_bytes for each in (*run.sound_steps, step))
+        assert held <= room or run.warnings
         progress = run.worth(0)
-        run = end(run, **data.draw(FINDINGS))
+        found = data.draw(FINDINGS)
+        found["nothing_to_gain"] &= bool(run.rounds) and not (step.thin or run.rounds[-1].thin)
+        run = end(run, **found)
         assert run.worth(0) >= progress and sum(s.share for s in run.steps) == pytest.approx(1)
         going = {each.series for each in run.steps if not each.manifest}
-        ends = {each.series: each.name for each in run.rounds if each.series not in going}
-        branched |= {name for series, name in ends.items() if series != "final"}
+        ended = [each for each in run.sound_steps if each.series not in {*going, "final"}]
+        branched |= {*{(each.series, each.kind): each.name for each in ended}.values()}
         assert branched <= set(run.products)
     assert not run.latest("image").thin and not run.steps[-1].thin
 
@@ -100,7 +104,8 @@ def test_going_back_finds_the_quietest_residual_however_long_ago_it_was():
     assert "model-1-1" not in run.products
     assert run.product_meant_by("residual") == "residual-1-2"
     assert "Thinning stopped in cycle 1" in run.warnings[0]
-    assert (run.step.name, run.step.thin, run.step.gains) == ("residual-1-12", False, "residual-1-1")
+    assert (run.step.name, run.step.gains) == ("residual-1-12", "residual-1-1")
+    assert not run.step.thin
 
 
 def test_faint_data_are_all_read_before_any_interval_is_joined():
@@ -122,4 +127,23 @@ def test_the_thinned_noise_says_when_all_the_data_are_finished(thin_noises, nois
     assert run.step.name == "model-3-2" and not has_nothing_to_gain(run, noise, 3, 256**2)
     run = end(end(run, noise=1.1 * noise))
     assert has_nothing_to_gain(run, noise, 3, 256**2) == ends
-    assert not has_nothing_to_gain(run, noise, 20, 256**2)
+
+
+@pytest.mark.parametrize(
+    ("noise", "peak", "pixels", "ends"),
+    [
+        (1, 5, 256**2, True),
+        (1, 7, 256**2, False),
+        (1, 7, 65536**2, True),
+        (1, 19, 256**2, True),
+        (1.3, 5, 256**2, False),
+    ],
+    ids=["noise", "a source", "noise among many pixels", "a peak that stays", "noisier"],
+)
+def test_the_final_clean_repeats_no_cycle_that_has_converged(noise, peak, pixels, ends):
+    run = end(end(until(begun(), "model-3-2", peak=20), noise=1, peak=20, converged=1))
+    assert run.step.name == "model-final-1"
+    assert has_nothing_to_gain(run, noise, peak, pixels) == ends
+    deeper = replace(run.step, cleaning=Cleaning(auto_threshold=0.3))
+    steps = tuple(deeper if step is run.step else step for step in run.steps)
+    assert not has_nothing_to_gain(replace(run, steps=steps), noise, peak, pixels)

@@ -21,9 +21,6 @@ MOST_THINNING = 64
 LEAST_PER_PIXEL = 8
 """Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
 
-_NEAR_THERMAL = 1.1
-_NOISE_PEAK_SLACK = 1.0  # sigmas
-
 
 def staggered(blocks: NDArray[np.float64], bands: Iterable[Span], most: int) -> NDArray[np.bool_]:
     """Which chunks to keep, given a frequency of each one's block. Each band keeps every group."""
@@ -42,9 +39,3 @@ def thermal_noise(thin: float, whole: float, factor: float) -> float:
     Thinning multiplies the thermal variance by `factor`, and leaves that of the errors as it is.
     """
     return math.sqrt(max(thin**2 - whole**2, 0) / (factor - 1))
-
-
-def only_noise(noise: float, peak: float, thermal: float, pixels: int) -> bool:
-    """Whether a residual has nothing left that cleaning or calibrating could take away."""
-    highest = math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK
-    return noise <= _NEAR_THERMAL * thermal and peak <= highest * noise

@@ -1,18 +1,20 @@
 """What runs have made. An image is readable once its step ends; a predicted chunk, once whole."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Annotated
 
 import numpy as np
 from fastapi import APIRouter, Query, Response
 
 from skyfacet.chunks import Chunk
-from skyfacet.errors import NotFoundError
+from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.schemas import AbsentError, Identifier, Index, ManifestInfo, Verdict
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info
 from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.records import Run
+from skyfacet.storage.records import Manifest, Run
 from skyfacet.storage.store import Bytes, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
@@ -20,10 +22,27 @@ router = APIRouter(prefix="/runs/{id}", tags=["results"])
 Product = Annotated[str, Query(max_length=64, description="One of the run's `products`.")]
 
 
+def kept_manifest(context: Context, id: str, product: str) -> Manifest:
+    run = context.runs.get(id)
+    if any(step.expired and step.name == product for step in run.steps):
+        raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
+    return context.runs.manifest(run, product)
+
+
+@contextmanager
+def reading(context: Context, id: str, product: str) -> Iterator[None]:
+    """An image that expires while it is being read is gone, and not damaged."""
+    try:
+        yield
+    except DamagedError:
+        kept_manifest(context, id, product)
+        raise
+
+
 @router.get("/manifest")
 def get_manifest(context: Shared, id: Identifier, product: Product = "image") -> ManifestInfo:
     """What a finished step counted, beside what ingest accepted, and its image's checksums."""
-    return manifest_info(context.runs.manifest(context.runs.get(id), product))
+    return manifest_info(kept_manifest(context, id, product))
 
 
 @router.post("/verify")
@@ -36,11 +55,16 @@ async def verify_run(context: Shared, id: Identifier) -> Verdict:
 @router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
 def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "image") -> Response:
     """A bare little-endian [y, x] array, padded to the full tile size. Tiles go row by row."""
-    image = context.runs.manifest(context.runs.get(id), product).image
+    image = kept_manifest(context, id, product).image
     ref = image.tiles[index] if image and index < len(image.tiles) else None
     if ref is None:
         raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")
-    return Download(context.downloads, context.limits, ref.size, lambda: [read(context.store, ref)])
+
+    def fetch() -> list[Bytes]:
+        with reading(context, id, product):
+            return [read(context.store, ref)]
+
+    return Download(context.downloads, context.limits, ref.size, fetch)
 
 
 @router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)

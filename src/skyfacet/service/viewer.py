@@ -9,7 +9,7 @@ from pydantic import Field
 from skyfacet.errors import NotFoundError
 from skyfacet.schemas import CHECKSUM_HEADER, Answer, Identifier, Index
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.results import Product
+from skyfacet.service.results import Product, kept_manifest, reading
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.sky import Beam, ImageGeometry, Pointing
 from skyfacet.storage.pyramids import SIDE, Keep, NotReadyError, coarsest_level
@@ -67,7 +67,8 @@ async def get_pyramid_tile(
     def make() -> Response:
         image = _image(context, id, product)
         try:
-            cells = context.pyramids.tile(image, level, row, column, keep, BUILDING_SECONDS)
+            with reading(context, id, product):
+                cells = context.pyramids.tile(image, level, row, column, keep, BUILDING_SECONDS)
         except NotReadyError as error:
             return JSONResponse(Unfinished(share=error.share).model_dump(), 202)
         finally:
@@ -80,7 +81,7 @@ async def get_pyramid_tile(
 
 
 def _image(context: Context, id: str, product: str) -> StoredImage:
-    image = context.runs.manifest(context.runs.get(id), product).image
+    image = kept_manifest(context, id, product).image
     if image is None:
         raise NotFoundError(f"Run {id} has no image {product}: see its products.")
     return image

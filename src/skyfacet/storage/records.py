@@ -424,7 +424,8 @@ def decode_run(data: Bytes) -> Run:
         return run
     kind: StepKind = "image" if run.kind == "invert" else "predict"
     step = Step(kind, kind, run.observation, **vars(decode(_OnePass, data)))
-    return replace(run, steps=(replace(step, statistics=run.statistics),))
+    step = replace(step, statistics=run.statistics, result_bytes=run.stored_bytes)
+    return replace(run, steps=(step,))
 
 
 def _fraction_to_text(value: object) -> str:

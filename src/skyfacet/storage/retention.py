@@ -27,8 +27,8 @@ def pruned(run: Run) -> Run:
     starts = [place for place, step in enumerate(sound) if step.kind == "model"]
     cycles = [sound[start:stop] for start, stop in pairwise([*starts, len(sound)])]
     held = [cycle for cycle in cycles if not cycle[0].expired]
-    needed = _needed(run, [cycle[0] for cycle in cycles])
-    spare = [cycle for cycle in held if cycle[0].name not in needed]
+    needed = _needed(run)
+    spare = [cycle for cycle in held if needed.isdisjoint(step.name for step in cycle)]
     surplus = len(held) - _most_kept([step for step in run.steps if step.kind == "model"])
     freed = {
         step.name: cycle[0].result_bytes  # a residual is as large as its model
@@ -45,11 +45,11 @@ def pruned(run: Run) -> Run:
     return replace(run, steps=tuple(steps))
 
 
-def _needed(run: Run, models: list[Step]) -> set[str]:
+def _needed(run: Run) -> set[str]:
     """A branch begins from the end of a cycle. Going back may undo the last round, or all those
     from the quietest on, and then needs the major cycle before."""
-    names = [step.name for step in models]
-    ends = {step.series: step.name for step in models}.values()
+    names = [step.name for step in run.sound_steps if step.kind == "model"]
+    ends = {(step.series, step.kind): step.name for step in run.sound_steps}.values()
     return {*ends, *names[-2:], *names[: names.index(run.quietest.name)][-1:]}
 
 

@@ -1,12 +1,8 @@
-"""How a run moves from thinned data to all of them, and knows when it has reached their noise."""
+"""How a run moves from thinned data to all of them."""
 
 from dataclasses import replace
-from itertools import pairwise
 
-from skyfacet.science.thinning import only_noise, thermal_noise
 from skyfacet.storage.records import Run, Step
-
-_STEADY = 1.2  # the noise of one round over that of the next, at most
 
 
 def aligned(run: Run) -> Run:
@@ -33,34 +29,6 @@ def unthinned(run: Run) -> Run:
         for step, effort in zip(rest, efforts, strict=True)
     )
     return replace(run, steps=(*done, *steps))
-
-
-def has_nothing_to_gain(run: Run, noise: float, peak: float, pixels: int) -> bool:
-    """Whether the round under way has found the thermal noise of all the data, and nothing else.
-
-    Its settings must have had a round on all the data, since it is they that say how deep to go.
-    """
-    step, before = run.step, run.rounds[-1:]
-    if not before or before[0].thin or step.thin or not _alike(before[0], step):
-        return False
-    return only_noise(noise, peak, _thermal(run), pixels)
-
-
-def _thermal(run: Run) -> float:
-    """From the last round on thinned data and the next; 0 unless the model had settled by then."""
-    rounds = run.rounds
-    for (earlier, thin), whole in zip(pairwise(rounds), rounds[2:], strict=False):
-        noises = [each.statistics["noise"] for each in (earlier, thin, whole)]
-        if earlier.thin and thin.thin and not whole.thin and noises[0] < _STEADY * noises[1]:
-            factor = whole.observation.accepted.weight_sum / thin.observation.accepted.weight_sum
-            return thermal_noise(noises[1], noises[2], float(factor))
-    return 0.0
-
-
-def _alike(one: Step, other: Step) -> bool:
-    """Whether they clean to the same depth, at whatever pace."""
-    assert one.cleaning and other.cleaning
-    return one.cleaning == replace(other.cleaning, nmiter=one.cleaning.nmiter, mgain=one.cleaning.mgain)
 
 
 def _on_data_of(other: Step, step: Step) -> Step:

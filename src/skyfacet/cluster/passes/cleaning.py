@@ -19,11 +19,11 @@ from skyfacet.planning import Plan
 from skyfacet.science.cleaning import Orders, Survey, noise_of, orders_for
 from skyfacet.science.minor_cycles import far_sidelobe, widest_box
 from skyfacet.storage.commits import FencedRun
+from skyfacet.storage.finishing import has_nothing_to_gain
 from skyfacet.storage.images import read_region
 from skyfacet.storage.records import Manifest, Run, StoredImage, decode
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.store import Ref, read
-from skyfacet.storage.thinning import has_nothing_to_gain
 
 
 def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float]:
