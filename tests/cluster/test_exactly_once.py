@@ -72,7 +72,7 @@ class DoubtfulCatalog:
 
     def __init__(self, url: str) -> None:
         self.real = open_catalog(url)
-        self.get, self.scan = self.real.get, self.real.scan
+        self.get, self.get_many, self.scan = self.real.get, self.real.get_many, self.real.scan
         self.doubts: list[str] = []
         self.delayed: list[Callable[[], object]] = []
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog_socket import serve_catalog
+from skyfacet.storage.catalog_server import serve_catalog
 from tests.support.servers import EtcdCluster, Seaweed
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet.errors import UnavailableError
 from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog_socket import serve_catalog
+from skyfacet.storage.catalog_server import serve_catalog
 from tests.support.counters import increment
 from tests.support.servers import wait_until
 

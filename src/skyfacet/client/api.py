@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
 
-from pydantic import TypeAdapter
+from pydantic import ConfigDict, TypeAdapter
 
 from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, Manner, escape
 from skyfacet.client.users import Users
@@ -39,6 +39,7 @@ if TYPE_CHECKING:
 
 _SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
 _WHOLE_RESULT = Manner(timeout=60, patience=120)
+_RUNS = TypeAdapter(list[RunStatus], config=ConfigDict(defer_build=True))
 _PLANNING_SECONDS = 6e-5  # for each chunk, on a slow machine
 
 
@@ -161,7 +162,7 @@ class Api:
     def runs(self, recent: bool = False) -> list[RunStatus]:
         """All, oldest first. With `recent`, only the queue and the last 100 to end."""
         answer = self._request("GET", f"/runs?recent={recent}", QUICK if recent else LABORIOUS)
-        return [RunStatus(**each) for each in answer.json()]
+        return _RUNS.validate_json(answer.content)
 
     def status(self, run: str) -> RunStatus:
         return RunStatus(**self._get(_run(run)))

@@ -53,7 +53,7 @@ from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import SLACK
 from skyfacet.storage.backends import establish_store, open_catalog, open_store
 from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.catalog_socket import serve_catalog
+from skyfacet.storage.catalog_server import serve_catalog
 from skyfacet.storage.nodes import all_nodes, withdraw
 from skyfacet.storage.records import decode, encode
 from skyfacet.storage.runs import Runs

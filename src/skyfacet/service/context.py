@@ -5,6 +5,7 @@ from typing import Annotated
 from fastapi import Depends, Request
 
 from skyfacet.service.limits import Budget, Limits
+from skyfacet.service.listing import Listing
 from skyfacet.service.quotas import Holdings
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.deletion import Deletion
@@ -28,6 +29,7 @@ class Context:
         self.observations = Observations(catalog, store)
         self.models = Models(catalog, store)
         self.runs = Runs(catalog, store)
+        self.listing = Listing(self.runs)
         self.users = Users(catalog)
         self.holdings = Holdings(catalog, store)
         self.deletion = Deletion(catalog, store)

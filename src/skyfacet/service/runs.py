@@ -3,14 +3,14 @@
 from functools import partial
 from typing import Annotated
 
-from fastapi import APIRouter, Body
+from fastapi import APIRouter, Body, Response
+from fastapi.concurrency import run_in_threadpool
 
 from skyfacet.schemas import Identifier, NewRun, PlanRequest, Priority, RunStatus
 from skyfacet.service import admission
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.views import run_status
-from skyfacet.storage.runs import ACTIVE
+from skyfacet.service.views import place_of, run_status
 from skyfacet.storage.users import User
 
 router = APIRouter(tags=["runs"])
@@ -34,24 +34,19 @@ async def submit_run(
     return run_status(await context.planning.run(submit))
 
 
-@router.get("/runs")
-def list_runs(context: Shared, recent: bool = False) -> list[RunStatus]:
+@router.get("/runs", response_model=list[RunStatus])
+def list_runs(context: Shared, recent: bool = False) -> Response:
     """Oldest first. With `recent`, only the queue and the last 100 to end, which stays quick."""
-    runs = context.runs.recent() if recent else context.runs.all()
-    waiting = context.runs.standing().waiting
-    return [_placed(run_status(run), waiting) for run in runs]
+    text = context.listing.recent() if recent else context.listing.all()
+    return Response(text, media_type="application/json")
 
 
 @router.get("/runs/{id}")
-def get_run(context: Shared, id: Identifier) -> RunStatus:
+async def get_run(context: Shared, id: Identifier) -> RunStatus:
     """Answered from the catalog alone, whatever ails the store."""
-    run = context.runs.get(id)
-    if run.state not in ACTIVE:
-        return run_status(run)
-    status = run_status(run, context.runs.live(id))
-    if status.live and status.live.placement:  # it has workers, so it does not wait
-        return status
-    return _placed(status, context.runs.standing().waiting)
+    run, live, standing = await run_in_threadpool(context.runs.glance, id)
+    has_workers = live and live.placement
+    return run_status(run, live, None if has_workers else place_of(run, standing))
 
 
 @router.post("/runs/{id}/cancel")
@@ -85,9 +80,3 @@ def prioritise_run(
 def _require_owner(context: Context, caller: User, id: str) -> None:
     """An id never passes to another owner, so this needs no place in the commit that follows."""
     caller.require(context.runs.get(id).owner, f"Run {id}")
-
-
-def _placed(status: RunStatus, waiting: tuple[str, ...]) -> RunStatus:
-    if status.ended or status.paused or status.id not in waiting:
-        return status
-    return status.model_copy(update={"place": waiting.index(status.id) + 1})

@@ -3,7 +3,8 @@
 from skyfacet.chunks import Tally
 from skyfacet.schemas import Counts, ImageInfo, ManifestInfo, ObservationInfo, RunStatus, StepInfo
 from skyfacet.service.cycles import cycle_infos
-from skyfacet.storage.records import Live, Manifest, Observation, Run, StoredImage
+from skyfacet.storage.records import Live, Manifest, Observation, Run, Standing, StoredImage
+from skyfacet.storage.runs import ACTIVE
 
 
 def counts(tally: Tally) -> Counts:
@@ -42,13 +43,19 @@ def step_infos(run: Run) -> list[StepInfo]:
     ]
 
 
-def run_status(run: Run, live: Live | None = None) -> RunStatus:
+def place_of(run: Run, standing: Standing) -> int | None:
+    waits = run.state in ACTIVE and not run.paused and run.id in standing.waiting
+    return standing.waiting.index(run.id) + 1 if waits else None
+
+
+def run_status(run: Run, live: Live | None = None, place: int | None = None) -> RunStatus:
     accepted = run.observation.accepted
     fields = vars(run) | {
         "observation": run.observation.name,
         "chunks": accepted.chunks,
         "visibilities": accepted.visibilities,
         "live": live and live.of(run),
+        "place": place,
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
         "products": run.products,

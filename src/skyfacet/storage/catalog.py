@@ -10,7 +10,7 @@ ABSENT = 0
 """The version of a key that does not exist."""
 
 MOST_KEYS = 100
-"""Keys that one commit may expect, and keys that it may change."""
+"""Keys that one commit may expect, keys that it may change, and keys that one call may get."""
 
 LARGEST_COMMIT = 8 * 2**20
 """Bytes in all the values of one commit."""
@@ -31,6 +31,9 @@ class Catalog(Protocol):
 
     def get(self, key: str) -> Entry | None: ...
 
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        """Those of the keys that exist, as of one moment, for the price of one."""
+
     def scan(self, prefix: str) -> dict[str, Entry]:
         """Every key that starts with `prefix`, in order, as of one moment."""
 
@@ -47,6 +50,11 @@ class Catalog(Protocol):
         """
 
 
+def check_keys(keys: Collection[str]) -> None:
+    if len(keys) > MOST_KEYS:
+        raise ValueError(f"A call may get {MOST_KEYS} keys.")
+
+
 def check_commit(
     expect: Mapping[str, int], put: Mapping[str, bytes], delete: Collection[str]
 ) -> None:
@@ -57,6 +65,14 @@ def check_commit(
         raise ValueError("A commit may not both put and delete a key.")
     if sum(map(len, put.values())) > LARGEST_COMMIT:
         raise BadInputError("This is too large for the catalog: use fewer tiles or facets.")
+
+
+def get_all(catalog: Catalog, keys: Sequence[str]) -> dict[str, Entry]:
+    """In as many calls as it takes, and so not as of one moment."""
+    entries: dict[str, Entry] = {}
+    for start in range(0, len(keys), MOST_KEYS):
+        entries |= catalog.get_many(keys[start : start + MOST_KEYS])
+    return entries
 
 
 def delete_all(catalog: Catalog, keys: Sequence[str]) -> None:

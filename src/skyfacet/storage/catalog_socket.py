@@ -1,74 +1,81 @@
-"""One process's catalog, served to others on the same machine over a Unix socket.
+"""A catalog that another process on this machine serves over a Unix socket: see `catalog_server`.
 
-A call is one connection, one MessagePack request and one reply. The server takes no lock while
-it talks to a client, so a paused client holds up nobody.
+A call is one request and one reply, each a length and then MessagePack. Connections are kept,
+because on a busy machine every system call may cost a wait for the GIL and another for a core.
 """
 
 import os
 import socket
-import socketserver
-import threading
-from collections.abc import Iterable, Iterator, Mapping
+import struct
+import weakref
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.catalog import Catalog, Entry, check_commit
+from skyfacet.storage.catalog import Entry, check_commit, check_keys
 
 TIMEOUT_SECONDS = 30.0
+LENGTH = struct.Struct("<Q")
+
+_IDLE_CONNECTIONS = 4  # each is also an open file of the server's
+_PIECE = 2**18
 
 
-class _Get(msgspec.Struct, tag=True):
-    key: str
+class Get(msgspec.Struct, tag=True):
+    keys: list[str]
 
 
-class _Scan(msgspec.Struct, tag=True):
+class Scan(msgspec.Struct, tag=True):
     prefix: str
 
 
-class _Commit(msgspec.Struct, tag=True):
+class Commit(msgspec.Struct, tag=True):
     expect: dict[str, int]
     put: dict[str, bytes]
     delete: set[str]
 
 
-class _Reply(msgspec.Struct):
-    entry: Entry | None = None
+class Reply(msgspec.Struct):
     entries: dict[str, Entry] = {}
     version: int | None = None
     failure: str | None = None
 
 
-_Request = _Get | _Scan | _Commit
+Request = Get | Scan | Commit
 
 
 class SocketCatalog:
+    """A fork must open its own."""
+
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._idle = deque[socket.socket]()
+        weakref.finalize(self, _close_all, self._idle).atexit = False
 
     def get(self, key: str) -> Entry | None:
-        return self._call(_Get(key)).entry
+        return self.get_many([key]).get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        check_keys(keys)
+        return self._call(Get(list(keys))).entries
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        return self._call(_Scan(prefix)).entries
+        return self._call(Scan(prefix)).entries
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
     ) -> int | None:
         delete = set(delete)
         check_commit(expect, put, delete)
-        return self._call(_Commit(dict(expect), dict(put), delete)).version
+        return self._call(Commit(dict(expect), dict(put), delete)).version
 
-    def _call(self, request: _Request) -> _Reply:
+    def _call(self, request: Request) -> Reply:
         try:
-            with socket.socket(socket.AF_UNIX) as peer, _short_address(self._path) as address:
-                peer.settimeout(TIMEOUT_SECONDS)
-                peer.connect(address)
-                _send(peer, request)
-                reply = _receive(peer, _Reply)
+            reply = msgspec.msgpack.decode(self._exchange(framed(request)), type=Reply)
         except (OSError, msgspec.DecodeError) as error:
             raise UnavailableError(
                 f"The catalog at {self._path} does not answer: check that the cluster is up."
@@ -77,66 +84,62 @@ class SocketCatalog:
             raise UnavailableError(reply.failure)
         return reply
 
+    def _exchange(self, request: bytes) -> memoryview:
+        """A request is sent again only if it was not taken whole, so no commit is made twice."""
+        while peer := self._take_idle():
+            with suppress(BrokenPipeError), self._using(peer):  # its server has ended
+                peer.sendall(request)
+                return _receive(peer)
+        with self._using(socket.socket(socket.AF_UNIX)) as peer:
+            peer.settimeout(TIMEOUT_SECONDS)
+            with short_address(self._path) as address:
+                peer.connect(address)
+            peer.sendall(request)
+            return _receive(peer)
 
-@contextmanager
-def serve_catalog(catalog: Catalog, path: Path) -> Iterator[str]:
-    """Serve from background threads, to this user alone. Yields the URL that clients open."""
-    path = path.absolute()
-    path.unlink(missing_ok=True)
-    with _Server(catalog, path) as server:
-        threading.Thread(target=server.serve_forever, args=[0.1], daemon=True).start()
+    def _take_idle(self) -> socket.socket | None:
+        with suppress(IndexError):
+            return self._idle.pop()
+        return None
+
+    @contextmanager
+    def _using(self, peer: socket.socket) -> Iterator[socket.socket]:
+        """After any failure a reply may yet come, which the next caller must not take for its."""
         try:
-            yield f"unix://{path}"
-        finally:
-            server.shutdown()
-            path.unlink(missing_ok=True)
+            yield peer
+        except BaseException:
+            peer.close()
+            raise
+        if len(self._idle) < _IDLE_CONNECTIONS:
+            self._idle.append(peer)
+        else:
+            peer.close()
 
 
-class _Server(socketserver.ThreadingUnixStreamServer):
-    daemon_threads = True
-    request_queue_size = socket.SOMAXCONN
-
-    def __init__(self, catalog: Catalog, path: Path) -> None:
-        super().__init__(str(path), socketserver.BaseRequestHandler, bind_and_activate=False)
-        self._catalog = catalog
-        with _short_address(path) as address:
-            self.socket.bind(address)
-        path.chmod(0o600)  # before listening, so nobody else can ever have connected
-        self.server_activate()
-
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        request.settimeout(TIMEOUT_SECONDS)
-        with suppress(OSError, msgspec.DecodeError):  # the client died or was paused
-            _send(request, self._answer(_receive(request, _Request)))
-
-    def _answer(self, request: _Request) -> _Reply:
-        try:
-            match request:
-                case _Get(key):
-                    return _Reply(entry=self._catalog.get(key))
-                case _Scan(prefix):
-                    return _Reply(entries=self._catalog.scan(prefix))
-                case _Commit(expect, put, delete):
-                    return _Reply(version=self._catalog.commit(expect, put, delete))
-        except UnavailableError as error:
-            return _Reply(failure=str(error))
-
-
-def _send(peer: socket.socket, message: msgspec.Struct) -> None:
-    peer.sendall(msgspec.msgpack.encode(message))
-    peer.shutdown(socket.SHUT_WR)
-
-
-def _receive(peer: socket.socket, kind: Any) -> Any:
-    with peer.makefile("rb") as stream:
-        return msgspec.msgpack.decode(stream.read(), type=kind)
+def framed(message: msgspec.Struct) -> bytes:
+    data = msgspec.msgpack.encode(message)
+    return LENGTH.pack(len(data)) + data
 
 
 @contextmanager
-def _short_address(path: Path) -> Iterator[str]:
+def short_address(path: Path) -> Iterator[str]:
     """A socket's address is limited to 107 bytes, and the folder's path may be longer."""
     folder = os.open(path.parent, os.O_PATH)
     try:
         yield f"/proc/self/fd/{folder}/{path.name}"
     finally:
         os.close(folder)
+
+
+def _receive(peer: socket.socket) -> memoryview:
+    data = bytearray()
+    while len(data) < LENGTH.size or len(data) < LENGTH.size + LENGTH.unpack_from(data)[0]:
+        if not (piece := peer.recv(_PIECE)):
+            raise ConnectionResetError
+        data += piece
+    return memoryview(data)[LENGTH.size :]
+
+
+def _close_all(peers: Iterable[socket.socket]) -> None:
+    for peer in peers:
+        peer.close()

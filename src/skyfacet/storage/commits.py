@@ -190,10 +190,8 @@ class FencedRun:
                 raise RunEndedError
             if run.steps_done != self._step:
                 raise StepEndedError
-            starting = [f"unstarted/{run.id}"] if run.state == "queued" else []
             run = change(run)
             put, delete = changes(run)
-            delete += [key for key in starting if key not in put]
             delete += [f"live/{run.id}"] if ends_wait and not run.paused else []
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
             if catalog.commit(expect, put | new, delete) is not None:

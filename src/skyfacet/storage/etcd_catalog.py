@@ -7,14 +7,14 @@ nothing happened, or the first could land after the second was acknowledged.
 
 import weakref
 from base64 import b64decode, b64encode
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
 import httpx
 
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.catalog import Entry, check_commit, key_range
+from skyfacet.storage.catalog import Entry, check_commit, check_keys, key_range
 from skyfacet.storage.failover import Failover
 
 Json = dict[str, Any]
@@ -45,6 +45,14 @@ class EtcdCatalog:
     def get(self, key: str) -> Entry | None:
         found = self._read({"key": self._key(key)}, GET_SECONDS).get("kvs")
         return _entry(found[0]) if found else None
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        """A transaction that only reads is linearisable too, and may be repeated."""
+        check_keys(keys)
+        reads = {"success": [{"request_range": {"key": self._key(key)}} for key in keys]}
+        reply = self._members.repeat(partial(self._post, "txn", reads, GET_SECONDS))
+        found = (each["response_range"].get("kvs") for each in reply.get("responses", []))
+        return {key: _entry(items[0]) for key, items in zip(keys, found, strict=True) if items}
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         self._find_working_member()

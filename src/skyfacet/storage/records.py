@@ -16,7 +16,7 @@ queue/ID                Ticket       exists exactly while the run is queued or r
 live/ID                 Live         how a pass is going; not durable work, and no promise
 predicted/ID/UNIT       Receipt
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
-unstarted/ID            Run          a copy, so that one scan lists most of the queue
+unstarted/ID            Run          a copy that earlier versions made; it goes when the run ends
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`

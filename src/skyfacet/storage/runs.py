@@ -5,7 +5,6 @@ What the coordinator writes while a run goes on is in `commits`.
 
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from functools import cache, lru_cache, partial
 from typing import Any
@@ -17,7 +16,7 @@ from skyfacet.chunks import Tally
 from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.storage import chunk_table
-from skyfacet.storage.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all
+from skyfacet.storage.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
 from skyfacet.storage.records import (
     Live,
     Manifest,
@@ -95,8 +94,6 @@ def ended(run: Run, state: RunState) -> Run:
 def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
     """The keys to put and to delete, in one commit, to make `run` the record."""
     put = {f"runs/{run.id}": encode(run)}
-    if run.state == "queued":
-        put[f"unstarted/{run.id}"] = put[f"runs/{run.id}"]
     if run.state in ACTIVE:
         return put, []
     put |= {f"sweep/{run.id}": b"", f"recent/{run.id}": put[f"runs/{run.id}"]}
@@ -136,6 +133,20 @@ def _no_result(run: Run) -> ConflictError:
 def _ticket(entry: Entry) -> Ticket:
     ticket = decode(Ticket, entry.value or b"{}")
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
+
+
+def _existing(id: str, entry: Entry | None) -> Entry:
+    if entry is None:
+        raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
+    return entry
+
+
+def _live(entry: Entry | None) -> Live | None:
+    return decode(Live, entry.value) if entry else None
+
+
+def _standing(entry: Entry | None) -> Standing:
+    return decode(Standing, entry.value) if entry else Standing()
 
 
 class Runs:
@@ -186,10 +197,13 @@ class Runs:
 
     def _vacancy(self, id: str, needs: set[str]) -> dict[str, int]:
         """What to expect, so that the id is free and nothing needed has gone: see `deletion`."""
-        deletions = self.catalog.get("deletions")
-        if any(map(self.catalog.get, [f"deleted/{folder(id)}", f"claims/{id}"])):
+        taken = [f"deleted/{folder(id)}", f"claims/{id}"]
+        gone = [f"deleted/{place}" for place in needs]
+        found = get_all(self.catalog, ["deletions", *taken, *gone])  # `deletions` must be first
+        deletions = found.get("deletions")
+        if found.keys() & taken:
             raise ConflictError(f"The id {id} is a model's or a deleted run's: choose a new id.")
-        if any(self.catalog.get(f"deleted/{place}") for place in needs):
+        if found.keys() & gone:
             raise ConflictError("The run's observation or model has been deleted: name another.")
         absent = dict.fromkeys([f"runs/{id}", f"claims/{id}"], ABSENT)
         return absent | {"deletions": deletions.version if deletions else ABSENT}
@@ -229,10 +243,14 @@ class Runs:
         return run
 
     def versioned(self, id: str) -> tuple[Run, int]:
-        entry = self.catalog.get(f"runs/{id}")
-        if entry is None:
-            raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
+        entry = _existing(id, self.catalog.get(f"runs/{id}"))
         return decode_run(entry.value), entry.version
+
+    def glance(self, id: str) -> tuple[Run, Live | None, Standing]:
+        """All that a run's status needs, in one read of the catalog."""
+        keys = f"runs/{id}", f"live/{id}", "standing"
+        run, live, standing = map(self.catalog.get_many(keys).get, keys)
+        return decode_run(_existing(id, run).value), _live(live), _standing(standing)
 
     def all(self) -> list[Run]:
         """Oldest first."""
@@ -251,11 +269,9 @@ class Runs:
 
     def recent(self) -> list[Run]:
         """The queue and the last runs to end, oldest first, however many went before."""
-        runs, waiting, unstarted = {}, self.waiting(), self.catalog.scan("unstarted/")
-        for id in waiting:  # first, so that a run which ends meanwhile is not missed
-            with suppress(NotFoundError):
-                copy = unstarted.get(f"unstarted/{id}")
-                runs[id] = self._decode_copy(copy.value) if copy else self.get(id)
+        # The queue first, so that a run which ends meanwhile is not missed.
+        queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
+        runs = {run.id: run for run in (self._decode_copy(each.value) for each in queued.values())}
         copies = sorted(self.catalog.scan("recent/").values(), key=lambda entry: entry.version)
         if len(copies) >= RECENT:
             latest = [self._decode_copy(entry.value) for entry in copies[-RECENT:]]
@@ -270,12 +286,10 @@ class Runs:
         delete_all(self.catalog, surplus)
 
     def standing(self) -> Standing:
-        entry = self.catalog.get("standing")
-        return decode(Standing, entry.value) if entry else Standing()
+        return _standing(self.catalog.get("standing"))
 
     def live(self, id: str) -> Live | None:
-        entry = self.catalog.get(f"live/{id}")
-        return decode(Live, entry.value) if entry else None
+        return _live(self.catalog.get(f"live/{id}"))
 
     def plan(self, run: Run, step: Step | None = None) -> Plan:
         """Of the step under way, unless another is given."""

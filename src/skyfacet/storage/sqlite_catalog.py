@@ -10,7 +10,7 @@ order, and none is answered until all are durable.
 import sqlite3
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError, Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -19,7 +19,7 @@ from pathlib import Path
 from tenacity import retry, retry_if_exception, stop_after_delay, wait_random
 
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.catalog import ABSENT, Entry, check_commit, key_range
+from skyfacet.storage.catalog import ABSENT, Entry, check_commit, check_keys, key_range
 
 BUSY_SECONDS = 10.0
 
@@ -57,16 +57,16 @@ class SqliteCatalog:
         self._joining = threading.Lock()
 
     def get(self, key: str) -> Entry | None:
+        return self.get_many([key]).get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        check_keys(keys)
         with self._reader.held() as database:
-            return _select(database, key)
+            return _look_up(database, keys)
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         with self._reader.held() as database:
-            rows = database.execute(
-                "SELECT key, value, version FROM entries WHERE key >= ? AND key < ? ORDER BY key",
-                key_range(prefix),
-            )
-            return {key.decode(): Entry(value, version) for key, value, version in rows}
+            return _select(database, "key >= ? AND key < ? ORDER BY key", key_range(prefix))
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
@@ -143,9 +143,9 @@ def _set_up(database: sqlite3.Connection) -> None:
 
 
 def _apply(database: sqlite3.Connection, change: _Change) -> int | None:
+    found = _look_up(database, change.expect)
     for key, expected in change.expect.items():
-        entry = _select(database, key)
-        if (entry.version if entry else ABSENT) != expected:
+        if (found[key].version if key in found else ABSENT) != expected:
             return None
     [(version,)] = database.execute(_NEXT_VERSION)
     database.executemany(
@@ -158,7 +158,13 @@ def _apply(database: sqlite3.Connection, change: _Change) -> int | None:
     return version
 
 
-def _select(database: sqlite3.Connection, key: str) -> Entry | None:
-    query = "SELECT value, version FROM entries WHERE key = ?"
-    rows = database.execute(query, [key.encode()]).fetchall()
-    return Entry(*rows[0]) if rows else None
+def _look_up(database: sqlite3.Connection, keys: Collection[str]) -> dict[str, Entry]:
+    marks = ",".join("?" * len(keys))
+    return _select(database, f"key IN ({marks})", [key.encode() for key in keys])
+
+
+def _select(
+    database: sqlite3.Connection, condition: str, keys: Sequence[bytes]
+) -> dict[str, Entry]:
+    rows = database.execute(f"SELECT key, value, version FROM entries WHERE {condition}", keys)
+    return {key.decode(): Entry(value, version) for key, value, version in rows}

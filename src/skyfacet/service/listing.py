@@ -1,0 +1,39 @@
+"""Lists of runs as JSON. Writing them out is most of a listing's cost, and few change between two.
+
+No answer is ever stale: the records are read for each request, and only their wording is kept.
+"""
+
+from collections.abc import Iterable
+
+from skyfacet.service.views import place_of, run_status
+from skyfacet.storage.records import Run
+from skyfacet.storage.runs import Runs
+
+
+class Listing:
+    """Safe to share between threads."""
+
+    def __init__(self, runs: Runs) -> None:
+        self._runs = runs
+        self._last: dict[str, tuple[Run, int | None, bytes]] = {}
+
+    def recent(self) -> bytes:
+        self._last = last = self._worded(self._runs.recent())
+        return _array(text for _, _, text in last.values())
+
+    def all(self) -> bytes:
+        return _array(text for _, _, text in self._worded(self._runs.all()).values())
+
+    def _worded(self, runs: list[Run]) -> dict[str, tuple[Run, int | None, bytes]]:
+        standing, worded = self._runs.standing(), {}
+        for run in runs:
+            place = place_of(run, standing)
+            kept = self._last.get(run.id)
+            if kept is None or kept[:2] != (run, place):
+                kept = run, place, run_status(run, place=place).model_dump_json().encode()
+            worded[run.id] = kept
+        return worded
+
+
+def _array(texts: Iterable[bytes]) -> bytes:
+    return b"[%b]" % b",".join(texts)
