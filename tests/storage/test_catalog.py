@@ -77,6 +77,22 @@ def test_a_scan_of_many_pages_sees_one_moment(catalog, monkeypatch):
         assert len(set(scan.values())) == 1
 
 
+def test_several_keys_are_got_as_of_one_moment(catalog):
+    keys = [f"é{number}" for number in range(MOST_KEYS - 1)]
+    assert catalog.get_many([]) == catalog.get_many(keys) == {}
+    catalog.commit({}, dict.fromkeys([*keys, "other"], b""))
+    with ThreadPoolExecutor(1) as pool:
+        reads = pool.submit(lambda: [catalog.get_many(["none", *keys]) for _ in range(20)])
+        for number in count():
+            catalog.commit({}, dict.fromkeys(keys, b"%d" % number))
+            if reads.done():
+                break
+    for found in reads.result():
+        assert (found.keys(), len(set(found.values()))) == (set(keys), 1)
+    with pytest.raises(ValueError):
+        catalog.get_many([*keys, "x", "y"])
+
+
 def test_threads_that_race_lose_no_update(catalog):
     with ThreadPoolExecutor(4) as pool:
         won = pool.map(increment, [catalog] * 4, [15] * 4)

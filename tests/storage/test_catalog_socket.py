@@ -1,12 +1,16 @@
 import multiprocessing
 import os
 import signal
+import sqlite3
 import stat
+from contextlib import closing
 
 import pytest
 
 from skyfacet.errors import UnavailableError
+from skyfacet.storage import catalog_socket
 from skyfacet.storage.backends import open_catalog
+from skyfacet.storage.catalog import ABSENT
 from skyfacet.storage.catalog_server import serve_catalog
 from tests.support.counters import increment
 from tests.support.servers import wait_until
@@ -41,3 +45,28 @@ def test_the_socket_is_private_and_a_client_outlives_its_server(tmp_path):
     path.touch()  # as a killed server leaves it
     with serve_catalog(open_catalog(database), path):
         assert catalog.commit({"a": version}, {"a": b"2"}) > version
+
+
+def test_a_kept_connection_to_a_server_that_has_ended_fails_no_commit(tmp_path):
+    database, path = open_catalog(f"sqlite://{tmp_path}/db"), tmp_path / "sock"
+    catalog, version = open_catalog(f"unix://{path}"), ABSENT
+    for _ in range(3):
+        with serve_catalog(database, path):
+            version = catalog.commit({"a": version}, {"a": b""})
+            assert version
+
+
+def test_a_stuck_commit_holds_up_no_read_and_its_late_reply_goes_to_nobody(tmp_path, monkeypatch):
+    monkeypatch.setattr(catalog_socket, "TIMEOUT_SECONDS", 2.0)
+    with (
+        serve_catalog(open_catalog(f"sqlite://{tmp_path}/db"), tmp_path / "sock") as url,
+        closing(sqlite3.connect(tmp_path / "db")) as rival,
+    ):
+        catalog = open_catalog(url)
+        rival.execute("BEGIN IMMEDIATE")
+        with pytest.raises(UnavailableError):
+            catalog.commit({}, {"a": b"late"})
+        assert catalog.get("a") is None
+        rival.rollback()
+        wait_until(lambda: catalog.get("a"))
+        assert catalog.commit({"a": ABSENT}, {}) is None

@@ -1,10 +1,12 @@
 """Serving the application, as the whole work of some processes or on a thread beside other work."""
 
 import ctypes
+import gc
 import multiprocessing
 import os
 import signal
 import socket
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -15,6 +17,9 @@ from fastapi import FastAPI
 
 MOST_CONNECTIONS = 2000
 """Each may buffer some hundred kilobytes before any budget has seen it."""
+
+SWITCH_SECONDS = 0.0005
+"""How long a thread that plans may keep the GIL from a status call, each time that it asks."""
 
 _PR_SET_PDEATHSIG = 1
 
@@ -59,10 +64,16 @@ def serve_in_processes(
     """
     parent = os.getpid()
 
+    def serve() -> None:
+        app = make_app()
+        gc.freeze()  # or each full collection would stop every request, to walk the modules
+        sys.setswitchinterval(SWITCH_SECONDS)
+        _make_server(app, certificate, key).run([listener])
+
     def serve_in_fork() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # works even if it is paused
         if os.getppid() == parent:
-            _make_server(make_app(), certificate, key).run([listener])
+            serve()
 
     def end_with_any_fork() -> None:
         wait([fork.sentinel for fork in forks])
@@ -74,7 +85,7 @@ def serve_in_processes(
         for fork in forks:
             fork.start()
         threading.Thread(target=end_with_any_fork, daemon=True).start()
-        _make_server(make_app(), certificate, key).run([listener])
+        serve()
 
 
 @contextmanager
