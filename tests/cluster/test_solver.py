@@ -50,7 +50,7 @@ def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, 
 
 def test_a_large_table_is_never_held_whole(tmp_path):
     store, antennas = open_store(tmp_path), 2000
-    rows = np.zeros((gains.intervals_per_tile(antennas), antennas), SOLUTION)
+    rows = np.zeros((gains.TILE_BYTES // SOLUTION.itemsize // antennas, antennas), SOLUTION)
     tiles = (gains.write_gain_tile(store, "run", rows),) * 200
     times = tuple((float(time), float(time)) for time in range(200 * len(rows)))
     solving = Solving(Calibration(), Intervals(times, ((1.0, 2.0),), ("",) * antennas))

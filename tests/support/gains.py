@@ -23,7 +23,7 @@ def sums_of(pairs, solving: Solving, shards=3):
         unit.add(chunk, model)
     sums = []
     for index, own in enumerate(intervals.dealt(shards)):
-        shard = GainShard(len(own), len(intervals.antennas))
+        shard = GainShard(solving, len(own))
         shard.add(unit.cut(index))
         sums += [shard.interval(each) for each in range(len(own))]
     return sums

@@ -41,14 +41,13 @@ class ResidentSolver(ResidentFacet):
     def _new_accumulator(self, sums: NDArray[np.float64] | None) -> FacetAccumulator:
         layout, pixels = self._job.layout, None
         assert self._job.solve
-        solving = decode(Solving, read(self._store, self._job.solve))
-        self._calibration, self._reference = solving.calibration, solving.reference
+        self._solving = solving = decode(Solving, read(self._store, self._job.solve))
         if sums is not None and self._imaging:
             shape = [each.stop - each.start for each in layout.facet_region(self._facet)]
             pixels, sums = np.split(sums.ravel(), [math.prod(shape)])
             pixels = pixels.reshape(shape)
         own = solving.intervals.dealt(layout.facet_count)[self._facet]
-        self._shard = GainShard(len(own), len(solving.intervals.antennas), sums)
+        self._shard = GainShard(solving, len(own), sums)
         return super()._new_accumulator(pixels)
 
     def _add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
@@ -63,11 +62,12 @@ class ResidentSolver(ResidentFacet):
         image = super().finish()[0] if self._imaging else None
         with self._changing():
             shard = self._shard  # it has every unit, so it changes no more
-        tiles, fits, step = [], [], intervals_per_tile(shard.antennas)
+        tiles, fits, step = [], [], intervals_per_tile(self._solving)
+        calibration, reference = self._solving.calibration, self._solving.reference
         for first in range(0, shard.intervals, step):
             with _ONE_SOLVE:
                 solved = [
-                    solve(shard.interval(index), self._calibration, self._reference)
+                    solve(shard.interval(index), calibration, reference)
                     for index in range(shard.intervals)[first : first + step]
                 ]
             tiles.append(write_gain_tile(self._store, self._job.run, (row for row, _ in solved)))

@@ -10,7 +10,7 @@ from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
 from skyfacet.science import factors
-from skyfacet.science.gain_sums import TERM, interval_bytes
+from skyfacet.science.gain_sums import term_type
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import BLOCK_BYTES
 from skyfacet.transform.facets import BLOCK_POINTS
@@ -68,7 +68,9 @@ def term_bytes(footprints: NDArray[np.void], duties: Duties) -> int:
     starts, ends = np.transpose(duties.solving.bands)
     breadth = 1.001 * float(footprints["span"].max()) * ends[-1]
     met = starts.searchsorted(ends + breadth, side="right") - np.arange(len(ends))
-    return TERM.itemsize * min(int(met.max()), int(footprints["channels"].max()))
+    return term_type(duties.centring).itemsize * min(
+        int(met.max()), int(footprints["channels"].max())
+    )
 
 
 def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float = 0) -> int:
@@ -119,14 +121,14 @@ def shard_bytes(layout: Layout, duties: Duties) -> int:
     if not duties.solving:
         return 0
     intervals = math.ceil(len(duties.solving) / layout.facet_count)
-    return 2 * intervals * interval_bytes(len(duties.solving.antennas))
+    return 2 * intervals * duties.interval_bytes
 
 
 def solver_bytes(duties: Duties) -> int:
-    """A facet worker solves one interval at a time, and may weight a copy of its sums."""
+    """A facet worker solves one interval at a time, with a weighted copy of its sums."""
     if not duties.solving:
         return 0
-    return _SOLUTIONS + _INTERVALS + 2 * interval_bytes(len(duties.solving.antennas))
+    return _SOLUTIONS + _INTERVALS + (2 + 2 * duties.centring) * duties.interval_bytes
 
 
 def pixel_bytes(layout: Layout) -> int:

@@ -18,7 +18,6 @@ from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Duties, Options, Resources
 from skyfacet.planning.sheaves import Sheaves
 from skyfacet.planning.units import Cutter, Partition
-from skyfacet.science.gain_sums import interval_bytes
 from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
@@ -285,7 +284,7 @@ def _too_large(
     more_nodes = "add nodes, " if enough.gridder_memory == given.gridder_memory else ""
     what, less = f"An image of {image.size:,} pixels", "a smaller image"
     if intervals := duties.solving:
-        gigabytes = len(intervals) * interval_bytes(len(intervals.antennas)) / 1e9
+        gigabytes = len(intervals) * duties.interval_bytes / 1e9
         what += f", with {gigabytes:,.1f} GB of sums for {len(intervals):,} intervals of gains,"
         less = f"fewer intervals or {less}"
     return BadInputError(

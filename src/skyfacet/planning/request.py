@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from skyfacet.science.calibration import Intervals
+from skyfacet.science.gain_sums import interval_bytes
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,12 @@ class Duties:
     solving: Intervals | None = None  # for gains, against the model that it subtracts
     imaging: bool = True  # False if it only solves
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
+    centring: bool = False  # the sky, as it solves
+
+    @property
+    def interval_bytes(self) -> int:
+        """Of the sums for gains."""
+        return interval_bytes(len(self.solving.antennas), self.centring) if self.solving else 0
 
 
 @dataclass(frozen=True)

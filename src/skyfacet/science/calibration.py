@@ -87,6 +87,7 @@ class Solving:
 
     calibration: Calibration
     intervals: Intervals
+    centred: bool = False  # the model need not lie where the sky does: see `centring`
 
     @classmethod
     def of(
@@ -137,6 +138,7 @@ class GainSummary:
     amplitude_rms: float  # of the logarithm, about the table's mean
     mean_amplitude: float  # geometric, before normalising: the root of data over model
     snr: float = 0.0  # the mean of all solutions, flagged ones too
+    shift: tuple[float, float] = (0.0, 0.0)  # of the sky from the model, if it was centred
 
 
 def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:

@@ -13,6 +13,13 @@ from skyfacet.science.gain_sums import Locator
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 """Of one antenna in one interval. A flagged gain is 1."""
 
+_PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
+
+
+def solved_type(centred: bool) -> np.dtype[np.void]:
+    """Of a solution as it is stored. One that is yet to be centred has its antenna's place."""
+    return _PLACED if centred else SOLUTION
+
 
 class GainTable:
     """Only the intervals that a chunk falls in need be at hand, and only one at a time."""

@@ -22,6 +22,9 @@ HARMLESS_SNR = 30.0
 
 _CLOSING_MAJOR_CYCLES = 8
 
+MOST_CENTRED = 512
+"""Antennas. The errors of more hardly move the sky, and their sums have no memory to spare."""
+
 FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=6, gain=0.2, auto_threshold=1, auto_mask=5)
 
 
@@ -34,6 +37,10 @@ class Cycle:
     fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
     adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
     thin: bool = True  # it reads only a part of large data: see `thinning`
+    centred: bool = True  # the gains put the sky where its fringes say, and not where the model is
+
+    def centres(self, antennas: int) -> bool:
+        return self.centred and antennas <= MOST_CENTRED
 
 
 _AMPLITUDES = Calibration("amplitude", balanced=True)

@@ -16,8 +16,9 @@ from numpy.typing import NDArray
 from scipy.linalg.blas import dspmv, zhpmv
 
 from skyfacet.science.calibration import Calibration, Flag, GainSummary
+from skyfacet.science.centring import Slopes, measure
 from skyfacet.science.gain_sums import Sums
-from skyfacet.science.gain_table import SOLUTION
+from skyfacet.science.gain_table import solved_type
 
 MOST_ITERATIONS = 1000
 SETTLED = 1e-9  # a relative step that ends the iteration
@@ -40,10 +41,13 @@ class Fit(NamedTuple):
     logarithms: float = 0
     logarithm_squares: float = 0
     snrs: float = 0  # of flagged solutions too
+    slopes: Slopes = Slopes()
 
     @classmethod
     def total(cls, fits: Iterable["Fit"]) -> "Fit":
-        return cls(*map(math.fsum, zip(*fits, strict=True)))
+        *numbers, slopes = zip(cls(), *fits, strict=True)
+        total = cls._make([*map(math.fsum, numbers), Slopes()])
+        return total._replace(slopes=Slopes(*map(math.fsum, zip(*slopes, strict=True))))
 
     def summary(self) -> GainSummary:
         good, power = self.good or 1, self.power or 1
@@ -57,11 +61,12 @@ class Fit(NamedTuple):
             amplitude_rms=math.sqrt(max(self.logarithm_squares / good - mean**2, 0)),
             mean_amplitude=math.exp(mean),
             snr=self.snrs / (self.solutions or 1),
+            shift=self.slopes.shift(),
         )
 
 
 def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray[np.void], Fit]:
-    """A `SOLUTION` for each antenna. The next good one stands in for a flagged reference."""
+    """A solution for each antenna. The next good one stands in for a flagged reference."""
     if calibration.balanced:
         sums = _balanced(sums)
     flags, baselines = _connected(sums, calibration.min_baselines)
@@ -81,9 +86,13 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
     flags[used & (snr < calibration.min_snr)] = Flag.LOW_SNR
     flags[used & (steps > CONVERGED)] = Flag.NOT_CONVERGED
     good = flags == Flag.GOOD
-    gains *= _unit(gains[(reference + np.roll(good, -reference).argmax()) % len(gains)]).conj()
+    reference = int(reference + np.roll(good, -reference).argmax()) % len(gains)
+    gains *= _unit(gains[reference]).conj()
 
-    solutions = np.empty(len(gains), SOLUTION)
+    solutions, slopes = np.empty(len(gains), solved_type(sums.moments is not None)), Slopes()
+    if sums.moments is not None:
+        places, slopes = measure(sums, gains * good)
+        solutions["place"] = (places - places[reference]) * good[:, None]
     solutions["gain"], solutions["flag"] = np.where(good, gains, 1), flags
     solutions["snr"] = snr
     phases, logarithms = np.angle(gains[good] * gains[good].sum().conj()), np.log(abs(gains[good]))
@@ -97,6 +106,7 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
         logarithms=logarithms.sum(),
         logarithm_squares=logarithms @ logarithms,
         snrs=float(snr.sum()),
+        slopes=slopes,
     )
 
 
@@ -106,8 +116,7 @@ def _balanced(sums: Sums) -> Sums:
     present = sums.power[sums.power > 0]
     if not present.size:
         return sums
-    power = np.minimum(sums.power, np.median(present))
-    return Sums(sums.cross * _ratio(power, sums.power), power)
+    return sums.weighted(_ratio(np.minimum(sums.power, np.median(present)), sums.power))
 
 
 def _connected(sums: Sums, fewest: int) -> tuple[NDArray[np.uint8], float]:

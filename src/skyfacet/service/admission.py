@@ -19,7 +19,7 @@ from skyfacet.schemas import (
     RunOptions,
 )
 from skyfacet.science.cleaning import Cleaning
-from skyfacet.service.calibrating import gains_to_apply, solving_for, solving_step
+from skyfacet.service.calibrating import cycle_solving, gains_to_apply, solving_step
 from skyfacet.service.cleaning import Cleaner
 from skyfacet.service.context import Context
 from skyfacet.service.cubes import invert_steps
@@ -105,8 +105,9 @@ def _drafts(context: Context, new: NewRun) -> tuple[Observation, list[Draft]]:
 
 def _selfcal_drafts(context: Context, new: NewSelfcal, inputs: Inputs) -> list[Draft]:
     observation = inputs.whole.observation
-    solvings = [solving_for(context, observation, each.calibration) for each in new.cycles]
-    duties = replace(duties_of(new), correcting=True, solving=finest(solvings))
+    solvings = [cycle_solving(context, observation, each) for each in new.cycles]
+    centring = any(each.centred for each in solvings)
+    duties = replace(duties_of(new), correcting=True, solving=finest(solvings), centring=centring)
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
     parent = context.runs.get(new.parent.run) if new.parent else None
     cleaner = _cleaner(context, new, inputs, duties, cleanings)

@@ -8,6 +8,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import Duties, Plan
 from skyfacet.schemas import NewSolve
 from skyfacet.science.calibration import Calibration, Solving, common_antennas
+from skyfacet.science.selfcal import Cycle
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import Portion
 from skyfacet.storage.gains import gains_of
@@ -16,9 +17,14 @@ from skyfacet.storage.steps import Draft
 from skyfacet.storage.store import Ref
 
 
-def solving_for(context: Context, observation: Observation, calibration: Calibration) -> Solving:
+def _solving(context: Context, observation: Observation, calibration: Calibration) -> Solving:
     """With intervals that cover what is selected of the observation."""
     return Solving.of(calibration, _contents(context, observation), observation.selection)
+
+
+def cycle_solving(context: Context, observation: Observation, cycle: Cycle) -> Solving:
+    solving = _solving(context, observation, cycle.calibration)
+    return replace(solving, centred=cycle.centres(len(solving.intervals.antennas)))
 
 
 def gains_to_apply(context: Context, id: str | None, observation: Observation) -> Ref | None:
@@ -53,7 +59,7 @@ def solving_step(
     if new.gains and not new.residual:
         raise BadInputError("A solve applies earlier gains only to its residual: ask for that too.")
     observation, _, picks = portion
-    solving = solving_for(context, observation, new.calibration)
+    solving = _solving(context, observation, new.calibration)
     gains = gains_to_apply(context, new.gains, observation)
     duties = Duties(
         subtracting=True, correcting=bool(gains), solving=solving.intervals, imaging=new.residual

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from skyfacet.errors import NotFoundError
 from skyfacet.planning.memory import GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, Solving
-from skyfacet.science.gain_table import SOLUTION, GainTable
+from skyfacet.science.centring import centred
+from skyfacet.science.gain_table import SOLUTION, GainTable, solved_type
 from skyfacet.storage.records import Run, StoredGains, decode, encode
 from skyfacet.storage.runs import Runs, folder
 from skyfacet.storage.store import Ref, Store, read, write
@@ -41,8 +42,12 @@ def solving_of(runs: Runs, run: Run) -> Ref:
     return runs.write_document(run.id, "solve", encode(solving))
 
 
-def intervals_per_tile(antennas: int) -> int:
-    return TILE_BYTES // (antennas * SOLUTION.itemsize)
+def intervals_per_tile(solving: Solving) -> int:
+    return TILE_BYTES // _row_bytes(solving)
+
+
+def _row_bytes(solving: Solving) -> int:
+    return len(solving.intervals.antennas) * solved_type(solving.centred).itemsize
 
 
 def write_gain_tile(store: Store, run_id: str, rows: Iterable[NDArray[np.void]]) -> Ref:
@@ -54,8 +59,11 @@ def write_gain_tile(store: Store, run_id: str, rows: Iterable[NDArray[np.void]])
 
 
 def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:
-    """[interval, antenna]. Normalising waits until now, since it takes every shard's solutions."""
-    solutions = np.frombuffer(read(store, stored.tiles[index]), SOLUTION).copy()
+    """[interval, antenna]. Normalising and centring wait until now: they take every shard's fit."""
+    solved = np.frombuffer(read(store, stored.tiles[index]), solved_type(stored.solving.centred))
+    solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)
+    if stored.solving.centred:
+        solutions["gain"] = centred(solved["gain"], solved["place"], stored.summary.shift)
     calibration = stored.solving.calibration
     if calibration.normalise and calibration.mode == "amplitude":
         solutions["gain"][solutions["flag"] == Flag.GOOD] /= stored.summary.mean_amplitude
@@ -64,8 +72,7 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
 
 def open_gains(store: Store, stored: StoredGains) -> GainTable:
     """Tiles are read when they are wanted, and the last few are kept."""
-    intervals = stored.solving.intervals
-    row_bytes = len(intervals.antennas) * SOLUTION.itemsize
+    intervals, row_bytes = stored.solving.intervals, _row_bytes(stored.solving)
     starts = [0, *accumulate(tile.size // row_bytes for tile in stored.tiles)]
 
     @lru_cache(GAIN_CACHE_BYTES // stored.tiles[0].size)

@@ -156,7 +156,7 @@ class Claim:
 
 @dataclass(frozen=True)
 class StoredGains:
-    """Tiles of whole intervals in order, each a bare [interval, antenna] array of `SOLUTION`."""
+    """Tiles of whole intervals in order, each a bare [interval, antenna] array of `solved_type`."""
 
     solving: Solving
     summary: GainSummary

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from skyfacet.planning import Plan
 from skyfacet.science.calibration import Solving
 from skyfacet.science.cleaning import Cleaning
-from skyfacet.science.gain_table import SOLUTION
+from skyfacet.science.gain_table import solved_type
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.storage.records import VISIBILITY_BYTES, Observation, StepKind, StoredImage
 from skyfacet.storage.store import Ref
@@ -62,8 +62,9 @@ class Draft:
         if self.kind == "predict":
             return VISIBILITY_BYTES * self.plan.visibilities
         pixels = 0 if self.kind == "solve" else self.plan.layout.image.size**2
-        solutions = self.solve.intervals.solutions if self.solve else 0
-        return _PIXEL_BYTES * pixels + SOLUTION.itemsize * solutions
+        solve = self.solve
+        table = solve.intervals.solutions * solved_type(solve.centred).itemsize if solve else 0
+        return _PIXEL_BYTES * pixels + table
 
 
 def shares(drafts: Sequence[Draft]) -> list[float]:
