@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import linalg
 
 from skyfacet.science.gain_sums import Sums
 
@@ -68,17 +69,17 @@ def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
         np.fill_diagonal(normal, diagonal + (_RIDGE * diagonal.max() or 1))
         np.add.at(totals, first, pulls)
         np.subtract.at(totals, second, pulls)
-        return np.linalg.solve(normal, totals)
+        return linalg.solve(normal, totals, assume_a="pos")
 
     # Gains of phase alone leave out how much brighter the data are than the model.
     brightness = np.vdot(products, sums.cross).real / (squares @ sums.power or 1)
-    weights = brightness * squares * moments["breadth"]
+    weights = abs(brightness) * squares * moments["breadth"]
     places = by_antenna(squares * sums.power, squares[:, None] * moments["place"])
     slopes = by_antenna(weights, (moments["tilt"] * products.conj()).imag[:, None])
     both = np.hstack([places, slopes])
     differences = both[first] - both[second]
     gram = (differences.T * weights) @ differences
-    return places, Slopes(*gram[np.triu_indices(3)].tolist(), float(weights.sum()))
+    return places, Slopes._make(map(float, [*gram[np.triu_indices(3)], weights.sum()]))
 
 
 def centred(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:
