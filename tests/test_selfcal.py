@@ -16,12 +16,15 @@ from skyfacet.simulate import Simulation
 from tests.support.browser import browsing
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.commands import Shell
+from tests.support.gains import referred
 from tests.support.selfcal import GAIN_ERRORS, quality
 
 PERFECT = {"antennas": 30, "dumps": 16, "channels": 8, "size": 256, "field": 2.0, "reach": 0.6}
 PERFECT |= {"density_ratio": 5, "sources": 9, "extended": 0, "noise": 0.02}
+FEW = {"antennas": 20, "reach": 0.3, "noise": 0.005}
 SKIES = {
     "drifting": PERFECT | GAIN_ERRORS,
+    "steady": PERFECT | GAIN_ERRORS | FEW | {"gain_seconds": 1e9},
     "faint": PERFECT | {"noise": 10, "dumps": 64},
     "empty": PERFECT | {"sources": 0},
 }
@@ -76,6 +79,13 @@ def test_the_defaults_reach_the_noise_with_true_fluxes_on_seams_and_corners(clie
     found = client.gains(default.id).gain.to_numpy()[:, 0]
     ratios = found / SIMULATIONS["drifting"].gains()[:, 0]
     assert np.abs(ratios).std() < 0.005
+
+
+def test_steady_errors_on_few_antennas_do_not_leave_the_sky_displaced(client):
+    simulation, run = SIMULATIONS["steady"], finished(client, "steady")
+    after, found = quality(client, run.id, simulation), client.gains(run.id).gain.to_numpy()[:, 0]
+    assert after.rms < 1.2 * after.thermal
+    assert np.angle(found / referred(simulation.gains()[:, 0])).std() < 0.002
 
 
 def test_the_image_is_the_same_when_workers_and_the_leader_die(cluster, client, default):

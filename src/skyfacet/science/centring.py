@@ -51,7 +51,7 @@ class Slopes(NamedTuple):
         explained = turns @ pull
         if not LEAST_EXPLAINED * self.tt < explained < FARTHEST**2 * self.weight:
             return 0.0, 0.0
-        return turns[0] / math.tau, turns[1] / math.tau
+        return float(turns[0] / math.tau), float(turns[1] / math.tau)
 
 
 def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:

@@ -37,7 +37,7 @@ class Cycle:
     fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
     adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
     thin: bool = True  # it reads only a part of large data: see `thinning`
-    centred: bool = True  # the gains put the sky where its fringes say, and not where the model is
+    centred: bool = False  # the gains put the sky where it truly lies: see `centring`
 
     def centres(self, antennas: int) -> bool:
         return self.centred and antennas <= MOST_CENTRED
@@ -48,9 +48,12 @@ _FIRST = Cycle(
     replace(FINAL_CLEANING, nmiter=1, auto_threshold=3, auto_mask=7, negative=False),
     replace(_AMPLITUDES, mode="phase"),
     fused=False,
+    centred=True,
 )
-_MIDDLE = Cycle(replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), _AMPLITUDES)
-_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), _AMPLITUDES, fused=False)
+_MIDDLE = Cycle(
+    replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), _AMPLITUDES, centred=True
+)
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), _AMPLITUDES, fused=False, centred=True)
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
