@@ -42,7 +42,8 @@ def measure(
 ) -> None:
     name, options = f"sky-{recipe.seed}", GAIN_ERRORS | recipe.options
     simulation = Simulation(recipe.preset, recipe.seed, **options)
-    client.simulate(recipe.preset, name, seed=recipe.seed, options=options)
+    if all(each.name != name for each in client.observations()):
+        client.simulate(recipe.preset, name, seed=recipe.seed, options=options)
     running = RunOptions(facets=arguments.facets, checkpoint_seconds=arguments.checkpoint_seconds)
     final = replace(FINAL_CLEANING, multiscale=arguments.multiscale)
     chosen = cycles(None, final, {}, arguments.cycle)
