@@ -24,6 +24,8 @@ def place(tmp_path_factory):
     measurement_sets.build(folder / "fields.ms", fields=2)
     with measurement_sets.edit(measurement_sets.build(folder / "flagged.ms")) as main:
         main.putcol("FLAG_ROW", np.ones(main.nrows(), bool))
+    with measurement_sets.edit(measurement_sets.build(folder / "timeless.ms")) as main:
+        main.putcell("TIME", 0, 1e15)
     shutil.copytree(folder / "good.ms", folder / "short.ms")
     largest = max((folder / "short.ms").glob("table.f*"), key=lambda path: path.stat().st_size)
     os.truncate(largest, largest.stat().st_size // 20)
@@ -50,6 +52,7 @@ def place(tmp_path_factory):
         ("ingest good.ms --name new --column CORRECTED_DATA", "CORRECTED_DATA"),
         ("ingest fields.ms --name new", "field"),
         ("ingest flagged.ms --name new", "flagged"),
+        ("ingest timeless.ms --name new", "no dates"),
         ("ingest good.ms --name obs", "new name"),
         ("ingest fields.ms --name obs --field 1", "new name"),
         ("simulate nothing --name new", "standin"),

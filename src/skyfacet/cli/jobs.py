@@ -17,6 +17,7 @@ from skyfacet.schemas import Priority
 
 if TYPE_CHECKING:
     from skyfacet.client.models import Model
+    from skyfacet.formats.fits import Role
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 Sky = Annotated[str, typer.Option(help="MODEL.fits in Jy/pixel, or a complete invert run's id.")]
@@ -107,7 +108,8 @@ def invert(
         taken += [cleaning.beside(output, each) for each in cleaning.PRODUCTS if each != "psf"]
     if psf and psf.resolve() in map(Path.resolve, taken):
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
-    sky, window = (None if each is None else model_named(each) for each in (subtract, mask))
+    sky = None if subtract is None else model_named(subtract)
+    window = None if mask is None else model_named(mask, "mask")
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)
         image = sizing.geometry(client, names, size, scale, stokes)
@@ -200,11 +202,11 @@ def solve(
         gains.write_outputs(client, run, table, plot)
 
 
-def model_named(text: str) -> "Model | str":
+def model_named(text: str, role: "Role" = "model") -> "Model | str":
     from skyfacet.client.models import Model
 
     names_a_file = Path(text).exists() or not text.replace("-", "").isalnum()
-    return Model.from_fits(text) if names_a_file else text
+    return Model.from_fits(text, role) if names_a_file else text
 
 
 def require_waiting(detach: bool, option: str) -> None:

@@ -61,7 +61,7 @@ def selfcal(
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
-    window = None if mask is None else jobs.model_named(mask)
+    window = None if mask is None else jobs.model_named(mask, "mask")
     with connect_with_workers() as (client, ensure_workers):
         client.find(names)
         parent = cycles.parent_named(client, origin) if origin else None

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import product
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,9 @@ from skyfacet.errors import BadInputError
 from skyfacet.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.sky import ImageGeometry, Pointing
 from skyfacet.storage.store import checksum
+
+if TYPE_CHECKING:
+    from skyfacet.formats.fits import Role
 
 _TILES_AT_ONCE = 4
 
@@ -39,10 +42,10 @@ class Model:
         return cls(ImageGeometry(len(pixels), pixel), lambda y, x: pixels[y, x], dtype)
 
     @classmethod
-    def from_fits(cls, path: str | Path) -> Self:
+    def from_fits(cls, path: str | Path, role: "Role" = "model") -> Self:
         from skyfacet.formats.fits import FitsModel
 
-        fits = FitsModel(path)
+        fits = FitsModel(path, role)
         return cls(fits.geometry, fits.read, fits.dtype, fits.check_pointing)
 
 

@@ -20,6 +20,8 @@ from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
 from skyfacet.sky import STOKES, ImageGeometry, Pointing, separation
 
+Role = Literal["model", "mask"]
+
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
 _PIXELS_PER_READ = 2**22
@@ -103,10 +105,13 @@ def write_image(
 
 
 class FitsModel:
-    """A model image whose header and pixels have all been checked. Pixels are taken as Jy."""
+    """A model image whose header and pixels have all been checked. Pixels are taken as Jy.
 
-    def __init__(self, path: str | Path) -> None:
-        self.path = Path(path)
+    A mask is read in the same way, and serves for any Stokes parameter.
+    """
+
+    def __init__(self, path: str | Path, role: Role = "model") -> None:
+        self.path, self._role = Path(path), role
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
             size, axes = self._size(hdu.shape), Axes.read(hdu.header)
             self.geometry = ImageGeometry(size, self._pixel(axes, size))
@@ -118,7 +123,7 @@ class FitsModel:
             self._check_pixels()
 
     def check_pointing(self, pointing: Pointing) -> None:
-        if self._stokes not in (None, _code(pointing)):
+        if self._role == "model" and self._stokes not in (None, _code(pointing)):
             raise self._refusal(
                 f"is not Stokes {pointing.stokes}", f"give a Stokes {pointing.stokes} image"
             )
@@ -138,7 +143,7 @@ class FitsModel:
     @contextmanager
     def _open(self) -> Iterator[fits.PrimaryHDU]:
         if not (self.path.is_file() and os.access(self.path, os.R_OK)):
-            raise BadInputError(f"There is no readable file {self.path}: check the model's path.")
+            raise BadInputError(f"There is no readable file {self.path}: check its path.")
         try:
             with fits.open(self.path, memmap=False) as hdus:
                 yield hdus[0]
@@ -195,7 +200,7 @@ class FitsModel:
                 )
 
     def _refusal(self, problem: str, remedy: str) -> BadInputError:
-        return BadInputError(f"The model {self.path} {problem}: {remedy}.")
+        return BadInputError(f"The {self._role} {self.path} {problem}: {remedy}.")
 
 
 def _code(pointing: Pointing) -> float:

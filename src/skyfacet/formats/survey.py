@@ -15,6 +15,7 @@ PROBE_SAMPLES = 2**19
 """How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
 
 _SEARCH_SAMPLES = 2**17
+_LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
 class Survey:
@@ -59,6 +60,8 @@ class Survey:
             )
         windows = {setup.window.number: setup.window for setup in archive.setups.values()}
         dumps = tuple(self._dumps.tolist())
+        if not all(abs(time) < _LATEST for time in dumps):
+            raise BadInputError(f"{archive.path} has times that are no dates: repair its TIME.")
         contents = Contents(
             windows=tuple(windows[number] for number in sorted(windows)),
             times=(dumps[0], dumps[-1]),

@@ -7,6 +7,7 @@ from typing import Self, TypeAlias, Unpack
 from skyfacet.client import Client, display, wording
 from skyfacet.client import cycles as cycling
 from skyfacet.client.models import Model
+from skyfacet.formats.fits import Role
 from skyfacet.formats.recordings import open_recording
 from skyfacet.notebook import options
 from skyfacet.notebook.runs import Run
@@ -93,7 +94,7 @@ class Cluster:
                 subtract=None if subtract is None else _model(subtract),
                 gains=gains.id if gains else None,
                 cleaning=options.cleaning(deconvolving),
-                mask=None if mask is None else _model(mask),
+                mask=None if mask is None else _model(mask, "mask"),
                 progress=update,
             )
         return Run(self.client, status.id)
@@ -161,7 +162,7 @@ class Cluster:
                 cleaning=final,
                 selection=wording.selection(**selecting),
                 weighting=wording.weighting(**weighing),
-                mask=None if mask is None else _model(mask),
+                mask=None if mask is None else _model(mask, "mask"),
                 parent=start,
                 progress=update,
             )
@@ -176,7 +177,7 @@ class Cluster:
         return [Run(self.client, each.id) for each in self.client.runs(recent=True)]
 
 
-def _model(sky: Sky) -> Model | str:
+def _model(sky: Sky, role: Role = "model") -> Model | str:
     if isinstance(sky, Run):
         return sky.id
-    return sky if isinstance(sky, Model) else Model.from_fits(sky)
+    return sky if isinstance(sky, Model) else Model.from_fits(sky, role)
