@@ -41,6 +41,8 @@ def test_a_user_works_through_tls_and_clears_up(secure_cluster, tmp_path):
     remote = {"SKYFACET_URL": url, "SKYFACET_TOKEN": admin.run("users add ann --most-bytes 1GB")}
     ann = Shell(tmp_path / "elsewhere", tmp_path, **remote, **trust)
     assert ann.run("whoami") == "ann\n"
+    at_home = Shell(home, tmp_path, SKYFACET_TOKEN=remote["SKYFACET_TOKEN"], **trust)
+    assert at_home.run("whoami") == "ann\n"
 
     trustme.CA().cert_pem.write_to_path(tmp_path / "other.pem")
     misnamed = {"SKYFACET_URL": url.replace("127.0.0.1", "localhost")}

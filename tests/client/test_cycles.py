@@ -20,6 +20,11 @@ def test_a_cycle_s_own_settings_overrule_those_that_all_share():
     assert cycles(None, FINAL_CLEANING, {}, written) == chosen
 
 
+def test_a_cycle_from_a_version_with_fewer_settings_can_be_shown():
+    old = {"cleaning": {"nmiter": 2}, "calibration": {"bands": 3}, "fused": True}
+    assert "nmiter=2," in cycle_text(1, old)
+
+
 def test_a_branch_has_the_cycles_that_its_parent_had_still_to_do():
     assert default_cycles(done=1) == default_cycles()[1:]
     assert default_cycles(done=7) == default_cycles()[2:]

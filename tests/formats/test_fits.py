@@ -116,6 +116,12 @@ def test_unusable_models_are_refused(path, change, message):
         FitsModel(rewrite(path, **change)).check_pointing(POINTING)
 
 
+def test_a_mask_may_be_of_another_stokes_parameter_but_not_of_another_place(path):
+    FitsModel(rewrite(path, CRVAL4=4.0), "mask").check_pointing(POINTING)
+    with pytest.raises(BadInputError, match=r"The mask .* phase centre"):
+        FitsModel(rewrite(path, CRVAL1=-17.0), "mask").check_pointing(POINTING)
+
+
 @pytest.mark.filterwarnings("ignore::astropy.wcs.FITSFixedWarning")
 @pytest.mark.parametrize(
     "keywords",

@@ -74,6 +74,17 @@ def test_self_calibration_is_asked_for_as_the_command_asks(cluster, tmp_path):
     assert run.status().provenance == cluster.run(typed.strip()).status().provenance
 
 
+def test_what_comes_naturally_in_python_is_understood(cluster):
+    model = Model.from_array(np.ones((64, 64)), 1 * units.arcmin)
+    run = cluster.solve("obs", model, spw=0, interval=np.array([0, 2]))
+    sent = NewSolve(**run.status().provenance.settings)
+    assert sent.selection == Selection(windows=(0,), dumps=(0, 2))
+    run = cluster.selfcal("obs", 64, "1amin", cycle="1:bands=2", mask=sent.model)
+    assert run.status().provenance.settings["cycles"][0]["calibration"]["bands"] == 2
+    with pytest.raises(BadInputError, match="priority"):
+        cluster.predict("obs", sent.model, priority="top")
+
+
 def test_a_run_says_how_it_is(cluster):
     run = cluster.invert("obs", 64)
     assert repr(run) == f"<Run {run.id}: invert of obs, queued, 0% saved>"

@@ -203,10 +203,9 @@ def solve(
 
 
 def model_named(text: str, role: "Role" = "model") -> "Model | str":
-    from skyfacet.client.models import Model
+    from skyfacet.client import models  # which loads NumPy
 
-    names_a_file = Path(text).exists() or not text.replace("-", "").isalnum()
-    return Model.from_fits(text, role) if names_a_file else text
+    return models.model_named(text, role)
 
 
 def require_waiting(detach: bool, option: str) -> None:

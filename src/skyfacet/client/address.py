@@ -56,9 +56,12 @@ class LocalCluster:
 def locator(url: str | None, token: str | None, home: Path | None) -> Locator:
     """What is given comes first, then SKYFACET_URL, then the cluster in SKYFACET_HOME."""
     url = url or (None if home else os.environ.get("SKYFACET_URL"))
+    exported = os.environ.get("SKYFACET_TOKEN", "").strip()
     if not url:
-        return LocalCluster(home or default_home(), token)
-    token = token or os.environ.get("SKYFACET_TOKEN", "").strip()
+        # Whoever has set a user's token, NAME~..., must not act as the cluster without knowing.
+        own = exported if "~" in exported and not home else None
+        return LocalCluster(home or default_home(), token or own)
+    token = token or exported
     if not token:
         raise UnauthorisedError(f"Set SKYFACET_TOKEN to the token of the cluster at {url}.")
     return Address(parse_urls(url), token)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import product
+from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.parallel import Progress, in_threads, reporting
 from skyfacet.errors import BadInputError
+from skyfacet.quantities import Written, angle
 from skyfacet.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.sky import ImageGeometry, Pointing
 from skyfacet.storage.store import checksum
@@ -33,13 +35,14 @@ class Model:
     check_pointing: Callable[[Pointing], None] | None = None  # if it knows where it is centred
 
     @classmethod
-    def from_array(cls, pixels: NDArray[np.floating], pixel: float) -> Self:
-        """From a square [y, x] array, whose pixels are `pixel` radians wide."""
+    def from_array(cls, pixels: NDArray[np.floating], pixel: Written) -> Self:
+        """From a square [y, x] array, and a pixel's width: with a unit, or else in radians."""
         if pixels.ndim != 2 or pixels.shape[0] != pixels.shape[1] or np.iscomplexobj(pixels):
             raise BadInputError("Give the model as a real, square [y, x] array.")
         _require_finite(pixels)
         dtype: PixelType = "float32" if np.can_cast(pixels.dtype, np.float32) else "float64"
-        return cls(ImageGeometry(len(pixels), pixel), lambda y, x: pixels[y, x], dtype)
+        radians = float(pixel) if isinstance(pixel, Real) else angle(pixel)
+        return cls(ImageGeometry(len(pixels), radians), lambda y, x: pixels[y, x], dtype)
 
     @classmethod
     def from_fits(cls, path: str | Path, role: "Role" = "model") -> Self:
@@ -47,6 +50,13 @@ class Model:
 
         fits = FitsModel(path, role)
         return cls(fits.geometry, fits.read, fits.dtype, fits.check_pointing)
+
+
+def model_named(name: str | Path, role: "Role" = "model") -> Model | str:
+    """That in a FITS file; or else the name itself, if it can be the id of a run or a model."""
+    if isinstance(name, str) and name.replace("-", "").isalnum() and not Path(name).exists():
+        return name
+    return Model.from_fits(name, role)
 
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:

@@ -4,18 +4,23 @@ Each argument has the name of the command's option.
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
-from typing import Any
+from operator import index
+from typing import Any, TypeVar
+
+from pydantic import ValidationError
 
 from skyfacet import quantities
 from skyfacet.errors import BadInputError
 from skyfacet.quantities import Written
-from skyfacet.schemas import RunOptions
+from skyfacet.schemas import RunOptions, explain
 from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.selection import Selection
+
+T = TypeVar("T")
 
 _MJD_ZERO = datetime(1858, 11, 17, tzinfo=UTC)
 TIME_SLACK = 0.0005
@@ -27,7 +32,10 @@ def run_options(**given: object) -> RunOptions:
     chosen: dict[str, Any] = {name: value for name, value in given.items() if value is not None}
     if "checkpoint_seconds" in chosen:
         chosen["checkpoint_seconds"] = quantities.duration(chosen["checkpoint_seconds"])
-    return RunOptions(**chosen)
+    try:
+        return RunOptions(**chosen)
+    except ValidationError as error:
+        raise explain(error.errors()) from None
 
 
 def pixel(scale: "Written | None") -> float | None:
@@ -60,18 +68,17 @@ def cleaning(method: Cleaning, niter: int | None) -> Cleaning | None:
 
 
 def selection(
-    spw: str | Sequence[int] | None = None,
+    spw: str | int | Sequence[int] | None = None,
     channel_range: tuple[int, int] | None = None,
     freq_range: "tuple[Written, Written] | None" = None,
     interval: tuple[int, int] | None = None,
     time_range: tuple[object, object] | None = None,
 ) -> Selection:
-    hertz = quantities.frequency
     return Selection(
-        windows=None if spw is None else _windows(spw) if isinstance(spw, str) else tuple(spw),
-        channels=channel_range,
-        frequencies=None if freq_range is None else (hertz(freq_range[0]), hertz(freq_range[1])),
-        dumps=interval,
+        windows=None if spw is None else _windows(spw),
+        channels=_ends(channel_range, index),
+        frequencies=_ends(freq_range, quantities.frequency),
+        dumps=_ends(interval, index),
         times=time_range
         and (_seconds(time_range[0]) - TIME_SLACK, _seconds(time_range[1]) + TIME_SLACK),
     )
@@ -92,8 +99,17 @@ def _limit(end: str, written: "Written | None") -> dict[str, Any]:
     return {f"{end}_uv": waves}
 
 
-def _windows(text: str) -> tuple[int, ...]:
+def _ends(pair: Sequence[Any] | None, read: Callable[[Any], T]) -> tuple[T, T] | None:
+    if pair is None:
+        return None
+    first, last = map(read, pair)
+    return first, last
+
+
+def _windows(spw: str | int | Sequence[int]) -> tuple[int, ...]:
     """A range includes its end, as in CASA."""
+    parts = spw if isinstance(spw, Iterable) and not isinstance(spw, str) else [spw]
+    text = ",".join(map(str, parts))
     spans = [re.fullmatch(r"\s*(\d{1,4})(?:[~-](\d{1,4}))?\s*", part) for part in text.split(",")]
     ranges = [range(int(span[1]), int(span[2] or span[1]) + 1) if span else () for span in spans]
     if not all(ranges):

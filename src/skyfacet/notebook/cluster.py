@@ -6,7 +6,7 @@ from typing import Self, TypeAlias, Unpack
 
 from skyfacet.client import Client, display, wording
 from skyfacet.client import cycles as cycling
-from skyfacet.client.models import Model
+from skyfacet.client.models import Model, model_named
 from skyfacet.formats.fits import Role
 from skyfacet.formats.recordings import open_recording
 from skyfacet.notebook import options
@@ -16,7 +16,7 @@ from skyfacet.schemas import ObservationInfo
 from skyfacet.science.suggestion import Suggestion
 
 Sky: TypeAlias = Run | Model | Path | str
-"""A complete run's image, a model, or the path of a FITS file."""
+"""A complete run or its id, a model, or the path of a FITS file."""
 
 
 class Cluster:
@@ -70,7 +70,7 @@ class Cluster:
         stokes: str | None = None,
         make_psf: bool = False,
         subtract: Sky | None = None,
-        gains: Run | None = None,
+        gains: Run | str | None = None,
         mask: Sky | None = None,
         **keywords: Unpack[options.Imaging],
     ) -> Run:
@@ -92,7 +92,7 @@ class Cluster:
                 weighting=wording.weighting(**weighing),
                 psf=make_psf,
                 subtract=None if subtract is None else _model(subtract),
-                gains=gains.id if gains else None,
+                gains=gains.id if isinstance(gains, Run) else gains,
                 cleaning=options.cleaning(deconvolving),
                 mask=None if mask is None else _model(mask, "mask"),
                 progress=update,
@@ -131,7 +131,7 @@ class Cluster:
         scale: "Written | None" = None,
         *,
         cycles: int | None = None,
-        cycle: Sequence[str] = (),
+        cycle: str | Sequence[str] = (),
         parent: Run | str | None = None,
         solve_min_uv: "Written | None" = None,
         mask: Sky | None = None,
@@ -147,6 +147,7 @@ class Cluster:
             keywords, *groups, options.Running
         )
         final, solving["min_uv"] = options.final_cleaning(deconvolving), solve_min_uv
+        cycle = [cycle] if isinstance(cycle, str) else cycle
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
         if start:
@@ -180,4 +181,4 @@ class Cluster:
 def _model(sky: Sky, role: Role = "model") -> Model | str:
     if isinstance(sky, Run):
         return sky.id
-    return sky if isinstance(sky, Model) else Model.from_fits(sky, role)
+    return sky if isinstance(sky, Model) else model_named(sky, role)

@@ -28,7 +28,7 @@ class Running(TypedDict, total=False):
 class Selecting(TypedDict, total=False):
     """Which samples are imaged."""
 
-    spw: str | Sequence[int]
+    spw: str | int | Sequence[int]
     channel_range: tuple[int, int]
     freq_range: tuple[Written, Written]
     interval: tuple[int, int]

@@ -25,7 +25,11 @@ class Run:
         text = f"<Run {self.id}: {now.kind} of {now.observation}, {display.state(now)}"
         if now.state != "complete":
             text += f", {display.saved(now)} saved"
-        if results := [*now.products, *(f"gains of {step}" for step in now.gain_tables)]:
+        results = [*now.products, *(f"gains of {step}" for step in now.gain_tables)]
+        if now.cycles and now.state == "complete":  # and so has dozens
+            results = ["image", "dirty", "psf", "model", "residual"]
+            results += ["gains"] * bool(now.chief_gains)
+        if results:
             text += f"; has {', '.join(results)}"
         return f"{text}; {now.error}>" if now.error else f"{text}>"
 

@@ -73,7 +73,7 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
     pixels, then float32 flux in Jy, peak in Jy/beam and width in pixels."""
     lists = context.runs.manifest(context.runs.get(id)).sources
     if facet >= len(lists):
-        raise NotFoundError(f"Run {id} has no list of sources {facet}: clean with --niter.")
+        raise NotFoundError(f"Run {id} has no such list of sources: clean with --niter.")
     ref = lists[facet]
     return Download(context.downloads, context.limits, ref.size, lambda: [read(context.store, ref)])
 
