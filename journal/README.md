@@ -11,7 +11,7 @@ and what we guessed wrong.
 | **Imaging** | [runs of several steps](steps.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md) |
 | **Calibration** | [solving for gains](gains.md), [the cycles of self-calibration](selfcal.md) |
 | **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md) |
-| **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md) |
+| **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md), [a new user's walk](new-user.md) |
 | **Operators** | [draining, metrics, and the recipes that were run](operators.md) |
 | **Storage** | [catalogs](catalog-backends.md), [chunks](chunk-storage.md), [SeaweedFS](seaweedfs.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [the simulator](simulator-speed.md), [`karoo`'s chunks](karoo-chunks.md) |

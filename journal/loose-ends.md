@@ -66,6 +66,11 @@ are written together, so one spell of bad writes spoils both, and the last good 
 deleted. One copy is now read back first, at the cost of a read for every two writes. Against later
 damage, progress must either fall or overstate. It still overstates, and `lost_progress` says by how much.
 
+We looked again for something better, and built none of these. Counting only the checkpoint before
+the last, and keeping both, doubles the store's room and moves the same failure to four copies. Reading
+checkpoints again now and then finds damage while the facet is still in memory, but only shortens the
+time in which it can strike. Progress of 0 until the end is never wrong, and tells nobody anything.
+
 ## The sampled check
 
 It divided the misses at 32 pixels by those pixels, and the median pixel of `cored` is a twentieth of

@@ -8,6 +8,7 @@ import pytest
 import typer
 from typer.testing import CliRunner
 
+from skyfacet import __version__
 from skyfacet.cli import app
 
 ROOT = Path(__file__).parents[2]
@@ -28,6 +29,10 @@ def flags_in(code):
 def test_every_command_has_help(name):
     result = CliRunner().invoke(app, [name, "--help"])
     assert result.exit_code == 0 and f" {name} " in result.output and "…" not in result.output
+
+
+def test_the_version_is_shown():
+    assert CliRunner().invoke(app, ["--version"]).output == f"{__version__}\n"
 
 
 def test_the_table_from_wsclean_s_options_to_ours():

@@ -5,12 +5,13 @@ import os
 import signal
 import sys
 from collections.abc import Callable
-from typing import Any
+from typing import Annotated, Any
 
 import typer
 from pydantic import ValidationError
 from typer.core import TyperCommand
 
+from skyfacet import __version__
 from skyfacet.cli import (
     cluster,
     drains,
@@ -70,6 +71,21 @@ for panel, commands in _PANELS.items():
 app.command(rich_help_panel="Users")(users.whoami)
 app.add_typer(users.users, name="users", rich_help_panel="Users")
 app.add_typer(users.tokens, name="tokens", rich_help_panel="Users")
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        print(__version__)
+        raise typer.Exit
+
+
+@app.callback()
+def _before_any_command(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:
