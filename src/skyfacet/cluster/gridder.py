@@ -1,7 +1,7 @@
 """The gridder: one core that turns units into subgrid images, or subgrid images into chunks.
 
-It is given two units at a time. They take turns on the core, so that one reads or writes while
-the other computes. It holds nothing that cannot be made again.
+It is given two units at a time. They take turns on the core, so that one reads while the other
+computes. Predicted chunks are written behind both. It holds nothing that cannot be made again.
 """
 
 import secrets
@@ -28,6 +28,7 @@ from skyfacet.cluster.griddings import (
     SubgridImages,
 )
 from skyfacet.cluster.messages import (
+    MOST_WRITING,
     GoneError,
     Gridded,
     Incarnation,
@@ -61,12 +62,22 @@ WRITE_THREADS = 12
 Hosts = dict[Worker, list[Incarnation]]
 
 
+@dataclass(frozen=True)
+class _Writes:
+    """Of one unit's predicted chunks."""
+
+    chunks: list[int]
+    refs: list[Future[Ref]]
+    tally: Tally
+
+
 @dataclass
 class _State:
     source: ChunkSource
     prepare: Preparation
     outbox: dict[int, Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
+    writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
     running: set[int] = field(default_factory=set)
     workspace: Workspace = field(default_factory=Workspace)
 
@@ -93,7 +104,7 @@ class _Turn:
 class Gridder(Actor[_State]):
     ROLE = "gridder"
     THREADS = 4  # two units, and two that were called off and are giving up
-    GROUPS = (("control", 2), ("serve", 2))
+    GROUPS = (("control", 2), ("serve", 2), ("receipts", MOST_WRITING))
 
     def __init__(self, store_url: str) -> None:
         super().__init__(store_url, cache_puts=False)
@@ -153,6 +164,7 @@ class Gridder(Actor[_State]):
         if state := self._jobs.get(job):
             state.running.discard(attempt)
             state.outbox.pop(attempt, None)
+            state.writing.pop(attempt, None)
 
     def predict(
         self,
@@ -162,7 +174,7 @@ class Gridder(Actor[_State]):
         chunks: list[int],
         hosts: Hosts,
     ) -> Predicted:
-        """Predict a whole unit. On return its chunks are durable, under keys that nothing names."""
+        """Predict a whole unit. Returns as soon as the core is free: ask for the `receipt` next."""
         with self._attempt(job, attempt, released) as (state, check):
             samplings = deque(self._readers.map(state.source.sampling, chunks))
             with self._core:
@@ -177,8 +189,16 @@ class Gridder(Actor[_State]):
                         writes.append(self._write_behind(job, index, visibilities))
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
                 del unit  # the next unit needs its memory
-            receipt = Receipt(tuple(chunks), tuple(each.result() for each in writes), tally)
-            return Predicted(receipt, spent, subgrids * job.layout.facet_count, model.pulls)
+            state.writing[attempt] = _Writes(chunks, writes, tally)
+            return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
+
+    @ray.method(concurrency_group="receipts")
+    def receipt(self, job: str, attempt: int) -> Receipt:
+        """On return the unit's chunks are durable, under keys that nothing names."""
+        if (writes := self._state(job).writing.pop(attempt, None)) is None:
+            raise GoneError
+        refs = tuple(each.result() for each in writes.refs)
+        return Receipt(tuple(writes.chunks), refs, writes.tally)
 
     @contextmanager
     def _attempt(

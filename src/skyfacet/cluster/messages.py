@@ -7,7 +7,7 @@ from skyfacet.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.science.weight_grid import WeightGrid
 from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.storage.records import Observation, Receipt, StepKind
+from skyfacet.storage.records import Observation, StepKind
 from skyfacet.storage.store import Ref
 from skyfacet.transform import Layout, Subgrid
 
@@ -113,11 +113,14 @@ class Delivery:
         return len(self.applied) == len(self.offer.facets)
 
 
+MOST_WRITING = 6
+"""A gridder gets no more of a run while so many units have left its core, but lack a receipt."""
+
+
 @dataclass(frozen=True)
 class Predicted:
-    """A unit's chunks are durable in the store, and wait to be named."""
+    """A unit has left the core. Its chunks are on their way to the store."""
 
-    receipt: Receipt
     spent: Spent
     contributions: int
     pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker

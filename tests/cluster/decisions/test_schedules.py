@@ -10,7 +10,7 @@ from skyfacet.cluster.decisions.invert import Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.residual import ResidualSchedule
 from skyfacet.cluster.decisions.schedule import Attempt, Drop, Fail, Release, Schedule
-from skyfacet.cluster.messages import Delivery, Gridded, Predicted, Spent, Worker
+from skyfacet.cluster.messages import MOST_WRITING, Delivery, Gridded, Predicted, Spent, Worker
 from skyfacet.storage.commits import MOST_RECEIPTS
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.store import Ref
@@ -79,7 +79,7 @@ def receipt(unit: int) -> Receipt:
 
 
 def write(schedule: PredictSchedule, attempt: Attempt, now: float = 0.0) -> None:
-    schedule.predicted(attempt, Predicted(receipt(attempt.unit), Spent(), 1, {}), now)
+    schedule.predicted(attempt, Predicted(Spent(), 1, {}), receipt(attempt.unit), now)
 
 
 class TestInvert:
@@ -375,6 +375,23 @@ class TestPredict:
         schedule.committed(schedule.batch())
         write(schedule, slow, 11.0)
         assert (schedule.tally, schedule.done) == (Tally(2, 20), True)
+
+    def test_units_that_only_write_leave_the_core_to_others_up_to_a_bound(self) -> None:
+        schedule, writing = predicting(MOST_WRITING + 1), []
+        while attempt := feed(schedule, G1):
+            schedule.computed(attempt)
+            writing.append(attempt)
+        assert (len(writing), schedule.on_cores, schedule.streamed) == (MOST_WRITING, 0, 0)
+        assert not schedule.at_rest and "g1" in occupied_nodes(schedule)
+        write(schedule, writing[0])
+        assert feed(schedule, G1).unit == MOST_WRITING
+
+    def test_a_unit_whose_gridder_dies_before_its_receipt_is_predicted_again(self) -> None:
+        schedule = predicting(1)
+        schedule.computed(attempt := feed(schedule, G1))
+        schedule.worker_lost(G1, 0.0)
+        write(schedule, attempt)
+        assert (schedule.batch(), feed(schedule, G2).unit) == ({}, attempt.unit)
 
     def test_a_batch_fits_in_one_commit(self) -> None:
         schedule = predicting(150)

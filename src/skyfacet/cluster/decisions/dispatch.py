@@ -7,7 +7,7 @@ from skyfacet.cluster.decisions.schedule import Schedule
 from skyfacet.cluster.messages import Worker
 
 DEPTH = 2
-"""Units given to a gridder at once: one computes while the other reads or writes."""
+"""Units given to a gridder at once: one computes while the other reads."""
 
 
 def choose(
@@ -46,12 +46,12 @@ def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
     units, served = Counter[str | None](), dict[str | None, float]()
     for each in schedules:
         owner = each.portion.owner
-        units[owner] += len(each.running)
+        units[owner] += each.on_cores
         served[owner] = max(served.get(owner, each.last_served), each.last_served)
 
     def turn(schedule: Schedule) -> tuple[float, ...]:
         owner, of_owner, of_run = schedule.portion
-        own_turn = len(schedule.running) / of_run, schedule.last_served
+        own_turn = schedule.on_cores / of_run, schedule.last_served
         return units[owner] / of_owner, served[owner], *own_turn
 
     return sorted(schedules, key=turn)

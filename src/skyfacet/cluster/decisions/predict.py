@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.schedule import Attempt, Schedule
-from skyfacet.cluster.messages import Incarnation, Predicted, Worker
+from skyfacet.cluster.messages import MOST_WRITING, Incarnation, Predicted, Worker
 from skyfacet.planning import Plan
 from skyfacet.storage.commits import MOST_RECEIPTS
 from skyfacet.storage.records import Receipt
@@ -71,15 +71,17 @@ class PredictSchedule(Schedule):
         return turns
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
-        return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
+        if self.facets.away or self._writing[gridder] >= MOST_WRITING:
+            return None
+        return super().next_unit(gridder, idle, gridders, now)
 
-    def predicted(self, attempt: Attempt, result: Predicted, now: float) -> None:
+    def predicted(self, attempt: Attempt, result: Predicted, receipt: Receipt, now: float) -> None:
         if not self._succeeded(attempt, result.spent, now):
             return
         self._written[attempt.unit] = True
         self._unwritten -= 1
-        self.uncommitted[attempt.unit] = result.receipt
-        self.counts["visibilities"] += result.receipt.tally.visibilities
+        self.uncommitted[attempt.unit] = receipt
+        self.counts["visibilities"] += receipt.tally.visibilities
         self.counts["contributions"] += result.contributions
         self.pace.starve(result.spent.awaiting_facets)
         for host, (seconds, size) in result.pulls.items():

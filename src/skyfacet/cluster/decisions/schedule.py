@@ -101,6 +101,8 @@ class Schedule(ABC):
         self._is_pending: set[int] = set()
         self._pending_cost = 0.0
         self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
+        self._off_cores: dict[int, Attempt] = {}  # running, but only to write their results
+        self._writing: Counter[Worker] = Counter()  # those, by gridder
         self._by_unit: dict[int, list[Attempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
         self._shunned: dict[Worker, float] = {}
@@ -157,7 +159,13 @@ class Schedule(ABC):
         return any(map(self._is_open, self._is_pending))
 
     def attempts_on(self, gridder: Worker) -> list[Attempt]:
+        """Those that have its core, or wait for it."""
         return self._by_gridder.get(gridder, [])
+
+    @property
+    def on_cores(self) -> int:
+        """How many attempts have a core, or wait for one."""
+        return len(self.running) - len(self._off_cores)
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         """The unit that this gridder should be given, if any, with `gridders` to share the tail."""
@@ -198,6 +206,13 @@ class Schedule(ABC):
         self.first_begun = self.first_begun or now
         self.last_served = now
         return attempt
+
+    def computed(self, attempt: Attempt) -> None:
+        """It has only to write now, so its core is free, unless the unit must be tried alone."""
+        if attempt.id in self.running and not attempt.trial:
+            self._by_gridder[attempt.gridder].remove(attempt)
+            self._off_cores[attempt.id] = attempt
+            self._writing[attempt.gridder] += 1
 
     def abandoned(self, attempt: Attempt) -> None:
         """The attempt came to nothing, through no fault of its unit."""
@@ -242,7 +257,10 @@ class Schedule(ABC):
         if self.running.pop(attempt.id, None) is None:
             return False
         self.held[attempt.gridder] -= self.unit_bytes
-        self._by_gridder[attempt.gridder].remove(attempt)
+        if self._off_cores.pop(attempt.id, None):
+            self._writing[attempt.gridder] -= 1
+        else:
+            self._by_gridder[attempt.gridder].remove(attempt)
         if rivals := [each for each in self._by_unit.pop(attempt.unit, ()) if each != attempt]:
             self._by_unit[attempt.unit] = rivals
         return True
@@ -334,10 +352,12 @@ class Schedule(ABC):
     def worker_lost(self, worker: Worker, now: float) -> None:
         for attempt in list(self.attempts_on(worker)):
             self.failed(attempt, "Its gridder dies, perhaps for lack of memory.", now, died=True)
+        for attempt in [each for each in self._off_cores.values() if each.gridder == worker]:
+            self.abandoned(attempt)
         for incarnation in self.facets.on(worker):
             self.lost_hosts.add(worker)
             self.evict(incarnation)
         self.cuts.forget(worker)
         self.pace.restart(now)  # waiting for the lost worker made others look slow
         self._by_gridder.pop(worker, None)
-        del self.held[worker]
+        del self.held[worker], self._writing[worker]

@@ -52,7 +52,7 @@ class Sharing:
         self, schedules: Mapping[str, Schedule], gridders: set[Worker], now: float
     ) -> list[str]:
         """Steer the active runs. Returns those that have wound down, and must be suspended."""
-        cores = {run: len(each.running) / DEPTH for run, each in schedules.items()}
+        cores = {run: each.on_cores / DEPTH for run, each in schedules.items()}
         self.shares.charge(self.tickets, cores, now - self._last)
         self._last = now
         streaming = {run for run, each in schedules.items() if each.first_begun is not None}

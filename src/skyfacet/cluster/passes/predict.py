@@ -3,9 +3,12 @@
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.schedule import Attempt
 from skyfacet.cluster.messages import Incarnation
-from skyfacet.cluster.passes.base import Context, Pass, persist
+from skyfacet.cluster.passes.base import PATIENCE, SLOWEST_STORE, Context, Pass, persist
+from skyfacet.planning.memory import IO_BYTES
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest, StoredImage
+
+WRITING_SECONDS = PATIENCE + IO_BYTES / SLOWEST_STORE
 
 
 class PredictPass(Pass[PredictSchedule]):
@@ -24,7 +27,12 @@ class PredictPass(Pass[PredictSchedule]):
         if self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.abandoned(attempt)
         result = await self._call_gridder(attempt, "predict", self.schedule.facets.by_host())
-        self.schedule.predicted(attempt, result, self._now())
+        self.schedule.computed(attempt)
+        self._feed(attempt.gridder)
+        receipt = await self._fleet.call(
+            attempt.gridder, "receipt", self.job.id, attempt.id, seconds=WRITING_SECONDS
+        )
+        self.schedule.predicted(attempt, result, receipt, self._now())
         if self.schedule.all_written:
             self._commit_soon()
         return None
