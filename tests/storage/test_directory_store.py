@@ -1,4 +1,5 @@
 import errno
+import mmap
 import os
 import resource
 import shutil
@@ -30,6 +31,15 @@ def test_data_is_synced_before_it_is_named_and_every_folder_after(tmp_path, monk
     assert (data.st_ino, data.st_size, named_then) == (target.stat().st_ino, 4, False)
     assert (folder.st_ino, named_last) == (target.parent.stat().st_ino, True)
     assert {path.stat().st_ino for path in target.parents[:3]} <= {s.st_ino for s, _ in synced}
+
+
+@pytest.mark.parametrize("start", [0, 1])
+@pytest.mark.parametrize("size", [0, 5, 2**20, 2**20 + 5])
+def test_what_is_put_past_the_cache_is_whole_wherever_it_starts_and_ends(tmp_path, start, size):
+    store, pages = DirectoryStore(tmp_path, cache_puts=False), mmap.mmap(-1, 2**21)
+    pages.write(os.urandom(len(pages)))
+    store.put("a/b", memoryview(pages)[start : start + size])
+    assert store.get("a/b") == pages[start : start + size]
 
 
 def test_a_write_that_fails_midway_leaves_nothing(tmp_path):

@@ -19,7 +19,6 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling, Tally
 from skyfacet.cluster.actor import Actor
-from skyfacet.cluster.budget import Budget
 from skyfacet.cluster.griddings import (
     DensityPatches,
     Gridding,
@@ -41,12 +40,13 @@ from skyfacet.cluster.messages import (
 )
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.read_ahead import ReadAhead
+from skyfacet.cluster.write_behind import WriteBehind
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.science.density import DensityUnit
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.runs import folder
 from skyfacet.storage.sources import ChunkSource
-from skyfacet.storage.store import Ref, write
+from skyfacet.storage.store import Ref
 from skyfacet.storage.views import open_source
 from skyfacet.transform import (
     InvertUnit,
@@ -111,8 +111,8 @@ class Gridder(Actor[_State]):
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)
-        self._writers = ThreadPoolExecutor(WRITE_THREADS, "write")
-        self._unwritten = Budget(IO_BYTES)
+        writers = ThreadPoolExecutor(WRITE_THREADS, "write")
+        self._behind = WriteBehind(self._store, writers, IO_BYTES)
 
     def _new_state(self, job: Job) -> _State:
         return _State(open_source(self._store, job.observation), Preparation(self._store, job))
@@ -134,6 +134,7 @@ class Gridder(Actor[_State]):
             sizes = [(index, state.source.most_bytes(index)) for index in chunks]
             with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
                 turn, waited = _Turn(), 0.0
+                self._behind.release()  # the plan has room for reading or writing, not both
                 stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(state)
                 gridding: Gridding
                 if job.kind == "density":
@@ -183,12 +184,12 @@ class Gridder(Actor[_State]):
                 unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(state))
                 model = _degrid(job, unit, hosts, check)
                 writes = []
-                for index, visibilities in zip(chunks, unit.visibilities(), strict=True):
+                arrays = unit.visibilities(turn.waiting()(self._behind.room))
+                for index, visibilities in zip(chunks, arrays, strict=True):
                     check()
-                    with turn.waiting():
-                        writes.append(self._write_behind(job, index, visibilities))
+                    writes.append(self._behind.write(_predicted_key(job, index), visibilities))
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
-                del unit  # the next unit needs its memory
+                del unit, arrays  # the next unit needs its memory
             state.writing[attempt] = _Writes(chunks, writes, tally)
             return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
 
@@ -230,14 +231,15 @@ class Gridder(Actor[_State]):
                 other.prepare.release()
         return state.workspace
 
-    def _write_behind(self, job: Job, index: int, values: NDArray[np.complex64]) -> Future[Ref]:
-        data = np.ascontiguousarray(values, "<c8").data.cast("B")
-        key = f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
-        size = data.nbytes
-        self._unwritten.take(size)
-        written = self._writers.submit(write, self._store, key, data)
-        written.add_done_callback(lambda _: self._unwritten.give(size))
-        return written
+    def _tidy(self) -> None:
+        if self._core.acquire(blocking=False):
+            self._behind.release()
+            self._core.release()
+        super()._tidy()
+
+
+def _predicted_key(job: Job, index: int) -> str:
+    return f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
 
 
 def _grid(job: Job, unit: InvertUnit | ResidualUnit, check: Callable[[], None]) -> SubgridImages:

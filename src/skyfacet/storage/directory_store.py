@@ -1,5 +1,8 @@
 """A store in a folder, on a local disk or a shared file system."""
 
+import errno
+import fcntl
+import mmap
 import os
 import shutil
 import time
@@ -19,6 +22,9 @@ SLACK_BYTES = 2 * 2**30
 ABANDONED_SECONDS = 3600
 """A temporary file this old has lost its writer. If not, that writer's put fails cleanly."""
 
+SMALLEST_DIRECT = 2**18
+"""Bytes. For fewer, the copy costs less than a second wait for the disk."""
+
 _MOST_KNOWN_FOLDERS = 4096
 
 
@@ -28,8 +34,8 @@ class DirectoryStore:
     def __init__(self, root: Path, create: bool = True, cache_puts: bool = True) -> None:
         """Without `create`, it is unavailable for as long as the folder holds no store.
 
-        Without `cache_puts`, what is put leaves the page cache once it is durable. The next put
-        then reuses those pages, which costs far less than fresh ones.
+        Without `cache_puts`, what is put goes past the page cache if it starts on a page. If not,
+        it leaves the cache once it is durable, so that the next put needs no fresh pages.
         """
         self._cache_puts = cache_puts
         self._root = root.absolute()
@@ -48,6 +54,8 @@ class DirectoryStore:
             self._require_room(sum(memoryview(part).nbytes for part in parts))
             try:
                 with temporary.open("xb") as file:
+                    if not self._cache_puts and len(parts) == 1:
+                        parts = (_write_directly(file.fileno(), memoryview(parts[0]).cast("B")),)
                     file.writelines(parts)
                     file.flush()
                     os.fsync(file.fileno())
@@ -137,6 +145,22 @@ class DirectoryStore:
             raise UnavailableError(
                 f"The store at {self._root} failed ({error.strerror}): check its disk.", 5.0
             ) from error
+
+
+def _write_directly(descriptor: int, data: memoryview) -> memoryview:
+    """Whole pages, if the file system will take them. Returns the rest."""
+    if len(data) < SMALLEST_DIRECT:
+        return data
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        return data[os.write(descriptor, data[: len(data) - len(data) % mmap.PAGESIZE]) :]
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return data
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
 
 
 def _sync_folder(folder: Path) -> None:

@@ -26,7 +26,10 @@ class Store(Protocol):
         """Whether objects are known to cross a network."""
 
     def put(self, key: str, *parts: Bytes) -> None:
-        """Write the parts as one object, which appears whole, and is durable on return."""
+        """Write the parts as one object, which appears whole, and is durable on return.
+
+        Once it has returned or raised, it looks at the parts' memory no more.
+        """
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         """The object from byte `start` on, or `length` bytes of that. Raises `NotFoundError`."""

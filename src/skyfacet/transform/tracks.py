@@ -103,14 +103,19 @@ class ChunkTracks:
         inside = np.arange(self.shape[1]) < self._on_grid[:, None]
         return float(self._ascending(weights).sum(dtype=np.float64, where=inside))
 
-    def spill(self) -> NDArray[np.complex64]:
-        """The degridded visibilities, [row, channel]: the adjoint of `fill`."""
-        visibilities = np.zeros(self.shape, np.complex64)
+    def spill(self, out: NDArray[np.complex64]) -> NDArray[np.complex64]:
+        """Set all of `out`, [row, channel], to the degridded values: the adjoint of `fill`."""
+        visibilities = out if self._order is None else np.empty_like(out)
+        covered = sum(
+            visibilities[0, each.channels].size * len(each.rows) for each in self._bundles
+        )
+        if covered < out.size:
+            visibilities.fill(0)
         for bundle in self._bundles:
             bundle.spill(visibilities)
-        if self._order is None:
-            return visibilities
-        return visibilities.take(np.argsort(self._order), axis=1)
+        if self._order is not None:
+            visibilities.take(np.argsort(self._order), axis=1, out=out)
+        return out
 
     def _ascending(self, array: np.ndarray) -> np.ndarray:
         if self._order is not None and array.shape[1] > 1:

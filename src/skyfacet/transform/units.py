@@ -1,7 +1,7 @@
 """A gridder's share of a pass: some whole chunks, sorted into the towers that they fill."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from fractions import Fraction
 
@@ -12,6 +12,12 @@ from skyfacet.chunks import Chunk, Sampling, Tally
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.towers import Image, Towers, Workspace
 from skyfacet.transform.tracks import ChunkTracks, no_tracks
+
+Room = Callable[[tuple[int, int]], NDArray[np.complex64]]
+
+
+def _fresh(shape: tuple[int, int]) -> NDArray[np.complex64]:
+    return np.empty(shape, np.complex64)
 
 
 class InvertUnit:
@@ -52,11 +58,11 @@ class PredictUnit:
         self._towers.degrid(index, image)
         self._waiting.discard(index)
 
-    def visibilities(self) -> Iterator[NDArray[np.complex64]]:
-        """[row, channel] for each sampling in turn."""
+    def visibilities(self, room: Room = _fresh) -> Iterator[NDArray[np.complex64]]:
+        """[row, channel] for each sampling in turn, each in an array that `room` gives."""
         if self._waiting:
             raise RuntimeError(f"{len(self._waiting)} subgrids have not been degridded")
-        return (part.spill() for part in self._parts)
+        return (part.spill(room(part.shape)) for part in self._parts)
 
 
 class ResidualUnit(PredictUnit):
