@@ -69,12 +69,13 @@ def confined(cores: int) -> Iterator[None]:
 
 
 @contextmanager
-def local_service(arguments: argparse.Namespace, home: Path) -> Iterator[Client]:
+def local_service(arguments: argparse.Namespace, home: Path, catalog: str | None = None) -> Iterator[Client]:
     """Facet workers, APIs and the coordinator get no cores beyond the gridders', so that a figure
     per core counts all the work."""
     cores = local_cores(arguments)
     cluster = temporary_cluster(
         home,
+        catalog=catalog,
         nodes=arguments.nodes,
         cores_per_node=cores // arguments.nodes,
         gridder_memory=arguments.gridder_memory and int(arguments.gridder_memory),

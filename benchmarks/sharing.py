@@ -15,6 +15,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -31,6 +32,7 @@ from skyfacet.storage.catalog import MOST_KEYS
 from skyfacet.storage.records import Run
 from skyfacet.storage.runs import Runs, changes
 from tests.support.clusters import LocalCluster
+from tests.support.servers import EtcdCluster
 
 SMALL = {"antennas": 20, "channels": 256, "dumps": 8, "size": 128, "field": 2}
 BUSY_USERS = 4
@@ -150,9 +152,12 @@ def _summarise(what: str, values: list[float], unit: str) -> None:
 
 def main(arguments: argparse.Namespace) -> None:
     for recipe in setting.recipes(arguments):
-        with setting.scratch(arguments) as home, setting.local_service(arguments, home):
+        with ExitStack() as stack:
+            home = stack.enter_context(setting.scratch(arguments))
+            catalog = stack.enter_context(EtcdCluster(home)).url if arguments.etcd else None
+            stack.enter_context(setting.local_service(arguments, home, catalog))
             load = Load(arguments.users, arguments.seconds, arguments.old_runs)
-            problems = list(share(LocalCluster(home), recipe, load))
+            problems = list(share(LocalCluster(home, catalog), recipe, load))
         print(f"load average {os.getloadavg()[0]:.0f}", flush=True)
         if problems:
             sys.exit("\n".join(problems))
@@ -163,4 +168,5 @@ if __name__ == "__main__":
     parser.add_argument("--users", type=int, default=Load.users)
     parser.add_argument("--seconds", type=float, default=Load.seconds)
     parser.add_argument("--old-runs", type=int, default=Load.old_runs)
+    parser.add_argument("--etcd", action="store_true", help="three members here, for SQLite")
     main(parser.parse_args())

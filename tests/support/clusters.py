@@ -82,8 +82,8 @@ class Nodes:
 class LocalCluster(Nodes):
     """The cluster that is up in `home`."""
 
-    def __init__(self, home: Path) -> None:
-        super().__init__(open_catalog(f"unix://{home / 'catalog.sock'}"))
+    def __init__(self, home: Path, catalog: str | None = None) -> None:
+        super().__init__(open_catalog(catalog or f"unix://{home / 'catalog.sock'}"))
         address = json.loads((home / "cluster.json").read_text())
         self.home = home
         self.urls: list[str] = address["urls"]
