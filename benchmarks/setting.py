@@ -69,7 +69,9 @@ def confined(cores: int) -> Iterator[None]:
 
 
 @contextmanager
-def local_service(arguments: argparse.Namespace, home: Path, catalog: str | None = None) -> Iterator[Client]:
+def local_service(
+    arguments: argparse.Namespace, home: Path, catalog: str | None = None
+) -> Iterator[Client]:
     """Facet workers, APIs and the coordinator get no cores beyond the gridders', so that a figure
     per core counts all the work."""
     cores = local_cores(arguments)

@@ -137,6 +137,7 @@ def test_recent_runs_are_listed_without_reading_the_old_ones(service, client, mo
         client.cancel(id)
     runs.Runs(service.catalog, service.store).trim_recent()
     assert len(service.catalog.scan("recent/")) == 4
+    assert [run.id for run in client.runs(recent=True)] == ["r0", "r5", "r6"]
     client.delete_run("r6")
     service.catalog.commit({}, {"runs/r1": b"not to be read"})
     assert [run.id for run in client.runs(recent=True)] == ["r0", "r4", "r5"]

@@ -47,9 +47,16 @@ def test_a_version_is_never_used_again(catalog):
 
 
 def test_a_scan_takes_its_prefix_literally_and_sorts(catalog):
-    catalog.commit({}, dict.fromkeys(["a_/é", "a_/2", "a_/10", "a_0", "a_", "ab/1", "A_/1"], b""))
+    keys = ["a_/é", "a_/2", "a_/10", "a_0", "a_", "ab/1", "A_/1"]
+    first = catalog.commit({}, dict.fromkeys(keys, b""))
     assert list(catalog.scan("a_/")) == ["a_/10", "a_/2", "a_/é"]
     assert catalog.scan("%") == {}
+    later = catalog.commit({}, {"a_/2": b"x"})
+    assert list(catalog.versions("a_/").items()) == [
+        ("a_/10", first),
+        ("a_/2", later),
+        ("a_/é", first),
+    ]
 
 
 def test_the_limits_are_the_same_everywhere(catalog):

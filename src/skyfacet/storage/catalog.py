@@ -37,6 +37,9 @@ class Catalog(Protocol):
     def scan(self, prefix: str) -> dict[str, Entry]:
         """Every key that starts with `prefix`, in order, as of one moment."""
 
+    def versions(self, prefix: str) -> dict[str, int]:
+        """As `scan`, without the values."""
+
     def commit(
         self,
         expect: Mapping[str, int],

@@ -24,6 +24,7 @@ from skyfacet.storage.catalog_socket import (
     Reply,
     Request,
     Scan,
+    Versions,
     framed,
     short_address,
 )
@@ -80,6 +81,8 @@ class _Server:
                     return Reply(entries=self._catalog.get_many(keys))
                 case Scan(prefix):
                     return Reply(entries=self._catalog.scan(prefix))
+                case Versions(prefix):
+                    return Reply(versions=self._catalog.versions(prefix))
                 case Commit(expect, put, delete):
                     commit = self._threads.submit(self._catalog.commit, expect, put, delete)
                     return Reply(version=await asyncio.wrap_future(commit))

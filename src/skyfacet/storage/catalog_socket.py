@@ -33,6 +33,10 @@ class Scan(msgspec.Struct, tag=True):
     prefix: str
 
 
+class Versions(msgspec.Struct, tag=True):
+    prefix: str
+
+
 class Commit(msgspec.Struct, tag=True):
     expect: dict[str, int]
     put: dict[str, bytes]
@@ -41,11 +45,12 @@ class Commit(msgspec.Struct, tag=True):
 
 class Reply(msgspec.Struct):
     entries: dict[str, Entry] = {}
+    versions: dict[str, int] = {}
     version: int | None = None
     failure: str | None = None
 
 
-Request = Get | Scan | Commit
+Request = Get | Scan | Versions | Commit
 
 
 class SocketCatalog:
@@ -65,6 +70,9 @@ class SocketCatalog:
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         return self._call(Scan(prefix)).entries
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return self._call(Versions(prefix)).versions
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()

@@ -8,6 +8,7 @@ nothing happened, or the first could land after the second was acknowledged.
 import weakref
 from base64 import b64decode, b64encode
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -23,7 +24,7 @@ GET_SECONDS = 1.5
 """A member that takes longer over one key is paused or cut off."""
 
 WORK_SECONDS = 5.0
-"""For a commit, or one page of a scan."""
+"""For a commit, one page of a scan, or several keys."""
 
 PATIENCE_SECONDS = 6.0
 """Enough for an election."""
@@ -43,31 +44,22 @@ class EtcdCatalog:
         weakref.finalize(self, self._http.close).atexit = False
 
     def get(self, key: str) -> Entry | None:
-        found = self._read({"key": self._key(key)}, GET_SECONDS).get("kvs")
+        found = self._read("range", {"key": self._key(key)}, GET_SECONDS).get("kvs")
         return _entry(found[0]) if found else None
 
     def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
         """A transaction that only reads is linearisable too, and may be repeated."""
         check_keys(keys)
         reads = {"success": [{"request_range": {"key": self._key(key)}} for key in keys]}
-        reply = self._members.repeat(partial(self._post, "txn", reads, GET_SECONDS))
+        reply = self._read_much("txn", reads)
         found = (each["response_range"].get("kvs") for each in reply.get("responses", []))
         return {key: _entry(items[0]) for key, items in zip(keys, found, strict=True) if items}
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        self._find_working_member()
-        start, end = key_range(self._namespace + prefix)
-        request: Json = {"range_end": _text(end), "limit": PAGE_KEYS}
-        entries = {}
-        while True:
-            page = self._read(request | {"key": _text(start)}, WORK_SECONDS)
-            request.setdefault("revision", page["header"]["revision"])
-            for item in page.get("kvs", []):
-                key = b64decode(item["key"])
-                entries[key.decode().removeprefix(self._namespace)] = _entry(item)
-            if not page.get("more"):
-                return entries
-            start = key + b"\0"
+        return self._scan(prefix, keys_only=False)
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return {key: entry.version for key, entry in self._scan(prefix, keys_only=True).items()}
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
@@ -88,12 +80,33 @@ class EtcdCatalog:
         reply = self._members.once(partial(self._post, "txn", transaction, WORK_SECONDS))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
+    def _scan(self, prefix: str, keys_only: bool) -> dict[str, Entry]:
+        start, end = key_range(self._namespace + prefix)
+        request: Json = {"range_end": _text(end), "limit": PAGE_KEYS, "keys_only": keys_only}
+        entries = {}
+        while True:
+            page = self._read_much("range", request | {"key": _text(start)})
+            request.setdefault("revision", page["header"]["revision"])
+            for item in page.get("kvs", []):
+                key = b64decode(item["key"])
+                entries[key.decode().removeprefix(self._namespace)] = _entry(item)
+            if not page.get("more"):
+                return entries
+            start = key + b"\0"
+
     def _find_working_member(self) -> None:
         """Let a cheap read, which may be repeated, be what meets a dead member or an election."""
         self.get("")
 
-    def _read(self, request: Json, timeout: float) -> Json:
-        return self._members.repeat(partial(self._post, "range", request, timeout))
+    def _read_much(self, method: str, request: Json) -> Json:
+        """Most are as quick as a get. One that is not may be large, or its member may be dead."""
+        with suppress(UnavailableError):
+            return self._members.once(partial(self._post, method, request, GET_SECONDS))
+        self._find_working_member()
+        return self._read(method, request, WORK_SECONDS)
+
+    def _read(self, method: str, request: Json, timeout: float) -> Json:
+        return self._members.repeat(partial(self._post, method, request, timeout))
 
     def _post(self, method: str, request: Json, timeout: float, member: str) -> Json:
         try:

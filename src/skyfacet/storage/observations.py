@@ -249,9 +249,8 @@ class Observations:
             yield list(map(_last_number, entries)), rows
 
     def _unnamed(self, keys: dict[int, str]) -> list[int]:
-        """The indices whose keys are absent. Neighbours are looked up ten at a time."""
-        prefixes = {key[:-1] for key in keys.values()}
-        present = {key for prefix in prefixes for key in self._catalog.scan(prefix)}
+        """The indices whose keys are absent."""
+        present = self._catalog.get_many(list(keys.values()))
         return [index for index, key in keys.items() if key not in present]
 
     def _accepted(self, observation: Observation, index: int) -> Ref | None:

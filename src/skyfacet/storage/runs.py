@@ -154,7 +154,8 @@ class Runs:
         self.catalog = catalog
         self.store = store
         self._units_of_chunks = lru_cache(maxsize=8)(self._read_units_of_chunks)
-        self._decode_copy = lru_cache(maxsize=4 * RECENT)(decode_run)  # most of a listing's cost
+        self._decode_queued = lru_cache(maxsize=4 * RECENT)(decode_run)  # most of them only wait
+        self._lately_ended: dict[str, Run] = {}
 
     def submit(
         self,
@@ -271,19 +272,29 @@ class Runs:
         """The queue and the last runs to end, oldest first, however many went before."""
         # The queue first, so that a run which ends meanwhile is not missed.
         queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
-        runs = {run.id: run for run in (self._decode_copy(each.value) for each in queued.values())}
-        copies = sorted(self.catalog.scan("recent/").values(), key=lambda entry: entry.version)
-        if len(copies) >= RECENT:
-            latest = [self._decode_copy(entry.value) for entry in copies[-RECENT:]]
+        runs = {run.id: run for run in map(self._decode_queued, (e.value for e in queued.values()))}
+        if len(copies := self._copies()) >= RECENT:
+            latest = self._ended(copies[-RECENT:])
         else:  # the history is short, or is older than the copies
             latest = [run for run in self.all() if run.state not in ACTIVE][-RECENT:]
         runs |= {run.id: run for run in latest}
         return sorted(runs.values(), key=lambda run: run.submitted)
 
+    def _copies(self) -> list[str]:
+        """The keys of those that have lately ended, in that order."""
+        versions = self.catalog.versions("recent/")
+        return sorted(versions, key=versions.__getitem__)
+
+    def _ended(self, copies: list[str]) -> list[Run]:
+        """Each is fetched once: an ended run never changes, and its id is never used again."""
+        known = self._lately_ended
+        new = get_all(self.catalog, [key for key in copies if key not in known])
+        known = known | {key: decode_run(entry.value) for key, entry in new.items()}
+        self._lately_ended = kept = {key: known[key] for key in copies if key in known}
+        return list(kept.values())
+
     def trim_recent(self) -> None:
-        copies = self.catalog.scan("recent/")
-        surplus = sorted(copies, key=lambda key: copies[key].version)[: -2 * RECENT]
-        delete_all(self.catalog, surplus)
+        delete_all(self.catalog, self._copies()[: -2 * RECENT])
 
     def standing(self) -> Standing:
         return _standing(self.catalog.get("standing"))

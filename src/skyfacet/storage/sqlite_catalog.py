@@ -29,6 +29,7 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB, version INTEGER);
 CREATE TABLE IF NOT EXISTS latest (id INTEGER PRIMARY KEY, version INTEGER);
 """
+_IN_RANGE = "key >= ? AND key < ? ORDER BY key"
 _NEXT_VERSION = """
 INSERT INTO latest VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET version = version + 1
 RETURNING version
@@ -66,7 +67,13 @@ class SqliteCatalog:
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         with self._reader.held() as database:
-            return _select(database, "key >= ? AND key < ? ORDER BY key", key_range(prefix))
+            return _select(database, _IN_RANGE, key_range(prefix))
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        with self._reader.held() as database:
+            query = f"SELECT key, version FROM entries WHERE {_IN_RANGE}"
+            rows = database.execute(query, key_range(prefix))
+            return {key.decode(): version for key, version in rows}
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
