@@ -94,12 +94,14 @@ def _plan_on(
         kind = with_support(lattice, support, options.accuracy)
         return _Search(kind, footprints, resources, options)
 
-    whole = Partition.whole(len(footprints))
-    units = search(SUPPORTS[-1]).rough_units(whole)
+    whole, guess = Partition.whole(len(footprints)), search(SUPPORTS[-1]).guess()
+    units = search(guess.support).cut(guess, whole)
     _, layout = min((search(support).best(units) for support in SUPPORTS), key=itemgetter(0))
-    # Cutting a vast table takes too long to do twice.
-    start = units if len(footprints) > _VAST else whole
-    return search(layout.support).plan(layout, start, visibilities)
+    if len(footprints) > _VAST:  # cutting it afresh would take too long
+        units = search(layout.support).cut(layout, units)
+    elif layout != guess:
+        units = search(layout.support).cut(layout, whole)
+    return search(layout.support).plan(layout, units, visibilities)
 
 
 class _Search:
@@ -120,16 +122,17 @@ class _Search:
         self._fixed += memory.calibration_bytes(self._chunks, self._duties, self._terms)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
 
-    def rough_units(self, whole: Partition) -> Partition:
-        """For the layout that would be best if every chunk were a unit."""
-        _, guess = self._best(self._chunks.thinned(_TRIAL_CHUNKS))
-        return self._cutter(guess).cut(whole)
+    def guess(self) -> Layout:
+        """The layout that would be best if every chunk were a unit."""
+        return self._best(self._chunks.thinned(_TRIAL_CHUNKS))[1]
+
+    def cut(self, layout: Layout, start: Partition) -> Partition:
+        return self._cutter(layout).cut(start)
 
     def best(self, units: Partition) -> tuple[float, Layout]:
         return self._best(units.boxes(self._chunks))
 
-    def plan(self, layout: Layout, start: Partition, visibilities: int) -> Plan:
-        units = self._cutter(layout).cut(start)
+    def plan(self, layout: Layout, units: Partition, visibilities: int) -> Plan:
         boxes = units.boxes(self._chunks)
         each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
         images = math.ceil((each + terms).max())
@@ -194,15 +197,14 @@ class _Search:
             seconds += costs.sample_seconds(layout, units).sum()
             seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
             gridders = min(len(units), self._resources.gridders)
-            seconds += gridders * memory.tower_bytes(layout) * costs.FRESH_BYTE
-            return max(1, self._tower_excess(layout), lone_chunk), seconds
+            scratch = memory.tower_bytes(layout)
+            seconds += gridders * scratch * costs.FRESH_BYTE
+            excess = scratch / min(_TOWER_SHARE * self._room, _MOST_SCRATCH)
+            return max(1, excess, lone_chunk), seconds
 
         ranked = ((rank(layout), layout) for layout in self._layouts())
         (_, seconds), best = min(ranked, key=itemgetter(0))
         return seconds, best
-
-    def _tower_excess(self, layout: Layout) -> float:
-        return memory.tower_bytes(layout) / min(_TOWER_SHARE * self._room, _MOST_SCRATCH)
 
     def _cutter(self, layout: Layout) -> Cutter:
         # Units must leave room for the images of the largest chunk, which cannot be divided.
