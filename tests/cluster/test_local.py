@@ -11,7 +11,8 @@ from pathlib import Path
 import httpx
 import pytest
 
-from skyfacet.cluster.local import is_up, temporary_cluster
+from skyfacet.cluster.local import temporary_cluster
+from skyfacet.cluster.processes import in_use
 from skyfacet.cluster.settings import reserve_port
 from skyfacet.errors import BadInputError, ConflictError
 from tests.support.clusters import (
@@ -76,7 +77,7 @@ def test_a_cluster_is_ready_private_and_alone_in_its_home(tmp_path):
 
         with pytest.raises(ConflictError, match="already up"), temporary_cluster(home):
             pass
-        assert is_up(home) and (home / "cluster.json").exists()
+        assert in_use(home) and (home / "cluster.json").exists()
 
 
 def test_nothing_outlives_up_however_it_ends_and_it_comes_back_at_the_same_address(tmp_path):
@@ -95,7 +96,7 @@ def test_nothing_outlives_up_however_it_ends_and_it_comes_back_at_the_same_addre
             else:
                 assert status == 0 and all(map(has_ended, everything))
                 assert not (tmp_path / "cluster.json").exists()
-            assert not is_up(tmp_path)
+            assert not in_use(tmp_path)
     assert len(addresses) == 1
 
 

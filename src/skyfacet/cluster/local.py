@@ -39,7 +39,6 @@ from skyfacet.cluster.processes import (
     Keeper,
     Launch,
     guardianship,
-    in_use,
     kill_strays,
     python_module,
     sole_use,
@@ -132,11 +131,6 @@ def temporary_cluster(home: Path, **settings: Any) -> Iterator[list[str]]:
             with suppress(subprocess.TimeoutExpired):
                 process.wait(30.0)
             process.kill()
-
-
-def is_up(home: Path) -> bool:
-    """Whether a cluster is running or starting. One that was killed leaves `cluster.json`."""
-    return in_use(home)
 
 
 class _Supervisors:
