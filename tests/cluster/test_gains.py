@@ -21,7 +21,13 @@ from skyfacet.storage.runs import Runs
 from skyfacet.storage.steps import Draft
 from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
 from tests.support.commands import Shell
-from tests.support.gains import ERRORS, deviations, phases_by_africanus, referred
+from tests.support.gains import (
+    ERRORS,
+    deviations,
+    gains_by_africanus,
+    phases_by_africanus,
+    referred,
+)
 from tests.support.plans import observe, plan_of, simulation_of
 from tests.support.weighted import true_products
 
@@ -94,6 +100,12 @@ def test_phases_agree_with_an_independent_solver(client: Client) -> None:
     gains = client.gains(solved(client, "narrow", Calibration(min_snr=0))).gain[:, 0]
     assert abs(gains - referred(NARROW.gains()[:, 0])).max() > 0.1  # the noise matters
     np.testing.assert_allclose(gains, referred(phases_by_africanus(NARROW)), atol=1e-6)
+
+
+def test_amplitudes_agree_with_an_independent_fit(client: Client) -> None:
+    gains = client.gains(solved(client, "narrow", replace(ABSOLUTE, min_snr=0))).gain[:, 0]
+    assert abs(abs(gains) - abs(NARROW.gains()[:, 0])).max() > 0.05
+    np.testing.assert_allclose(gains, referred(gains_by_africanus(NARROW)), atol=2e-6)
 
 
 def test_a_model_that_lacks_flux_does_not_move_the_flux_scale(client: Client) -> None:

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+from scipy.optimize import least_squares
 
 from skyfacet.science.calibration import Solving
 from skyfacet.science.gain_sums import GainShard, UnitSums
@@ -58,25 +59,41 @@ def phases_by_africanus(simulation):
     """[dump, antenna], by Gauss-Newton steps on the visibilities. The data have one channel."""
     from africanus.calibration.phase_only import gauss_newton
 
-    dumps, count = list(simulation.dumps()), simulation.preset.antennas
+    rows, data, weights, model = _for_africanus(simulation, list(simulation.dumps()))
+    ones = np.ones((len(rows[0]), simulation.preset.antennas, 1, 1, 1), complex)
+    gains, _, _, iterations = gauss_newton(
+        *rows, ones, data, weights == 0, model, weights, tol=1e-10, maxiter=1000
+    )
+    assert iterations < 1000
+    return gains[:, :, 0, 0, 0]
+
+
+def gains_by_africanus(simulation):
+    """Likewise with amplitudes. It has no solver for those, so SciPy minimises its residuals."""
+    from africanus.calibration.utils import residual_vis
+
+    def fitted(dump):
+        rows, data, weights, model = _for_africanus(simulation, [dump])
+
+        def misfit(parts):
+            gains = parts.copy().view(complex).reshape(1, -1, 1, 1, 1)
+            left = residual_vis(*rows, gains, data, weights == 0, model) * np.sqrt(weights)
+            return left.ravel().view(float)
+
+        ones = np.ones(simulation.preset.antennas, complex).view(float)
+        return least_squares(misfit, ones, method="lm", ftol=1e-15).x.view(complex)
+
+    return np.array([fitted(dump) for dump in simulation.dumps()])
+
+
+def _for_africanus(simulation, dumps):
+    """Each dump's first row and count, with the rows' antennas; then data, weights and model."""
     uvw, first, second, data, weights = (
         np.concatenate([getattr(dump, name) for dump in dumps])
         for name in ("uvw", "antenna1", "antenna2", "visibilities", "weights")
     )
     model = simulation.sky.visibilities(uvw, simulation.frequencies).astype(complex)
-    rows = np.array([len(dump.uvw) for dump in dumps])
-    gains, _, _, iterations = gauss_newton(
-        rows.cumsum() - rows,
-        rows,
-        first,
-        second,
-        np.ones((len(dumps), count, 1, 1, 1), complex),
-        data[..., None].astype(complex),
-        weights[..., None] == 0,
-        model[..., None, None],
-        weights[..., None].astype(float),
-        tol=1e-10,
-        maxiter=1000,
-    )
-    assert iterations < 1000
-    return gains[:, :, 0, 0, 0]
+    counts = np.array([len(dump.uvw) for dump in dumps])
+    rows = counts.cumsum() - counts, counts, first, second
+    data, weights = data[..., None].astype(complex), weights[..., None].astype(float)
+    return rows, data, weights, model[..., None, None]

@@ -10,7 +10,7 @@ from skyfacet.planning.request import Resources
 from skyfacet.science.minor_cycles import MARGIN, widest_box
 
 _LIBRARY_BYTES = 100 * memory.MIB  # radler and astropy
-_BOX_PIXEL_BYTES = {False: 80, True: 140}  # by multiscale; radler's own are 44 and 106
+_BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 and 235
 
 
 def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_tile: int) -> Plan:

@@ -29,6 +29,7 @@ MARGIN = 256
 
 _MASK_GROWTH = 2  # pixels around the model, so that a source between pixels can be fitted
 _DAMPING_PER_RADIAN = 0.25  # of the field's width
+_PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
 _SIGMAS_PER_DEVIATION = 1.4826
 
 
@@ -190,6 +191,7 @@ def _deconvolve(
     if cleaning.multiscale:
         settings.algorithm_type = radler.AlgorithmType.multiscale
         settings.multiscale.scale_list = _scales(beam, len(psf))
+        settings.multiscale.convolution_padding = _PADDING
     with TemporaryDirectory() as scratch:
         if not allowed.all():  # it takes a mask only as a file
             settings.fits_mask = str(Path(scratch, "mask.fits"))

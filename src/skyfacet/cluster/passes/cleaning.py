@@ -17,7 +17,7 @@ from skyfacet.cluster.passes.mean import FacetsOnlyPass
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Plan
 from skyfacet.science.cleaning import Orders, Survey, noise_of, orders_for
-from skyfacet.science.minor_cycles import far_sidelobe, widest_box
+from skyfacet.science.minor_cycles import damping, far_sidelobe, widest_box
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.finishing import has_nothing_to_gain
 from skyfacet.storage.images import read_region
@@ -27,7 +27,10 @@ from skyfacet.storage.store import Ref, read
 
 
 def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float]:
-    """What the step works from, the manifest of its residual, and the PSF's far sidelobe."""
+    """What the step works from, the manifest of its residual, and how wrong its PSF may be.
+
+    That is by the far sidelobes that it lacks, or in a wide field by the shear that it ignores.
+    """
     step, residual, size = run.step, run.latest("image"), plan.layout.image.size
     assert step.cleaning and step.psf and residual
     imaged, psf = runs.manifest(run, residual.name), runs.manifest(run, step.psf).image
@@ -37,7 +40,7 @@ def gather(runs: Runs, run: Run, plan: Plan) -> tuple[Materials, Manifest, float
     cut_out, sidelobe = _cut_out(runs, run.id, psf, side)
     mask = decode(StoredImage, read(runs.store, step.mask)) if step.mask else None
     materials = Materials(step.cleaning, imaged.image, runs.model(run), mask, cut_out, psf.beam)
-    return materials, imaged, sidelobe
+    return materials, imaged, max(sidelobe, damping(plan.layout.image))
 
 
 @lru_cache(maxsize=4 * MOST_RUNS)
