@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks import setting
-from skyfacet.client import Client, RunOptions, RunStatus, display
+from skyfacet.client import Client, RunOptions, RunStatus, Weighting, display
 from skyfacet.client.cycles import cycles
 from skyfacet.schemas import SimulationRecipe
 from skyfacet.science.selfcal import FINAL_CLEANING
@@ -47,16 +47,25 @@ def measure(
     running = RunOptions(facets=arguments.facets, checkpoint_seconds=arguments.checkpoint_seconds)
     final = replace(FINAL_CLEANING, multiscale=arguments.multiscale)
     chosen = cycles(None, final, {}, arguments.cycle)
+    image = replace(simulation.image, pixel=simulation.image.pixel * arguments.stretch)
+    weighting, thermal = Weighting(), 0.0
+    if arguments.robust is not None:
+        weighting, empty = Weighting("briggs", arguments.robust), {"sources": 0, "extended": 0}
+        client.simulate(recipe.preset, f"no-{name}", seed=recipe.seed, options=options | empty)
+        noise = client.wait(client.invert(f"no-{name}", image, weighting=weighting).id)
+        thermal = float(client.image(noise.id).std())
 
     def submit(**changes: Any) -> str:
         own = [replace(each, **changes) for each in chosen]
-        return client.selfcal(name, simulation.image, running, cycles=own, cleaning=final).id
+        return client.selfcal(
+            name, image, running, cycles=own, cleaning=final, weighting=weighting
+        ).id
 
     def report(title: str, id: str) -> RunStatus:
         run = client.wait(id)
         passes = sum(each.passes for each in run.cycles)
         cost = f"{passes} passes reading {sum(each.data_read for each in run.cycles):.1f}"
-        found = quality(client, id, simulation)
+        found = quality(client, id, simulation, thermal)
         print(f"seed {recipe.seed}, {title}: {run.seconds:.1f} s, {cost}, {found}")
         display.print_cycles(run)
         print(f"Run {id}: {timeline(run)}")
@@ -71,7 +80,8 @@ def measure(
         report("not thinned", submit(thin=False))
     if arguments.before:
         plain = replace(final, nmiter=12)
-        report("no gains", client.invert(name, simulation.image, running, cleaning=plain).id)
+        run = client.invert(name, image, running, cleaning=plain, weighting=weighting)
+        report("no gains", run.id)
     if arguments.kill:
         kill_along(client, LocalCluster(home), again := submit())
         report("with nodes killed", again)
@@ -120,6 +130,8 @@ if __name__ == "__main__":
     add("--checkpoint-seconds", type=float, default=RunOptions().checkpoint_seconds)
     add("--cycle", action="append", default=[], help="as for `skyfacet selfcal`")
     add("--multiscale", action="store_true")
+    add("--robust", type=float, help="Briggs's, in place of natural weights; not for demo")
+    add("--stretch", type=float, default=1.0, help="widen the pixels, so that sources lie between")
     add("--orders", action="store_true", help="also with no cycle fused, and with all")
     add("--unthinned", action="store_true", help="also with every cycle on all the data")
     add("--before", action="store_true", help="also clean with no gains")

@@ -106,7 +106,7 @@ def test_hard_cases_converge(client, preset, options, multiscale):
     chosen = cycles(None, final, {})
     run = client.wait(client.selfcal(preset, simulation.image, cycles=chosen, cleaning=final).id)
     after = quality(client, run.id, simulation)
-    assert not run.warnings and after.rms < 1.5 * after.thermal and after.flux_error < 0.015
+    assert not run.warnings and after.rms < 1.5 * after.thermal and after.flux_error < 0.013
 
 
 def test_the_image_is_the_same_when_workers_and_the_leader_die(cluster, client, default):

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from skyfacet.client import Client
-from skyfacet.science.restoring import beam_pixels
 from skyfacet.simulate import Simulation
+from skyfacet.sky import Beam
 
 GAIN_ERRORS = {"gain_phase": 30.0, "gain_amplitude": 0.1}
 BRIGHT = 0.25  # of the brightest point source
@@ -15,7 +15,7 @@ BRIGHT = 0.25  # of the brightest point source
 
 @dataclass(frozen=True)
 class Quality:
-    thermal: float  # Jy/beam, with natural weights
+    thermal: float  # Jy/beam
     rms: float  # of the whole residual, so also where the sources are
     dynamic_range: float  # the restored image's peak over that
     flux_error: float  # the worst among bright point sources, once their common scale is taken out
@@ -27,24 +27,27 @@ class Quality:
         )
 
 
-def quality(client: Client, run: str, simulation: Simulation) -> Quality:
-    """A source's flux is read from the restored image, at its true pixel."""
+def quality(client: Client, run: str, simulation: Simulation, thermal: float = 0.0) -> Quality:
+    """A source's flux is read from the restored image, at the pixel nearest to its true place.
+
+    `thermal` is needed unless the weights are natural.
+    """
     restored, rms = client.image(run), float(client.image(run, "residual").std(dtype=np.float64))
-    beam = beam_pixels(client.manifest(run).image.beam, simulation.image.pixel)
+    stored, middle = client.manifest(run).image, simulation.image.size // 2
+    pixel, sky = stored.geometry.pixel, simulation.model(slice(None), slice(None))
+    places = (np.argwhere(sky) - middle) * simulation.image.pixel
     ys, xs, fluxes = simulation.sky.points
+    bright = np.stack([ys, xs], axis=1)[fluxes >= BRIGHT * fluxes.max()] - middle
     ratios = [
-        restored[y, x] / _true_brightness(simulation, beam, y, x)
-        for y, x, flux in zip(ys, xs, fluxes, strict=True)
-        if flux >= BRIGHT * fluxes.max()
+        restored[*(each + middle)] / (_beam_at(stored.beam, places - each * pixel) @ sky[sky != 0])
+        for each in np.rint(bright * simulation.image.pixel / pixel).astype(int)
     ]
-    thermal = simulation.preset.noise / math.sqrt(simulation.tally().weight_sum)
+    thermal = thermal or simulation.preset.noise / math.sqrt(simulation.tally().weight_sum)
     flux_error = float(np.abs(ratios / np.median(ratios) - 1).max())
     return Quality(thermal, rms, float(restored.max()) / rms, flux_error)
 
 
-def _true_brightness(simulation: Simulation, beam: np.ndarray, y: int, x: int) -> float:
-    reach = len(beam) // 2
-    top, left = max(y - reach, 0), max(x - reach, 0)
-    sky = simulation.model(slice(top, y + reach + 1), slice(left, x + reach + 1))
-    weights = beam[top - y + reach :, left - x + reach :][: sky.shape[0], : sky.shape[1]]
-    return float(np.vdot(sky, weights))
+def _beam_at(beam: Beam, offsets: np.ndarray) -> np.ndarray:
+    """`offsets` are [place, (north, west)], in radians."""
+    turned = offsets @ [1, 1j] * np.exp(1j * beam.angle)
+    return 0.5 ** (4 * ((turned.real / beam.major) ** 2 + (turned.imag / beam.minor) ** 2))
