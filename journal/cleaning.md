@@ -18,11 +18,8 @@ process for it.
 the box, to be cleaned as sources. Sources beyond the margin do the same, so the threshold stays above
 1.5 times the PSF's highest far sidelobe times the brightest peak.
 
-**Model and residual are read from the store for each round.** They could stay in the facet workers from
-a pass to the next round. But each is saved anyway, so that a run can resume or branch there, and the
-margins are other nodes' pixels. Reading them makes a round a pure function of finished steps, with no
-new case in the commit protocol, and lets a small run in between two steps. It costs a read of up to nine
-tiles for each facet and image: by calculation 260 GB a round at 65,536 pixels, against the 400 TB of a pass.
+**A round depends only on finished steps**, so it adds no case to the commit protocol. At first it read them from
+the store, which [proved costly](resident-tiles.md).
 
 **Draw up every cycle, and drop the rest.** Appending steps would need plans and documents to be written
 inside a commit. Dropping is a pure function of the record. A later cycle's share of the progress is
