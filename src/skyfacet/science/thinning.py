@@ -1,7 +1,7 @@
 """Early cycles are limited by wrong gains and not by noise, so they read only some of the chunks.
 
 A chunk is a group of rows in a block of channels. Thinning by k keeps every k-th block of each
-group, and begins one block further on for the next group. So every baseline and dump stays, and
+group, and begins at another block for the next group. So every baseline and dump stays, and
 all of the band is sampled. See docs/selfcal.md.
 """
 
@@ -11,12 +11,15 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+
 from skyfacet.science.calibration import Span
 
 LEAST_THINNING = 3
 """Any less would not pay for the PSF of its own and the cycle on all the data that it needs."""
 
 MOST_THINNING = 64
+
+_GOLDEN = (1 + math.sqrt(5)) / 2
 
 LEAST_PER_PIXEL = 8
 """Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
@@ -27,9 +30,10 @@ def staggered(blocks: NDArray[np.float64], bands: Iterable[Span], most: int) -> 
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
     factor = min(most, min(filter(None, in_bands), default=1))
-    kept = np.zeros(len(blocks), bool)
+    # Groups that follow each other lie together in uv, so they are given blocks that lie apart.
+    firsts, kept = np.argsort(np.arange(factor) * _GOLDEN % 1), np.zeros(len(blocks), bool)
     for block, groups in enumerate(np.split(np.argsort(blocks, kind="stable"), counts.cumsum())):
-        kept[groups[block % factor :: factor]] = True
+        kept[groups[firsts[block % factor] :: factor]] = True
     return kept
 
 
