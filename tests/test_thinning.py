@@ -13,7 +13,7 @@ from skyfacet.simulate import Simulation
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.selfcal import GAIN_ERRORS, quality
 
-SKY = {"antennas": 30, "dumps": 12, "channels": 480, "size": 256, "field": 2.0, "reach": 0.6}
+SKY = {"antennas": 30, "dumps": 4, "channels": 2048, "size": 256, "field": 2.0, "reach": 0.6}
 SKY |= {"density_ratio": 5, "sources": 9, "extended": 0, "noise": 0.2} | GAIN_ERRORS
 SIMULATION = Simulation("standin", 5, **SKY)
 IMAGE = SIMULATION.image
@@ -89,5 +89,6 @@ def test_a_weighted_branch_goes_on_from_a_thinned_cycle(client, run):
     id = client.selfcal("sky", IMAGE, parent=parent, weighting=briggs, **settings).id
     branch = client.wait(id)
     assert not client.verify(id) and not branch.warnings
+    assert branch.cycles[0].noise is None  # it has not measured its dirty image
     assert 0 < branch.cycles[1].data_read < 0.3
     assert np.std(client.image(id, "residual")) < 1.5 * run.cycles[-1].noise

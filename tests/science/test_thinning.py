@@ -7,18 +7,19 @@ GROUPS = 50
 
 
 @pytest.mark.parametrize(
-    ("bands", "most", "factor"),
+    ("bands", "antennas", "most", "factor"),
     [
-        ([(0, 23)], 64, 24),
-        ([(0, 23)], 6, 6),
-        ([(0, 23), (0, 11), (12, 23)], 64, 12),
-        ([(0, 3), (4, 23), (90, 99)], 64, 4),
-        ([(0, 0.4), (0.5, 0.9), (1, 23)], 64, 1),
+        ([(0, 23)], 200, 64, 24),
+        ([(0, 23)], 27, 64, 12),
+        ([(0, 23)], 27, 6, 6),
+        ([(0, 23), (0, 11), (12, 23)], 200, 64, 12),
+        ([(0, 3), (4, 23), (90, 99)], 200, 64, 4),
+        ([(0, 0.4), (0.5, 0.9), (1, 23)], 27, 64, 1),
     ],
 )
-def test_every_group_stays_in_every_band_and_every_block_is_sampled(bands, most, factor):
+def test_every_group_stays_in_every_band_and_every_block_is_sampled(bands, antennas, most, factor):
     blocks = np.arange(24.0)[::-1]
-    kept = staggered(np.tile(blocks, GROUPS), bands, most).reshape(GROUPS, -1)
+    kept = staggered(np.tile(blocks, GROUPS), bands, antennas, most).reshape(GROUPS, -1)
     assert kept.sum() == kept.size / factor
     assert kept.any(axis=0).all()
     for low, high in bands:

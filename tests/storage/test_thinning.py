@@ -135,13 +135,15 @@ def test_the_thinned_noise_says_when_all_the_data_are_finished(thin_noises, nois
         (1, 5, 256**2, True),
         (1, 7, 256**2, False),
         (1, 7, 65536**2, True),
-        (1, 19, 256**2, True),
+        (1, 15, 256**2, True),
+        (1, 40, 256**2, False),
+        (0.92, 5, 256**2, False),
         (1.3, 5, 256**2, False),
     ],
-    ids=["noise", "a source", "noise among many pixels", "a peak that stays", "noisier"],
+    ids=["noise", "source", "many pixels", "low peak stays", "high peak", "gaining", "noisier"],
 )
 def test_the_final_clean_repeats_no_cycle_that_has_converged(noise, peak, pixels, ends):
-    run = end(end(until(begun(), "model-3-2", peak=20), noise=1, peak=20, converged=1))
+    run = end(end(until(begun(), "model-3-2", noise=1, peak=20), noise=1, peak=20, converged=1))
     assert run.step.name == "model-final-1"
     assert has_nothing_to_gain(run, noise, peak, pixels) == ends
     deeper = replace(run.step, cleaning=Cleaning(auto_threshold=0.3))

@@ -188,11 +188,11 @@ def test_a_thinned_view_has_a_part_of_the_chunks_and_counts_just_those(
 ):
     chunks = all_chunks(recording)
     members = [stores.ingest(name, recording, chunks) for name in "ab"]
-    (whole, all_of_it), (thin, source) = (stores.view(members, selection, k) for k in (1, 3))
+    (whole, all_of_it), (thin, source) = (stores.view(members, selection, k) for k in (1, 2))
     seen = [source.chunk(index) for index in range(thin.accepted.chunks)]
     every = [all_of_it.chunk(index) for index in range(whole.accepted.chunks)]
     assert weighted(seen) < weighted(every)
-    assert len(seen) == pytest.approx(len(every) / 3, rel=0.25)
+    assert len(seen) == pytest.approx(len(every) / 2, rel=0.25)
     assert sum((chunk.tally for chunk in seen), Tally()) == thin.accepted
     assert thin.id != whole.id and thin.pointing == whole.pointing
     for footprint, chunk in zip(source.footprints(), seen, strict=True):

@@ -20,7 +20,8 @@ WANTED_SNR = 5.0
 HARMLESS_SNR = 30.0
 """From here on, the noise in gains does not show in the image."""
 
-_CLOSING_MAJOR_CYCLES = 8
+HURRIED = 3
+"""Major cycles, when a thinned last cycle is repeated on all the data. Fused ones can swing."""
 
 MOST_CENTRED = 512
 """Antennas. The errors of more hardly move the sky, and their sums have no memory to spare."""
@@ -70,14 +71,10 @@ def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
     ]
 
 
-def closing_cycle(last: Cycle) -> Cycle:
-    """What follows a last cycle that was thinned: the same on all the data, in few passes.
-
-    What is left lay in the noise of the thinned data, so each round may go as deep as two did.
-    """
-    nmiter, mgain = min(last.cleaning.nmiter, _CLOSING_MAJOR_CYCLES), last.cleaning.mgain
-    cleaning = replace(last.cleaning, nmiter=nmiter, mgain=1 - (1 - mgain) ** 2)
-    return replace(last, cleaning=cleaning, fused=True, thin=False)
+def hurried(cycle: Cycle) -> Cycle:
+    """What is left lay in the noise of the thinned data, so a round may go as deep as two did."""
+    cleaning = replace(cycle.cleaning, mgain=1 - (1 - cycle.cleaning.mgain) ** 2)
+    return replace(cycle, cleaning=cleaning, fused=True)
 
 
 def pooling_for(snr: float, pooling: int) -> int:

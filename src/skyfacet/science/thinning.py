@@ -11,7 +11,6 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-
 from skyfacet.science.calibration import Span
 
 LEAST_THINNING = 3
@@ -19,17 +18,23 @@ LEAST_THINNING = 3
 
 MOST_THINNING = 64
 
-_GOLDEN = (1 + math.sqrt(5)) / 2
-
 LEAST_PER_PIXEL = 8
 """Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
 
+FEW_ANTENNAS = 100
+"""With fewer, each row keeps two blocks. With one, a displaced sky could not be told from gains."""
 
-def staggered(blocks: NDArray[np.float64], bands: Iterable[Span], most: int) -> NDArray[np.bool_]:
+_GOLDEN = (1 + math.sqrt(5)) / 2
+
+
+def staggered(
+    blocks: NDArray[np.float64], bands: Iterable[Span], antennas: int, most: int
+) -> NDArray[np.bool_]:
     """Which chunks to keep, given a frequency of each one's block. Each band keeps every group."""
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
-    factor = min(most, min(filter(None, in_bands), default=1))
+    fewest, for_each_row = min(filter(None, in_bands), default=1), 1 + (antennas < FEW_ANTENNAS)
+    factor = max(1, min(most, fewest // for_each_row))
     # Groups that follow each other lie together in uv, so they are given blocks that lie apart.
     firsts, kept = np.argsort(np.arange(factor) * _GOLDEN % 1), np.zeros(len(blocks), bool)
     for block, groups in enumerate(np.split(np.argsort(blocks, kind="stable"), counts.cumsum())):

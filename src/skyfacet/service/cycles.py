@@ -1,6 +1,6 @@
 """What each cycle of a run that cleans has cost and reached."""
 
-from itertools import groupby
+from itertools import groupby, takewhile
 
 from skyfacet.schemas import CycleInfo
 from skyfacet.storage.records import Run, Step
@@ -40,6 +40,7 @@ def _survey(run: Run, steps: list[Step]) -> dict[str, float]:
     """A residual is measured by the next step that cleans or restores. This is the latest such."""
     for step in reversed(steps):
         later = run.steps[run.steps.index(step) + 1 : run.steps_done]
-        if surveyor := next((each for each in later if each.cleaning), None):
+        before_another = takewhile(lambda each: each.kind != "image", later)
+        if surveyor := next((each for each in before_another if each.cleaning), None):
             return surveyor.statistics
     return {}

@@ -6,7 +6,7 @@ from dataclasses import replace
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.schemas import NewSelfcal
 from skyfacet.science.calibration import Intervals, Solving
-from skyfacet.science.selfcal import FINAL, Cycle, closing_cycle
+from skyfacet.science.selfcal import FINAL, HURRIED, Cycle, hurried
 from skyfacet.service.cleaning import Cleaner
 from skyfacet.storage.records import Run, Step
 from skyfacet.storage.steps import Draft
@@ -29,17 +29,17 @@ def selfcal_steps(
     parent: Run | None,
 ) -> list[Draft]:
     """`thin` makes the steps of the cycles that may read thinned data, if there are such data."""
-    beginning, cycles = cleaner.beginning(), list(zip(new.cycles, solvings, strict=True))
-    if thin and new.cycles[-1].thin:
-        cycles.append((closing_cycle(new.cycles[-1]), solvings[-1]))
-    inherited, done = list[Draft](), 0
+    beginning, inherited, done = cleaner.beginning(), list[Draft](), 0
     if parent:
         assert new.parent
         first = thin if thin and new.cycles[0].thin else cleaner
         (beginning, inherited), done = _branch(new, parent, beginning, first), new.parent.cycle
     drafts = list[Draft]()
-    for number, (cycle, solving) in enumerate(cycles, done + 1):
+    for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), done + 1):
         drafts += _cycle(thin if thin and cycle.thin else cleaner, str(number), cycle, solving)
+    if thin and new.cycles[-1].thin:
+        closing = str(done + len(new.cycles) + 1)
+        drafts += _cycle(cleaner, closing, new.cycles[-1], solvings[-1], in_a_hurry=HURRIED)
     drafts += cleaner.major_cycles(new.cleaning, FINAL)
     if inherited:
         gains = inherited[-1].gains
@@ -48,12 +48,16 @@ def selfcal_steps(
     return [*beginning, *psf, *inherited, *drafts, cleaner.restoring(new.cleaning)]
 
 
-def _cycle(cleaner: Cleaner, series: str, cycle: Cycle, solving: Solving) -> Iterator[Draft]:
-    for draft in cleaner.major_cycles(cycle.cleaning, series):
+def _cycle(
+    cleaner: Cleaner, series: str, cycle: Cycle, solving: Solving, in_a_hurry: int = 0
+) -> Iterator[Draft]:
+    """The first `in_a_hurry` of its major cycles are `hurried`."""
+    for place, draft in enumerate(cleaner.major_cycles(cycle.cleaning, series)):
+        own = hurried(cycle) if place // 2 < in_a_hurry else cycle
         solver = replace(draft, solve=solving, pooling=int(cycle.adaptive))
         if draft.kind == "model":
-            yield draft
-        elif cycle.fused:
+            yield replace(draft, cleaning=own.cleaning)
+        elif own.fused:
             yield solver
         else:
             name = draft.name.replace("residual", "gains")

@@ -11,6 +11,8 @@ _NEAR = 1.1  # times the lowest noise that can be had
 _STEADY = 1.2  # the noise of one round over that of the next, at most
 _NOISE_PEAK_SLACK = 1.0  # sigmas, above the highest that is expected among so many pixels
 _FALLING = 0.7  # a round that finds sky leaves less than this of the peak
+_HARMLESS = 3.0  # times the highest peak of the noise: one that will not fall may stay up to here
+_GAINING = 0.97  # a round that leaves less than this of the noise is worth another
 
 
 def has_nothing_to_gain(run: Run, noise: float, peak: float, pixels: int) -> bool:
@@ -24,9 +26,12 @@ def has_nothing_to_gain(run: Run, noise: float, peak: float, pixels: int) -> boo
     if before.thin or not _as_deep(before, run.step):
         return False
     found = before.statistics
-    lowest = found["noise"] if found["converged"] or found.get("nothing_to_gain") else _thermal(run)
-    only_noise = peak <= noise * (math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK)
-    return noise <= _NEAR * lowest and (only_noise or peak > _FALLING * found["peak"])
+    ended = found["converged"] or found.get("nothing_to_gain")
+    settled = ended and _GAINING * found["noise"] <= noise <= _NEAR * found["noise"]
+    if not (settled or noise <= _NEAR * _thermal(run)):
+        return False
+    by_chance = noise * (math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK)
+    return peak <= by_chance or _FALLING * found["peak"] < peak <= _HARMLESS * by_chance
 
 
 def _thermal(run: Run) -> float:

@@ -87,7 +87,8 @@ class View(ChunkSource):
         blocks = [list[NDArray[np.float64]]() for _ in self._sources]
         for member, summaries in self._pages():
             blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
-        kept = [staggered(np.concatenate(each), bands, most) for each in blocks if each]
+        antennas = len(self._sources[0].contents.antennas)
+        kept = [staggered(np.concatenate(each), bands, antennas, most) for each in blocks if each]
         picks = self._unpacked()
         picks[picks.copy()] = np.concatenate(kept)
         bits = _packed(picks)
