@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import Span
+from skyfacet.science.selfcal import MOST_CENTRED
 
 LEAST_THINNING = 3
 """Any less would not pay for the PSF of its own and the cycle on all the data that it needs."""
@@ -20,9 +21,6 @@ MOST_THINNING = 64
 
 LEAST_PER_PIXEL = 8
 """Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
-
-FEW_ANTENNAS = 100
-"""With fewer, each row keeps two blocks. With one, a displaced sky could not be told from gains."""
 
 _GOLDEN = (1 + math.sqrt(5)) / 2
 
@@ -33,8 +31,8 @@ def staggered(
     """Which chunks to keep, given a frequency of each one's block. Each band keeps every group."""
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
-    fewest, for_each_row = min(filter(None, in_bands), default=1), 1 + (antennas < FEW_ANTENNAS)
-    factor = max(1, min(most, fewest // for_each_row))
+    for_each_row = 2 if antennas <= MOST_CENTRED else 1  # centring needs a slope on each baseline
+    factor = max(1, min(most, min(filter(None, in_bands), default=1) // for_each_row))
     # Groups that follow each other lie together in uv, so they are given blocks that lie apart.
     firsts, kept = np.argsort(np.arange(factor) * _GOLDEN % 1), np.zeros(len(blocks), bool)
     for block, groups in enumerate(np.split(np.argsort(blocks, kind="stable"), counts.cumsum())):
