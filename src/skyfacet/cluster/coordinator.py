@@ -53,6 +53,9 @@ from skyfacet.storage.users import Users
 log = logging.getLogger("skyfacet.cluster.coordinator")
 
 QUEUE_SECONDS = 0.05
+EMPTY_QUEUE_SECONDS = 0.01
+"""With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
+
 TICK_SECONDS = 0.25
 NODES_SECONDS = 0.5
 USE_SECONDS = 10.0
@@ -144,6 +147,7 @@ class Coordinator:
 
     async def _follow_queue(self) -> None:
         while True:
+            began = time.monotonic()
             waiting = self._sharing.tickets = await persist(self._runs.tickets)
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
@@ -153,7 +157,10 @@ class Coordinator:
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
-            await asyncio.sleep(max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000))
+            rest = max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000)
+            if not waiting:
+                rest = min(rest, max(EMPTY_QUEUE_SECONDS, 20 * (time.monotonic() - began)))
+            await asyncio.sleep(rest)
 
     async def _tick(self) -> None:
         while True:
