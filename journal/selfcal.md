@@ -68,6 +68,24 @@ opposite components that the central PSF hardly sees grow with each major cycle.
 A spike slows narrow fields, which do not need it. So it is a quarter of the field's width in radians, for any
 cleaning that allows negative components.
 
+The spike also sets how deep a round may go, as far sidelobes do: to a fifth of the peak at 30 degrees. With `mgain=0.95`
+and no such floor, one wide field of three diverged, spike and all.
+
+## Multiscale diverged
+
+It ended above 3 times the noise in 9 of 18 small runs, on points too, and in 3 with the true gains, so calibration was not the cause. The
+model's total flux swung, so I blamed the widest scales. The cause was radler's convolutions, which pad by a tenth, so
+that the wings of a smoothed PSF wrap round.
+
+| on five kinds of data, three seeds each | runs above 1.5 times the noise | radler's bytes for each pixel |
+|---|---|---|
+| as it was | 9 | 127 |
+| only scales whose smoothed PSF has far sidelobes under 0.15 | 5 | |
+| padding by 1.5 | 1 | 203 |
+| **by 2** (a4f61b0) | 0 | 235 |
+
+A box of 1,536 pixels took 46 s in place of 27, on a busy machine. Leaving out scales as well gained nothing.
+
 ## Doing no harm
 
 On faint sources with no gain errors, the service's first solve flagged 80 to 87%. Longer intervals cured that, but the
@@ -86,12 +104,8 @@ run would no longer be deleting a folder.
 
 ## What is missed
 
-- **Few antennas with constant gains** stop at up to 4 times the noise, when the peak is 30,000 times it. The slow
-  exchange between model and gains is shortened, not cured, and the deep cycle ends once it stalls.
-- **Extended skies are harmed by the defaults.** On `demo` the middle cycle's shallow model has a third of the flux, its
-  amplitudes are 14% off even on perfect data, and the later cycles never undo it all. Leaving the shortest baselines
-  out of the solves took the flux error from 10% to 0.35%. That should become a default, from the data's own extent,
-  but it has been measured on one sky only, and a cored array has few other baselines.
-- **Multiscale** diverged in the deep cycle on a small `demo`, before the last changes, and the run went back as it should.
-  With `mgain=0.6` it did not.
+Two faults of these cycles were mended later: they [harmed extended skies](balanced-solves.md), and they
+[stalled with few antennas](centring.md), where the blur that is blamed above was mostly a shift. What remains is in
+[the guide](../docs/selfcal.md#measured).
+
 - **Passes.** A run takes 17 to 38. The tests that end a cycle need two or three residuals that gain nothing.
