@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import typer
 
 from skyfacet.storage.backends import open_catalog
+from tests.audit.calibrators import start_calibrators
 from tests.audit.corners import Corners
 from tests.audit.outsider import Outsider, family, send
 from tests.audit.team import Team
@@ -33,6 +34,7 @@ def signals(
     rest: float = 12,
     imagers: int = 3,
     astronomers: int = 3,
+    calibrators: int = 2,
     cores: int = 1,
     facet_memory: str = "3GiB",
 ) -> None:
@@ -51,6 +53,7 @@ def signals(
 
         load.start(seed, imagers)
         load.start_team(seed, astronomers)
+        start_calibrators(load, seed, calibrators)
         _campaign(load, seed, seconds, rest, [strike])
     finally:
         outsider.cluster.terminate()
@@ -68,14 +71,17 @@ def network(
     store: str = "directory",
     imagers: int = 3,
     astronomers: int = 3,
+    calibrators: int = 2,
     cores: int = 1,
     only: str = "[!d]*",
     bug: str = "",
     strand: str = "",
+    aim: str = "",
 ) -> None:
     """Nodes and etcd in network namespaces, with drains and two faults of `tests.faults` at once.
 
     With `--store seaweed`, `--strand leader` or `worker` cuts one node from the store for good.
+    With `--aim predict`, faults wait for a predict to be part saved, and not for another run.
     """
     from tests.faults import clusters, faults, sandbox
 
@@ -117,9 +123,10 @@ def network(
             time.sleep(2 * rest)
             return load.drain(dice, restart)
 
-        dice = Random(seed)
+        dice, load.aim = Random(seed), aim or load.aim
         load.start(seed, imagers)
         load.start_team(seed, astronomers)
+        start_calibrators(load, seed, calibrators)
         if strand:
             load.midway.wait(60)
             name = next(n for n in site.names if (n == site.leader()) == (strand == "leader"))
@@ -171,7 +178,8 @@ def _campaign(
             time.sleep(max(0, start - time.monotonic()))
             load.midway.clear()
             load.midway.wait(rest)
-            load.record.note("fault", start=time.monotonic(), runs=len(load.awaited), kind=strike())
+            runs = sorted(load.awaited.copy())
+            load.record.note("fault", start=time.monotonic(), runs=runs, kind=strike())
 
     with ThreadPoolExecutor(len(lanes)) as pool:
         list(pool.map(apply, lanes))

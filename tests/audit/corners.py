@@ -4,13 +4,21 @@ import signal
 import time
 from bisect import bisect_left
 from collections.abc import Callable
+from dataclasses import asdict
 from pathlib import Path
+from random import Random
 
+import numpy as np
+
+from skyfacet.science.selfcal import default_cycles
+from tests.audit import calibrators, sky
 from tests.audit.outsider import Outsider, family, send
 from tests.audit.team import IMAGE, Astronomer, Team
-from tests.audit.users import Line, Record
+from tests.audit.users import POINTING, Line, Record
 
 CLEANING = {"kind": "invert", "image": IMAGE, "cleaning": {"nmiter": 30, "mgain": 0.05}}
+BULKY_CHUNKS = 150
+"""More than all the gridders together have memory to write from."""
 
 
 class Corners:
@@ -25,6 +33,8 @@ class Corners:
             self._user = Astronomer(self._team, "", self._seed)
             self._an_unfinished_run_is_no_model()
             self._an_id_is_never_used_again()
+            self._a_cycle_that_solves_for_more_is_not_left_out()
+            self._a_large_predict_outlasts_its_store()
             self._losing_a_facet_as_cleaning_begins_spares_a_drain()
             self._the_largest_run_that_is_accepted_ends()
         finally:
@@ -58,6 +68,48 @@ class Corners:
         self._ask("DELETE", "/runs/cut")
         line = self._user.upload_model("cut")
         self._hold(line["status"] == 409, "a deleted run's id is never a model's", line["status"])
+
+    def _a_cycle_that_solves_for_more_is_not_left_out(self) -> None:
+        """Phases have done all that they can, and the next cycle differs only in its solve."""
+        first, _, last = (asdict(cycle) | {"thin": False} for cycle in default_cycles())
+        cycles = [first, last | {"calibration": last["calibration"] | {"mode": "phase"}}, last]
+        request = {"kind": "selfcal", "image": calibrators.IMAGE, "cycles": cycles}
+        calibrators.Calibrator(self._team, "", self._seed + 1).submit("more", request)
+        self._within(300, "/runs/more", lambda status: status["finished"])
+        status = self._ask("GET", "/runs/more")
+        noises = {cycle["name"]: cycle["noise"] for cycle in status["cycles"]}
+        solved = "gains-3-1" in status["gain_tables"] and noises["final"] < noises["2"] / 3
+        self._hold(solved, "each cycle solves for what it is asked to", noises)
+
+    def _a_large_predict_outlasts_its_store(self) -> None:
+        """Its chunks are made in memory that is used again, while writes fail and gridders die."""
+        seed, team, dice = self._seed, self._team, Random(self._seed)
+        model = [each[:2] for each in sky.sources(seed, sky.SIZE)]
+        team.upload(seed, *model)
+        new = {"owner": "x", "fingerprint": "bulky", "pointing": POINTING}
+        query = "?id=" + team.insist("PUT", path := "/observations/bulky", new)["answer"]["id"]
+        for index in range(BULKY_CHUNKS):
+            team.insist("PUT", f"{path}/chunks/{index}{query}", sky.bulky(seed, index).encode())
+        team.insist("POST", f"{path}/seal{query}", {"chunks": BULKY_CHUNKS})
+        request = {"kind": "predict", "owner": "x", "observation": "bulky", "model": f"m{seed}"}
+        team.insist("PUT", "/runs/bulky", request)
+        outages, deadline = 0, time.monotonic() + 300
+        while not self._ask("GET", "/runs/bulky")["finished"] and time.monotonic() < deadline:
+            if self._outsider.lose_store_while_writing("bulky", dice):
+                outages += 1
+        state = self._ask("GET", "/runs/bulky")["state"]
+        self._hold(outages > 1 and state == "complete", "a predict outlasts its store", outages)
+        worst = 0.0
+        for index in range(BULKY_CHUNKS * (state == "complete")):
+            body = (
+                self._record.folder / "bodies" / self._ask("GET", f"/runs/bulky/predicted/{index}")
+            )
+            right = sky.predicted(sky.bulky(seed, index), sky.SIZE, sky.PIXEL, *model)
+            miss = abs(sky.decode_values(body.read_bytes()) - right).max()
+            worst = np.maximum(worst, miss / abs(model[2]).sum())
+            body.unlink()
+        self._hold(worst <= 1e-6, "every sample of it is right", worst)
+        self._ask("DELETE", "/runs/bulky")
 
     def _the_largest_run_that_is_accepted_ends(self) -> None:
         """Its record grows with every step. Here it is swollen by naming one window many times."""

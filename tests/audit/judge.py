@@ -32,6 +32,11 @@ INTENTS = {
 """For each, a promise and the final answers that keep it."""
 
 
+def made(status: Line) -> list[str]:
+    """The images that a run has finished, whether or not it still keeps them."""
+    return status["products"] + [step["name"] for step in status["steps"] if step["expired"]]
+
+
 class Judge:
     def __init__(self, folder: Path) -> None:
         self._bodies = folder / "bodies"
@@ -53,6 +58,10 @@ class Judge:
         for seen in self._events["saved"]:
             self._hold(seen["saved"] + 1e-9 >= seen["reported"], "progress is saved", seen)
         self.problems += [line["problem"] for line in self._events["trouble"]]
+        self.evidence["faults during a predict"] = sum(
+            any(run.startswith("predict") for run in line.get("runs", ()))
+            for line in self._events["fault"]
+        )
         self.faults = Counter(line["kind"] for line in self._events["fault"])
 
     def _hold(self, kept: bool, promise: str, detail: object) -> None:
@@ -107,7 +116,7 @@ class Judge:
             statuses += self._got("POST", f"{path}/{verb}")
         statuses.sort(key=lambda line: line["start"])
         answers, ends = [s["answer"] for s in statuses], np.array([s["end"] for s in statuses])
-        marks = np.array([(a["progress"], RANKS[a["state"]], len(a["products"])) for a in answers])
+        marks = np.array([(a["progress"], RANKS[a["state"]], len(made(a))) for a in answers])
         for line, mark in zip(statuses, marks, strict=True):
             state, slack = line["answer"]["state"], [0, line["answer"]["paused"], 0]
             onward = (marks[ends < line["start"]] <= mark + slack).all()

@@ -36,9 +36,9 @@ Sources = tuple[np.ndarray, np.ndarray, np.ndarray]
 """y, x and flux."""
 
 
-def sources(seed: int) -> Sources:
+def sources(seed: int, size: int = SIZE) -> Sources:
     """In the corners and on the seams."""
-    y, x = sky.telling_pixels(seed, SIZE, 0)
+    y, x = sky.telling_pixels(seed, size, 0)
     return y, x, np.random.default_rng(seed).uniform(0.2, 1, len(y)).astype("f4") ** 3
 
 
@@ -60,7 +60,7 @@ def night(seed: int) -> list[Samples]:
         chunk["weight"] = random.integers(0, 33, chunk.shape) / 8 * (index != 1)
         errors = gains[chunk["dump"], chunk["p"]] * gains[chunk["dump"], chunk["q"]].conj()
         noise = random.normal(size=(*chunk.shape, 2)) @ [0.5, 0.5j]
-        chunk["value"] = (errors * predicted(chunk, sources(seed)) + noise).astype("c8")
+        chunk["value"] = (errors * predicted(chunk, sources(seed), SIZE) + noise).astype("c8")
         chunks.append(chunk)
     return chunks
 
@@ -68,7 +68,8 @@ def night(seed: int) -> list[Samples]:
 def encode(chunk: Samples) -> bytes:
     (rows, channels), first = chunk.shape, chunk[:, 0]
     dumps, places = np.unique(first["dump"], return_inverse=True)
-    header = b"SKYCHNK2", rows, channels, channels, len(dumps), 0, first["window"][0]
+    place = first["channel"][0], first["window"][0]
+    header = b"SKYCHNK2", rows, channels, channels, len(dumps), *place
     arrays = (
         (first["metres"], "<f8"),
         (chunk[0]["frequency"], "<f8"),
@@ -96,10 +97,10 @@ def sub_bands(samples: Samples, count: int) -> list[Samples]:
     return [samples[np.isin(samples["frequency"], band)] for band in bands]
 
 
-def weights(samples: Samples, weighting: dict[str, Any]) -> np.ndarray:
+def weights(samples: Samples, weighting: dict[str, Any], size: int) -> np.ndarray:
     short = np.linalg.norm(samples["metres"], axis=-1) < weighting.get("min_uvw_metres", 0)
     natural = samples["weight"] * _on_grid(samples) * ~short
-    cells, (u, v, _) = 4 * np.ceil(1.2 * SIZE / 4), _wavelengths(samples).T
+    cells, (u, v, _) = 4 * np.ceil(1.2 * size / 4), _wavelengths(samples).T
     x = np.floor(np.where(v < 0, -u, u) * cells * PIXEL + cells / 2) - cells / 2
     y = np.floor(abs(v) * cells * PIXEL)
     cell = np.unique(x + 1j * y, return_inverse=True)[1]
@@ -115,14 +116,16 @@ def weights(samples: Samples, weighting: dict[str, Any]) -> np.ndarray:
     return natural / divisors[weighting.get("scheme", "natural")][cell] * taper
 
 
-def image_sums(samples: Samples, weighted: np.ndarray, y: np.ndarray, x: np.ndarray) -> np.ndarray:
+def image_sums(
+    samples: Samples, weighted: np.ndarray, size: int, y: np.ndarray, x: np.ndarray
+) -> np.ndarray:
     """Not yet divided by the sum of the weights."""
-    return (weighted @ np.exp(-1j * sky.phases(_wavelengths(samples), SIZE, PIXEL, y, x))).real
+    return (weighted @ np.exp(-1j * sky.phases(_wavelengths(samples), size, PIXEL, y, x))).real
 
 
-def predicted(samples: Samples, model: Sources) -> np.ndarray:
+def predicted(samples: Samples, model: Sources, size: int) -> np.ndarray:
     y, x, fluxes = model
-    phases = sky.phases(_wavelengths(samples), SIZE, PIXEL, y, x)
+    phases = sky.phases(_wavelengths(samples), size, PIXEL, y, x)
     return np.exp(1j * phases) @ fluxes.astype("f8") * _on_grid(samples)
 
 
@@ -133,18 +136,21 @@ def intervals(samples: Samples, axes: dict[str, Any]) -> tuple[np.ndarray, np.nd
     return band, time
 
 
-def gains(samples: Samples, model: Sources, solving: dict[str, Any]) -> np.ndarray:
-    """[band, time, antenna], by least squares, improving one antenna at a time."""
+def gains(samples: Samples, values: np.ndarray, solving: dict[str, Any]) -> np.ndarray:
+    """[band, time, antenna], by least squares against `values`, one antenna at a time."""
     axes, mode = solving["intervals"], solving["calibration"]["mode"]
-    values = predicted(samples, model)
-    shape = len(axes["bands"]), len(axes["times"]), ANTENNAS
-    cross, power = np.zeros((2, *shape, ANTENNAS), complex)
+    shape = len(axes["bands"]), len(axes["times"]), len(axes["antennas"])
+    cross, power = np.zeros((2, *shape, shape[2]), complex)
     for sums, data in ((cross, samples["value"]), (power, values)):
         places = *intervals(samples, axes), samples["p"], samples["q"]
         np.add.at(sums, places, samples["weight"] * data * values.conj())
         sums += sums.swapaxes(2, 3).conj()
+    if solving["calibration"]["balanced"]:
+        present = np.where(power.real > 0, power.real, np.nan)
+        factors = np.fmin(1, np.nanmedian(present, axis=(2, 3), keepdims=True) / present)
+        cross, power = cross * factors, power * factors
     found = np.ones(shape, complex)
-    for antenna in list(range(ANTENNAS)) * 300:
+    for antenna in list(range(shape[2])) * 300:
         best = (cross[:, :, antenna] * found).sum(-1)
         scale = (power[:, :, antenna] * abs(found) ** 2).sum(-1)
         found[..., antenna] = best / (abs(best) if mode == "phase" else scale)

@@ -72,6 +72,26 @@ class Outsider:
                 return found
             time.sleep(0.5)
 
+    def lose_store_while_writing(self, run: str, dice: Random) -> bool:
+        """Once the run has put some more chunks, if it does so soon. A gridder may die too."""
+        store, deadline = self.home / "store", time.monotonic() + 3
+
+        def written() -> int:
+            return len(list(store.glob(f"runs/{run}/predicted/*/*")))
+
+        enough = written() + dice.randrange(5, 30)
+        while written() < enough:
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.005)
+        (store / ".incoming").rename(store / ".away")
+        if dice.random() < 0.3:
+            gridders = [each for each in family(self.cluster.pid) if "Gridder" in _command(each)]
+            send(gridders[:1], signal.SIGKILL)
+        time.sleep(dice.choice([0.02, 0.3, 3]))
+        (store / ".away").rename(store / ".incoming")
+        return True
+
     def strike(self, dice: Random, record: Record) -> str:
         """One fault, to its end. Returns its name."""
         nodes = dice.random() > 0.2 and json.loads(self.run("nodes", "--json").stdout)

@@ -45,11 +45,14 @@ def decode_values(body: bytes) -> np.ndarray:
 def observation(seed: int) -> list[Samples]:
     """Noise, with w as large as u. Chunk 0 is wholly off the grid, and chunk 1 wholly flagged.
 
+    The last is large enough for its prediction to be written past the page cache.
     Weights are eighths, so their sum is exact in any order.
     """
     random, edge, chunks = np.random.default_rng(seed), 0.5 / PIXEL, []
     for index in range(CHUNKS):
         rows, channels = random.integers(50, 300), random.integers(1, 24)
+        if index == CHUNKS - 1:
+            rows, channels = rows + 1400, 24
         frequencies = np.sort(random.uniform(0.9, 1, channels))[:: random.choice([1, -1])] * LIGHT
         uvw = (random.uniform(-1, 1, 3) + random.uniform(-0.06, 0.06, (rows, 3))) * edge
         uvw[:, 0] += 3 * edge * (index == 0)
@@ -57,6 +60,16 @@ def observation(seed: int) -> list[Samples]:
         values = random.normal(size=(rows, channels, 2)).astype("f4").view("c8")[..., 0]
         chunks.append(Samples(uvw, frequencies, np.where(weights > 0, values, np.nan), weights))
     return chunks
+
+
+def bulky(seed: int, index: int) -> Samples:
+    """A chunk of 4 to 8 MB. Its band goes up or down, and may run off the grid."""
+    random = np.random.default_rng([seed, index])
+    rows, edge = random.integers(2000, 4000), 0.5 / PIXEL
+    frequencies = np.linspace(0.9, 1, 255)[:: random.choice([1, -1])] * LIGHT
+    uvw = (random.uniform(-1.05, 1.05, 3) + random.uniform(-0.03, 0.03, (rows, 3))) * edge
+    values = np.zeros((rows, len(frequencies)), "c8")
+    return Samples(uvw * [1, 1, 0.1], frequencies, values, np.ones((rows, 1)))
 
 
 def telling_pixels(seed: int, size: int, count: int) -> tuple[np.ndarray, np.ndarray]:

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from random import Random
+from types import ModuleType
 
 import numpy as np
 from xxhash import xxh3_128_hexdigest as digest
@@ -40,8 +41,8 @@ class Team(Load):
         for number in range(astronomers):
             token = self.enrol(f"user{number}", {"share": 1 + number % 2})
             seeds = itertools.count(seed * 10**6 + 500_000 + number * 1002, 2)
-            self._users.append(self._repeat(partial(_observe, self, token), seeds))
-        self._users.append(self._repeat(self._revoke, itertools.count()))
+            self.employ(partial(_observe, self, token), seeds)
+        self.employ(self._revoke, itertools.count())
 
     def drain(self, dice: Random, kill: Callable[[Line], None]) -> str:
         """A fault: take a node out as the runbook says, and put it back."""
@@ -95,6 +96,9 @@ class Team(Load):
         super()._read_everything()
         for run in self.kept:
             self.read_products(run)
+            self.record.note(
+                "tiles", run=run, stored=len(list(self._store.keys(f"runs/{run}/tiles/")))
+            )
         deadline = time.monotonic() + 30
         for folder in self.deleted:
             while (left := list(self._store.keys(folder))) and time.monotonic() < deadline:
@@ -108,6 +112,8 @@ def _observe(team: Team, token: str, seed: int) -> None:
 
 class Astronomer:
     """One observation's life: ingest, a run or two, and deletion."""
+
+    NIGHTS: ModuleType = nights
 
     def __init__(self, team: Team, token: str, seed: int) -> None:
         self._team, self._seed, self._dice = team, seed, Random(seed)
@@ -134,6 +140,8 @@ class Astronomer:
             self._follow(runs[-1], needs)
         keep = not accepted or self._dice.random() < 0.6
         self._tidy(runs[:-1] if keep else runs)
+        self._insist("DELETE", f"/models/{self._model}")
+        self._team.deleted.append(f"models/{self._model}/")
         if accepted and keep:
             self._team.kept.append(runs[-1])
 
@@ -182,12 +190,13 @@ class Astronomer:
     def _ingest(self, seed: int) -> str:
         path = f"/observations/n{seed}"
         new = {"owner": "x", "fingerprint": str(seed), "pointing": POINTING}
-        id = self._insist("PUT", path, new | {"contents": nights.CONTENTS})["answer"]["id"]
-        for parcel in np.split(np.arange(nights.CHUNKS), 3):
-            body = b"".join(nights.encode(nights.night(seed)[index]) for index in parcel)
+        id = self._insist("PUT", path, new | {"contents": self.NIGHTS.CONTENTS})["answer"]["id"]
+        chunks = self.NIGHTS.night(seed)
+        for parcel in np.split(np.arange(len(chunks)), 3):
+            body = b"".join(nights.encode(chunks[index]) for index in parcel)
             indices = "".join(f"&index={index}" for index in parcel)
             self._insist("PUT", f"{path}/chunks?id={id}{indices}", body)
-        self._insist("POST", f"{path}/seal?id={id}", {"chunks": nights.CHUNKS})
+        self._insist("POST", f"{path}/seal?id={id}", {"chunks": len(chunks)})
         return id
 
     def upload_model(self, id: str) -> Line:
@@ -221,11 +230,15 @@ class Astronomer:
                 self._insist("POST", f"{path}/resume", intent="steer")
             elif agenda and agenda[0][0] <= status["progress"]:
                 acts[agenda.pop(0)[1]](run)
-            if steps := [step["name"] for step in status["steps"] if step["kind"] != "density"]:
-                self._insist("GET", f"{path}/manifest?product={dice.choice(steps)}", intent="early")
+            self._peek(run, status)
             time.sleep(0.3)
         team.awaited.remove(run)
         team.read_products(run)
+
+    def _peek(self, run: str, status: Line) -> None:
+        if steps := [step["name"] for step in status["steps"] if step["kind"] != "density"]:
+            product = self._dice.choice(steps)
+            self._insist("GET", f"/runs/{run}/manifest?product={product}", intent="early")
 
     def _pause(self, run: str) -> None:
         deadline = time.monotonic() + PATIENCE_SECONDS
@@ -261,6 +274,4 @@ class Astronomer:
             self._insist("GET", f"/runs/{run}", intent="deleted")
         self._insist("DELETE", self._observation)
         self._insist("GET", f"/observations/n{self._seed}", intent="deleted")
-        self._insist("DELETE", f"/models/{self._model}")
-        folders = f"observations/{self._id}/", f"models/{self._model}/"
-        self._team.deleted += [*folders, *(f"runs/{run}/" for run in runs)]
+        self._team.deleted += [f"observations/{self._id}/", *(f"runs/{run}/" for run in runs)]

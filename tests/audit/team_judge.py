@@ -6,8 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.audit import nights, sky
-from tests.audit.judge import Judge
+from tests.audit import long_nights, nights, sky
+from tests.audit.expected import Data, Table
+from tests.audit.judge import Judge, made
 from tests.audit.users import Line
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
@@ -22,7 +23,11 @@ class TeamJudge(Judge):
         for wait in self._events["waited"]:
             self._hold(wait["kept"], wait["promise"], wait)
         for method, path in list(self._routes):
-            if method == "PUT" and re.fullmatch(r"/runs/t\d+-\d", path) and self._got("PUT", path):
+            if (
+                method == "PUT"
+                and re.fullmatch(r"/runs/[tc]\d+-\d", path)
+                and self._got("PUT", path)
+            ):
                 self._judge_steps(path, self._routes[method, path][0]["sent"])
 
     def _judge_steps(self, path: str, request: Line) -> None:
@@ -41,6 +46,7 @@ class TeamJudge(Judge):
         self._pauses_hold(path, statuses)
         self._needs_are_kept(path, statuses)
         self._products_stay(path, statuses)
+        self._only_spare_images_expire(path, statuses)
         if last["state"] in ("complete", "cancelled") and self._got("POST", f"{path}/verify"):
             for verdict in self._got("POST", f"{path}/verify"):
                 sound = not verdict["answer"]["problems"]
@@ -49,7 +55,7 @@ class TeamJudge(Judge):
 
     def _steps_add_up(self, statuses: list[Line]) -> None:
         for status in (line["answer"] for line in statuses):
-            steps, ready = status["steps"], status["products"] + status["gain_tables"]
+            steps, ready = status["steps"], made(status) + status["gain_tables"]
             worth = sum(step["share"] * step["progress"] for step in steps)
             whole = abs(sum(step["share"] for step in steps) - 1) < 1e-9
             self._hold(whole and status["progress"] <= worth + 1e-9, "steps add up", status)
@@ -63,7 +69,7 @@ class TeamJudge(Judge):
             until = min((start for start in resumes if start > pause["start"]), default=np.inf)
             seen = [s["answer"] for s in statuses if pause["end"] < s["start"] < s["end"] < until]
             held = all(each["paused"] or each["finished"] for each in seen)
-            done = [len(each["products"]) for each in (pause["answer"], *seen)]
+            done = [len(made(each)) for each in (pause["answer"], *seen)]
             self._hold(held and max(done) <= done[0] + STEPS_AFTER_A_PAUSE, "pauses hold", pause)
 
     def _needs_are_kept(self, path: str, statuses: list[Line]) -> None:
@@ -75,52 +81,65 @@ class TeamJudge(Judge):
                 self._hold(kept, "nothing is deleted that a queued run needs", line)
 
     def _products_stay(self, path: str, statuses: list[Line]) -> None:
-        """A product can be read exactly from when it is listed, and never changes."""
+        """A product can be read from when it is listed until it expires, and never changes."""
         first: dict[str, Line] = {}
+        stages = [(line, _stages(line["answer"])) for line in statuses]
         for read in self._routes["GET", f"{path}/manifest"]:
             name = read["path"].rpartition("=")[2]
-            listed = [
-                name in s["answer"]["products"] + s["answer"]["gain_tables"] for s in statuses
-            ]
-            pairs = list(zip(statuses, listed, strict=True))
+            before = {each.get(name) for s, each in stages if s["end"] < read["start"]}
+            after = {each.get(name) for s, each in stages if s["start"] > read["end"]}
             if read["status"] == 200:
-                kept = all(there for s, there in pairs if s["start"] > read["end"])
+                kept = None not in after and "expired" not in before
                 kept &= first.setdefault(name, read["answer"]) == read["answer"]
                 self._hold(kept, "products are listed, and stay the same", read)
             elif read["status"] in (404, 409):
-                due = any(there for s, there in pairs if s["end"] < read["start"])
+                due = "listed" in before and after != {"expired"}
                 self._hold(not due, "listed products can be read", read)
+        for read in self._got("GET", f"{path}/tiles/0"):
+            if manifest := first.get(read["path"].rpartition("=")[2]):
+                self._hold(read["answer"] == manifest["image"]["tiles"][0], "tiles match", read)
+
+    def _only_spare_images_expire(self, path: str, statuses: list[Line]) -> None:
+        """Never what the run goes on from, or the end of a cycle. The others' space is freed."""
+        for status in (line["answer"] for line in statuses):
+            sound = [s for s in status["steps"] if s["progress"] >= 1 and not s["discarded"]]
+            ends = {(step["kind"], *step["name"].split("-")[1:2]): step for step in sound}
+            lost = [step["name"] for step in ends.values() if step["expired"]]
+            self._hold(not lost, "the end of each cycle is kept", (path, lost))
+        self.evidence["images expired"] += len(made(status)) - len(status["products"])
+        for count in self._events["tiles"]:
+            if path == f"/runs/{count['run']}":
+                manifests = (self._reads(f"{path}/manifest", name) for name in status["products"])
+                named = sum(sum(map(bool, m[0]["answer"]["image"]["tiles"])) for m in manifests)
+                self._hold(count["stored"] <= named, "only products take space", (count, named))
 
     def _results_are_right(self, path: str, request: Line, last: Line) -> None:
-        seeds = [int(name[1:]) for name in (request["observation"], *request.get("combined", ()))]
-        everything = np.concatenate([c.ravel() for seed in seeds for c in nights.night(seed)])
-        samples = nights.selected(everything, request.get("selection", {}))
-        bands = nights.sub_bands(samples, request.get("channels_out", 1))
+        data = Data(request)
         uploaded = request.get("subtract") or request.get("model")
-        model = nights.sources(seeds[0]) if uploaded else NO_SOURCES
+        model: nights.Sources | None = nights.sources(data.seed) if uploaded else NO_SOURCES
         applied = table = self._table(f"/runs/{request['gains']}") if "gains" in request else None
-        y, x = sky.telling_pixels(seeds[0], nights.SIZE, 100)
-        finished = last["products"] + last["gain_tables"]
+        finished = made(last) + last["gain_tables"]
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
             if step["discarded"]:
                 table = applied
                 self.evidence["steps discarded"] += 1
             elif kind == "model":
-                model = self._components(path, name)
+                model = None if step["expired"] else self._components(path, name)
             elif kind == "restored":
-                self._restored_is_right(path, last)
+                self._restored_is_right(path, last, data.size)
+                self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind != "solve":
-                parts = [bands[int(name[:4])]] if name[:4].isdigit() else bands
-                self._counts_are_of(path, name, everything, parts)
-                right, scale = _image(parts, request, model, applied := table, kind == "psf", y, x)
-                out = self._image(path, name)[y, x]
-                label = "psf" if kind == "psf" else "residual" if len(model[0]) else "image"
-                self._close(label, f"{path} {name}", scale + (out - right), scale)
+                applied = table
+                if model is not None:
+                    self._pass_is_right(path, step, data, model, applied)
             if name in last["gain_tables"] and not step["discarded"]:
-                solving, found = table = self._table(path, name)
-                self._close("gain", f"{path} {name}", found, nights.gains(samples, model, solving))
-                table = table if _stands_out(step["statistics"]) else None
+                found = self._table(path, name)
+                if np.isnan(found[1]).all() and found[0]["calibration"]["min_snr"] >= 1e9:
+                    continue
+                if model is not None:
+                    self._gains_are_right(path, step, data, model, found)
+                table = found if _stands_out(step["statistics"]) else None
         if request["kind"] == "selfcal" and last["state"] == "complete":
             chief = self._table(path, last["chief_gains"])[1] if last["chief_gains"] else None
             same = np.array_equal(chief, applied and applied[1])
@@ -129,6 +148,39 @@ class TeamJudge(Judge):
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
             kept = len(model[0]) <= done <= request["cleaning"]["niter"]
             self._hold(kept, "cleaning keeps to its iterations", (path, len(model[0]), done))
+
+    def _pass_is_right(
+        self, path: str, step: Line, data: Data, model: nights.Sources, table: Table | None
+    ) -> None:
+        name, psf = step["name"], step["kind"] == "psf"
+        bands = [data.bands[int(name[:4])]] if name[:4].isdigit() else data.bands
+        read = [band[data.is_read(band, step)] for band in bands]
+        self._counts_are_of(path, name, data.everything, read)
+        y, x = sky.telling_pixels(data.seed, data.size, 100)
+        right, scale = data.image(bands, step, model, table, y, x)
+        out = self._image(path, name)[y, x]
+        label = "psf" if psf else "residual" if len(model[0]) else "image"
+        self._close(
+            "thinned " * step["thin"] + label, f"{path} {name}", scale + (out - right), scale
+        )
+
+    def _gains_are_right(
+        self, path: str, step: Line, data: Data, model: nights.Sources, table: Table
+    ) -> None:
+        (solving, found), name = table, step["name"]
+        if data.parent and "snr" not in step["statistics"]:
+            names = self._got("GET", data.parent)[-1]["answer"]["gain_tables"]
+            same = (np.array_equal(found, self._table(data.parent, each)[1]) for each in names)
+            self._hold(any(same), "a branch copies gains of its parent", path)
+            if data.long:  # the parent may have solved on another part of the data
+                return
+        samples = data.samples[data.is_read(data.samples, step)]
+        right = nights.gains(samples, nights.predicted(samples, model, data.size), solving)
+        if solving["centred"]:
+            right *= long_nights.centring(
+                data.seed, self._reads(f"{path}/gains", name)[0]["answer"]
+            )
+        self._close("centred " * solving["centred"] + "gain", f"{path} {name}", found, right)
 
     def _counts_are_of(self, path: str, name: str, everything: np.ndarray, parts: list) -> None:
         """The whole of each chunk that each part touches."""
@@ -146,16 +198,15 @@ class TeamJudge(Judge):
         y, x = np.nonzero(pixels)
         return y, x, pixels[y, x]
 
-    def _restored_is_right(self, path: str, last: Line) -> None:
+    def _restored_is_right(self, path: str, last: Line, size: int) -> None:
         sound = {step["kind"]: step["name"] for step in last["steps"] if not step["discarded"]}
         model = self._components(path, sound["model"]) if "model" in sound else NO_SOURCES
         beam = self._reads(f"{path}/manifest", "image")[0]["answer"]["image"]["beam"]
-        y, x = (np.clip([*model[k], *model[k] + 1 + k, 7], 0, nights.SIZE - 1) for k in (0, 1))
+        y, x = (np.clip([*model[k], *model[k] + 1 + k, 7], 0, size - 1) for k in (0, 1))
         right = self._image(path, sound["image"])[y, x] + nights.beam_sums(model, beam, y, x)
         self._close("restored image", path, self._image(path, "image")[y, x], right)
 
-    def _table(self, path: str, name: str | None = None) -> tuple[Line, np.ndarray]:
-        """What was solved for, and [band, time, antenna] gains that are NaN where flagged."""
+    def _table(self, path: str, name: str | None = None) -> Table:
         info = self._reads(f"{path}/gains", name)[-1]["answer"]
         axes, tiles = info["solving"]["intervals"], []
         for index in range(info["tiles"]):
@@ -167,30 +218,14 @@ class TeamJudge(Judge):
         return info["solving"], gains.reshape(len(axes["bands"]), len(axes["times"]), -1)
 
 
+def _stages(status: Line) -> dict[str, str]:
+    listed = dict.fromkeys(status["products"] + status["gain_tables"], "listed")
+    return listed | {step["name"]: "expired" for step in status["steps"] if step["expired"]}
+
+
 def _stands_out(figures: Line) -> bool:
     """Self-calibration applies no gains whose scatter is mostly noise. A copy has no figures."""
     if "snr" not in figures:
         return True
     scatter = max(np.radians(figures["phase_rms"]), figures["amplitude_rms"])
     return figures["snr"] >= 30.0 or (scatter * figures["snr"]) ** 2 > 2
-
-
-def _image(
-    parts: list[nights.Samples],
-    request: Line,
-    model: nights.Sources,
-    table: tuple[Line, np.ndarray] | None,
-    psf: bool,
-    y: np.ndarray,
-    x: np.ndarray,
-) -> tuple[np.ndarray, np.ndarray]:
-    """The right pixels, and those that the error is relative to: the model's, if larger."""
-    samples = np.concatenate(parts)
-    weights = np.concatenate([nights.weights(part, request.get("weighting", {})) for part in parts])
-    values, subtracted = samples["value"], nights.predicted(samples, model)
-    if table:
-        places = nights.intervals(samples, table[0]["intervals"])
-        values = values / (table[1][*places, samples["p"]] * table[1][*places, samples["q"]].conj())
-    terms = np.array([np.ones(len(samples))] if psf else [values - subtracted, subtracted])
-    images = nights.image_sums(samples, terms * weights, y, x) / weights.sum()
-    return images[0], max(images, key=np.linalg.norm)

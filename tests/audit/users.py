@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import re
 import threading
 import time
 from base64 import b64decode
@@ -55,7 +56,9 @@ class Load:
         self.record, self.urls, self._catalog, self._store = record, urls, catalog, store
         self.awaited: set[str] = set()
         self.midway = threading.Event()
-        """Set whenever an invert is seen to have saved some of its work, but not most."""
+        """Set whenever a run is seen to have saved some of its work, but not most."""
+        self.aim = "(?!predict)"
+        """The ids of the runs that set it."""
         self._http, self._token = httpx.Client(trust_env=False), token
         self._stopping, self._stopped = threading.Event(), threading.Event()
         self._users: list[threading.Thread] = []
@@ -65,8 +68,9 @@ class Load:
 
     def start(self, seed: int, imagers: int) -> None:
         seeds = [itertools.count(seed * 10**6 + user * 10**3) for user in range(imagers + 1)]
-        self._users = [self._repeat(self._image, each) for each in seeds[1:]]
-        self._users.append(self._repeat(self._archive, seeds[0]))
+        for each in seeds[1:]:
+            self.employ(self._image, each)
+        self.employ(self._archive, seeds[0])
         for url in self.urls:
             self.spawn(self._watch, url)
 
@@ -129,7 +133,7 @@ class Load:
             if not entry or (stored := json.loads(entry.value))["state"] != "running":
                 return
             done = [step for step in stored["steps"] if step["manifest"]]
-            saved = sum(step["share"] for step in done if self._is_durable(step["manifest"]))
+            saved = sum(step["share"] for step in done if self._is_durable(step))
             step = stored["steps"][len(done)]
             plan = Plan.decode(self._store.get(step["plan"]["key"]))
             shares = step["share"] * plan.costs / plan.costs.sum()
@@ -142,10 +146,11 @@ class Load:
             if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
                 self.record.note("saved", run=run, reported=reported, saved=float(saved))
 
-    def _is_durable(self, ref: Line) -> bool:
-        """A finished step's manifest, and every tile that it names."""
+    def _is_durable(self, step: Line) -> bool:
+        """A finished step's manifest, and every tile that it names, but for an expired image's."""
+        ref, kinds = step["manifest"], ["density", "gains"] + ["image"] * (not step["expired"])
         if ref["key"] not in self._durable and (data := self._intact(ref)):
-            results = filter(None, map(json.loads(data).get, ("image", "density", "gains")))
+            results = filter(None, map(json.loads(data).get, kinds))
             if all(self._intact(tile) for each in results for tile in each["tiles"] if tile):
                 self._durable.add(ref["key"])
         return ref["key"] in self._durable
@@ -174,12 +179,14 @@ class Load:
         thread.start()
         return thread
 
-    def _repeat(self, work: Callable[[int], None], seeds: itertools.count) -> threading.Thread:
+    def employ(self, work: Callable[[int], None], seeds: itertools.count) -> None:
+        """One more user, who does the work again and again until the campaign ends."""
+
         def rounds() -> None:
             while not self._stopping.is_set():
                 work(next(seeds))
 
-        return self.spawn(rounds)
+        self._users.append(self.spawn(rounds))
 
     def _watch(self, url: str) -> None:
         seen: dict[str, float] = {}
@@ -188,7 +195,7 @@ class Load:
                 line = self.ask("GET", f"/runs/{run}", url, intent="watch")
                 if line["status"] == 200 and line["answer"]["progress"] > seen.get(run, 0):
                     seen[run] = line["answer"]["progress"]
-                    if not run.startswith("predict") and 0.1 < seen[run] < 0.6:
+                    if re.match(self.aim, run) and 0.1 < seen[run] < 0.6:
                         self.midway.set()
                     self.witness(run, seen[run])
 
@@ -223,15 +230,17 @@ class Load:
     def _archive(self, seed: int) -> None:
         self._ingest(seed, 0.4)
 
-    def _image(self, seed: int) -> None:
-        self._ingest(seed, 0)
-        dice = random.Random(seed)
-        y, x, fluxes = sky.sources(seed, sky.SIZE)
+    def upload(self, seed: int, y: np.ndarray, x: np.ndarray, fluxes: np.ndarray) -> None:
         model = np.zeros((sky.SIZE, sky.SIZE), "<f4")
         model[y, x] = fluxes
         self.insist("POST", f"/models/m{seed}/tiles?tile={sky.SIZE}&dtype=float32", model.tobytes())
         new = {"geometry": IMAGE, "pointing": POINTING, "tile": sky.SIZE, "dtype": "float32"}
         self.insist("PUT", f"/models/m{seed}", new | {"tiles": [digest(model.tobytes())]})
+
+    def _image(self, seed: int) -> None:
+        self._ingest(seed, 0)
+        self.upload(seed, *sky.sources(seed, sky.SIZE))
+        dice = random.Random(seed)
         kinds = [{"kind": "invert", "image": IMAGE}, {"kind": "predict", "model": f"m{seed}"}]
         for kind in dice.sample(kinds, 2):
             options = {
