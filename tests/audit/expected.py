@@ -1,5 +1,7 @@
 """The data that a request names, and the images that the documents make of them."""
 
+from fractions import Fraction
+
 import numpy as np
 
 from tests.audit import long_nights, nights
@@ -10,7 +12,8 @@ Table = tuple[Line, np.ndarray]
 
 
 class Data:
-    def __init__(self, request: Line) -> None:
+    def __init__(self, request: Line, thinned: Line | None) -> None:
+        """`thinned` is the manifest of the thinned PSF, if the run has made one."""
         seeds = [int(name[1:]) for name in (request["observation"], *request.get("combined", ()))]
         self.seed, self.size = seeds[0], request.get("image", {"size": nights.SIZE})["size"]
         self.long = self.size == long_nights.SIZE
@@ -20,9 +23,11 @@ class Data:
         self.samples = nights.selected(self.everything, request.get("selection", {}))
         self.bands = nights.sub_bands(self.samples, request.get("channels_out", 1))
         self._weighting = request.get("weighting", {})
+        weight = float(Fraction(thinned["accepted"]["exact_weight_sum"])) if thinned else 0
+        self._thinned = long_nights.thinned_chunks(self.seed, weight) if thinned else []
 
     def is_read(self, samples: nights.Samples, step: Line) -> np.ndarray:
-        return long_nights.in_thinned_data(samples) | (not (self.long and step["thin"]))
+        return np.isin(samples["chunk"], self._thinned) | (not step["thin"])
 
     def image(
         self,

@@ -1,6 +1,7 @@
 """Observations that self-calibration thins: a real array, and many samples for a small image."""
 
 from functools import lru_cache
+from itertools import permutations
 from typing import Any
 
 import numpy as np
@@ -41,10 +42,18 @@ def night(seed: int) -> list[nights.Samples]:
     return chunks
 
 
-def in_thinned_data(samples: nights.Samples) -> np.ndarray:
-    """Every third block of each group, beginning one block further on for the next group."""
-    group, block = np.divmod(samples["chunk"], BLOCKS)
-    return (block - group) % THINNING == 0
+def thinned_chunks(seed: int, weight: float) -> list[int]:
+    """Every third block of each group, beginning at another block for the next group.
+
+    The documents do not say which, so it is the one that gives this sum of weights.
+    """
+    weights = np.array([chunk["weight"].sum() for chunk in night(seed)])
+    group, block = np.divmod(np.arange(len(weights)), BLOCKS)
+    ways = [
+        np.flatnonzero(block % THINNING == np.take(firsts, group % THINNING)).tolist()
+        for firsts in permutations(range(THINNING))
+    ]
+    return min(ways, key=lambda chunks: abs(weights[chunks].sum() - weight))
 
 
 def centring(seed: int, info: dict[str, Any]) -> np.ndarray:

@@ -114,7 +114,8 @@ class TeamJudge(Judge):
                 self._hold(count["stored"] <= named, "only products take space", (count, named))
 
     def _results_are_right(self, path: str, request: Line, last: Line) -> None:
-        data = Data(request)
+        thinned = self._reads(f"{path}/manifest", "thin-psf")
+        data = Data(request, thinned[0]["answer"] if thinned else None)
         uploaded = request.get("subtract") or request.get("model")
         model: nights.Sources | None = nights.sources(data.seed) if uploaded else NO_SOURCES
         applied = table = self._table(f"/runs/{request['gains']}") if "gains" in request else None
