@@ -57,6 +57,8 @@ def test_a_tile_outlasts_its_step_but_not_its_run(scene):
     assert scene.worker.margin(replace(scene.tile, checksum="0"), WHOLE) is None
     scene.worker.forget("run")
     assert not scene.kept
+    late = scene.load(replace(scene.job, id="run/2"), 2.0)
+    assert scene.worker.margin(late, WHOLE) is None
 
 
 @pytest.mark.parametrize(("run", "facets"), [("another", [0]), ("run", [1])])

@@ -115,7 +115,7 @@ class FacetWorker(Actor[_State]):
 
     @ray.method(concurrency_group="control")
     def forget(self, run: str) -> None:
-        self._kept.give_up(lambda shelf: shelf.run == run)
+        self._kept.forget(run)
 
     @ray.method(concurrency_group="serve")
     def margin(self, tile: Ref, part: Region) -> Pixels | None:

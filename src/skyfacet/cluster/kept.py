@@ -5,6 +5,7 @@ and checksum. So it is never stale, no commit knows of it, and it may be given u
 """
 
 import threading
+from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
@@ -33,13 +34,20 @@ class KeptTiles:
 
     def __init__(self) -> None:
         self._shelves: dict[Shelf, Tile] = {}
+        self._ended: deque[str] = deque(maxlen=1000)  # a cancelled run may still finish a facet
         self._lock = threading.Lock()
 
     def keep(self, job: Job, facet: int, kind: StepKind, tile: Tile) -> None:
         """In the place of the facet's last, if the run has cleaning still to do."""
-        if job.keeps and kind in ("image", "model"):
-            with self._lock:
+        with self._lock:
+            if job.keeps and kind in ("image", "model") and job.run not in self._ended:
                 self._shelves[Shelf(job.run, facet, kind)] = tile
+
+    def forget(self, run: str) -> None:
+        """It has ended."""
+        with self._lock:
+            self._ended.append(run)
+        self.give_up(lambda shelf: shelf.run == run)
 
     def give_up(self, chosen: Callable[[Shelf], bool]) -> None:
         with self._lock:
