@@ -23,11 +23,11 @@ FOUND = {"noise": 4, "peak": 1, "iterations": 10, "converged": 0, "model_flux": 
 FOUND |= {"times": 60, "flagged_fraction": 0, "snr": 100, "phase_rms": 30, "amplitude_rms": 0}
 
 
-def begun(major_cycles: int = 8) -> Run:
+def begun(major_cycles: int = 8, cleaning: Cleaning | None = None) -> Run:
     """Two thinned cycles, one on all the data and the final clean. An image is one byte."""
     whole = Step("dirty", "image", WHOLE, Ref("whole", 0, ""), 16, psf="psf", result_bytes=1)
     thin = replace(whole, observation=THIN, plan=REF, share=1, psf="thin-psf", thin=True)
-    cleaner = {"cleaning": Cleaning(), "plan": REF, "share": 1}
+    cleaner = {"cleaning": cleaning or Cleaning(), "plan": REF, "share": 1}
     steps = [whole]
     for series, like in {"1": thin, "2": thin, "3": whole, "final": whole}.items():
         solving = {"solve": REF, "pooling": 1} if series != "final" else {}
@@ -149,3 +149,18 @@ def test_the_final_clean_repeats_no_cycle_that_has_converged(noise, peak, pixels
     deeper = replace(run.step, cleaning=Cleaning(auto_threshold=0.3))
     steps = tuple(deeper if step is run.step else step for step in run.steps)
     assert not has_nothing_to_gain(replace(run, steps=steps), noise, peak, pixels)
+
+
+def test_no_cycle_is_skipped_before_its_own_solve_has_been_applied():
+    """It may solve for more than the last did, such as amplitudes or more bands."""
+    run = end(end(begun()), snr=3)  # so that all the data are read
+    run = end(end(until(run, "model-1-4", noise=1), noise=1, converged=1))
+    assert run.step.name == "model-2-1" and not has_nothing_to_gain(run, 1, 3, 256**2)
+    run = end(end(end(end(run, noise=1, converged=1)), noise=1, converged=1))
+    assert run.step.name == "model-final-1" and not has_nothing_to_gain(run, 1, 3, 256**2)
+
+
+@pytest.mark.parametrize(("threshold", "ends"), [(5, True), (20, False)])
+def test_a_round_that_the_peaks_of_the_noise_held_back_is_deep_enough(threshold, ends):
+    run = until(begun(cleaning=Cleaning(auto_threshold=1)), "model-final-1", threshold=threshold)
+    assert has_nothing_to_gain(run, 4, 26, 8192**2) == ends

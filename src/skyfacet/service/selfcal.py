@@ -38,9 +38,11 @@ def selfcal_steps(
     for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), done + 1):
         drafts += _cycle(thin if thin and cycle.thin else cleaner, str(number), cycle, solving)
     if thin and new.cycles[-1].thin:
-        closing = str(done + len(new.cycles) + 1)
-        drafts += _cycle(cleaner, closing, new.cycles[-1], solvings[-1], in_a_hurry=HURRIED)
-    drafts += cleaner.major_cycles(new.cleaning, FINAL)
+        series = str(done + len(new.cycles) + 1)
+        solving = replace(solvings[-1], centred=False)  # a deep model cannot follow a late shift
+        closing = list(_cycle(cleaner, series, new.cycles[-1], solving, in_a_hurry=HURRIED))
+        drafts += [*closing[: 2 * HURRIED], *map(_seldom, closing[2 * HURRIED :])]
+    drafts += map(_seldom, cleaner.major_cycles(new.cleaning, FINAL))
     if inherited:
         gains = inherited[-1].gains
         drafts = [replace(each, gains=gains) if each.kind == "image" else each for each in drafts]
@@ -63,6 +65,11 @@ def _cycle(
             name = draft.name.replace("residual", "gains")
             yield replace(solver, name=name, kind="solve", gains=None)
             yield draft
+
+
+def _seldom(draft: Draft) -> Draft:
+    """Most runs end before this step, so it counts for little in their progress."""
+    return replace(draft, chance=draft.chance / 10)
 
 
 def _branch(

@@ -20,18 +20,34 @@ def has_nothing_to_gain(run: Run, noise: float, peak: float, pixels: int) -> boo
 
     The round before must have cleaned all the data to the depth that this one asks for.
     """
-    if not run.rounds or run.step.thin:
+    if run.kind != "selfcal" or not run.rounds or run.step.thin or _awaits_gains(run):
         return False
     before = run.rounds[-1]
     if before.thin or not _as_deep(before, run.step):
         return False
     found = before.statistics
-    ended = found["converged"] or found.get("nothing_to_gain")
-    settled = ended and _GAINING * found["noise"] <= noise <= _NEAR * found["noise"]
+    settled = _went_deep(before) and _GAINING * found["noise"] <= noise <= _NEAR * found["noise"]
     if not (settled or noise <= _NEAR * _thermal(run)):
         return False
     by_chance = noise * (math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK)
     return peak <= by_chance or _FALLING * found["peak"] < peak <= _HARMLESS * by_chance
+
+
+def _awaits_gains(run: Run) -> bool:
+    """Whether the residual lacks any solve of the latest cycle, which may be of a new kind."""
+    solves = [step for step in run.sound_steps if step.solve]
+    applied = {step.series for step in solves if step is not run.latest("image")}
+    if run.steps[run.steps_done + 1].solve:
+        return run.step.series not in applied
+    return bool(solves) and solves[-1].series not in applied
+
+
+def _went_deep(step: Step) -> bool:
+    """Among many pixels, the peaks of the noise keep a round from ever reaching its threshold."""
+    assert step.cleaning
+    found, sigmas = step.statistics, step.cleaning.auto_threshold or 0
+    nearly = sigmas and found["threshold"] <= 2 * sigmas * found["noise"]
+    return bool(found["converged"] or found.get("nothing_to_gain") or nearly)
 
 
 def _thermal(run: Run) -> float:

@@ -347,8 +347,12 @@ class Runs:
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
-        problems = [problem for step in run.steps for problem in self._verify(run, step)]
-        self.get(run.id)  # what was deleted meanwhile is not damaged
+        found = {step.name: list(self._verify(run, step)) for step in run.steps}
+        now = self.get(run.id)  # what was deleted or has expired meanwhile is not damaged
+        for step in now.steps:
+            if step.expired and found.get(step.name):
+                found[step.name] = list(self._verify(now, step))
+        problems = (problem for each in found.values() for problem in each)
         return list(dict.fromkeys(problems))
 
     def _verify(self, run: Run, step: Step) -> Iterator[str]:
