@@ -56,9 +56,9 @@ def progress_from_memory(_: Any) -> None:
     """Progress is what has been streamed, which only a crash or a look in the store exposes."""
     status = views.run_status
 
-    def hopeful(run: Any, live: Any = None) -> Any:
+    def hopeful(run: Any, live: Any = None, place: int | None = None) -> Any:
         progress = max(run.progress, min(live.streamed, 0.999) if live else 0)
-        return status(replace(run, progress=progress), live)
+        return status(replace(run, progress=progress), live, place)
 
     views.run_status = hopeful
 
