@@ -112,12 +112,13 @@ class Outsider:
             "workers": workers,
             "api-process": dice.sample(apis, min(1, len(apis))),
             "process": dice.sample(node, min(1, len(node))),
+            "catalog": family(self.cluster.pid)[:1],
             "two-nodes": [
                 p for each in dice.sample(nodes, len(nodes))[:2] for p in family(each["pid"])
             ],
         }
         target = dice.choice(sorted(targets))
-        if dice.random() < 0.5:
+        if dice.random() < 0.5 and target != "catalog":  # with it, everything would end
             send(targets[target], number := dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
             return f"{number.name}-{target}"
         send(targets[target], signal.SIGSTOP)
