@@ -13,8 +13,8 @@ moments, while another tried to commit:
 | every process opens the file | 12 of 20 | 0.6 ms | 0.01 ms |
 | one process opens it and serves a Unix socket | 0 of 20 | 2.0 ms | 1.1 ms |
 
-The socket won. It uses a connection for each call, which is most of the extra millisecond, but
-leaves no pool to go stale and no half-read reply. Pausing the server itself still stops everyone:
+The socket won. At first it used a connection and a thread for each call, to leave no pool to go
+stale. Under load that cost 40 ms a call, and [it was replaced](status-latency.md). Pausing the server itself still stops everyone:
 that process is `skyfacet up`, which is not a node.
 
 ## etcd

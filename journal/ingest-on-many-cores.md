@@ -102,3 +102,18 @@ of memory, and the worst run beside WSClean was such a one. But later runs keep 
 on average, and the disk for a quarter of the time, so something is still serial. My guess is the one
 process that serves SQLite, with a thread for each of several calls a request; on the busy machine the
 API's threads still spent a quarter of their time waiting for it. The same ingest with etcd would tell.
+
+### The catalog was only part of it
+
+That server [has since been replaced](status-latency.md). I timed the parts of each request, of 6.5
+chunks on average, for 5 dumps on 6 cores of the busy machine; one node, then three:
+
+| ms | the catalog | checking the chunks | the store's puts | the server's CPU-seconds |
+|---|---|---|---|---|
+| `81b8b8f` | 26, 28 | 27, 19 | 65, 57 | 1.0, 0.9 |
+| `1b47d4e` | 11, 9 | 22, 18 | 70, 57 | 0.4, 0.4 |
+
+Six ingests on one node took 4.1 to 4.7 s before, and 4.0 to 4.2 after. So the catalog was a quarter of a
+request, and two thirds are now the puts, at 9 to 11 ms a chunk, one after another. About 1.2 s of the
+command also use little more than one core: importing and opening the set, and then sealing and exiting.
+Whether those two are what stops 32 cores was not measured.

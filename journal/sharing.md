@@ -117,3 +117,4 @@ At `cfaadaa`, with the cluster on 28 of the 32 cores of a VM that ran nothing el
 
 **The aim is missed here too.** The APIs share their cores with busy gridders, and the forty askers are
 threads of one process, whose wait for its own GIL is in these times. The two were not measured apart.
+[The cause](status-latency.md) turned out to be neither, but the local catalog's server.
