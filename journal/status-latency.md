@@ -45,7 +45,8 @@ counted, so **the benchmark's load and measure were left as they were**.
 It missed at first, with 284 ms. Each listing fetched 200 ended runs through the JSON gateway, and each
 scan began with a read to find a live member. Now a listing asks for their `versions` alone, and fetches
 only those that are new to it. A scan is first tried with a get's short timeout, and looks for a member
-only if that fails, so during an outage it gives up 1.5 s later than it did.
+only if that fails, so during an outage it gives up 1.5 s later than it did. The first change alone
+took listings from 197 ms to 117, and left the slowest status calls at 309.
 
 A call costs 1.4 ms of CPU in httpx, 0.9 in urllib3 and 0.5 in `http.client`. That seemed too little for
 changing a client whose failures the fault campaigns have tried.
