@@ -74,6 +74,9 @@ scans were made one request. Listing *all* 5,000 runs still takes 1.2 to 2 s.
 In five early runs on SQLite, the busy users' runs took 26 to 37 s, against 20 and 23 for the old code.
 The machine's load average was then 42 to 147. It did not recur in the pairs above, and I found no cause.
 
+Two fault campaigns on the new code found no violation: seed 7 with 14 faults on `up`, and seed 8 with
+12 on etcd, its network, the API and the coordinator.
+
 ## The fixed seconds of a run
 
 Medians in ms, on 2 nodes of 3 cores, `81b8b8f` against `9194df2`. The tiny run has 128 pixels, and

@@ -91,6 +91,19 @@ def test_a_run_is_said_to_wait_for_its_owner_only_while_it_is_paused_and_at_rest
     assert runs.live("run").of(runs.amend("run", paused=True)) == working
 
 
+def test_a_report_outlasts_a_change_of_priority_at_the_same_moment(runs, monkeypatch):
+    fenced = started(runs)
+
+    def overtaken(*change):
+        monkeypatch.undo()
+        runs.amend("run", priority="high")
+        return runs.catalog.commit(*change)
+
+    monkeypatch.setattr(runs.catalog, "commit", overtaken)
+    fenced.publish(LIVE)
+    assert runs.live("run") == LIVE
+
+
 def test_a_deposed_coordinator_commits_nothing(runs: Runs) -> None:
     fenced = started(runs)
     new_epoch(runs.catalog)

@@ -168,10 +168,11 @@ class FencedRun:
 
     def publish(self, live: Live) -> None:
         """Say how the pass is going, unless it has ended. May overlap the other commits."""
-        catalog, queued = self._runs.catalog, f"queue/{self.run.id}"
-        if entry := catalog.get(queued):
-            expect = {"leader": self._fence, queued: entry.version}
-            catalog.commit(expect, {f"live/{self.run.id}": encode(live)})
+        catalog, queued, tried = self._runs.catalog, f"queue/{self.run.id}", None
+        while (entry := catalog.get(queued)) and entry != tried:  # its owner may amend the ticket
+            expect, tried = {"leader": self._fence, queued: entry.version}, entry
+            if catalog.commit(expect, {f"live/{self.run.id}": encode(live)}) is not None:
+                return
 
     def _commit(
         self,
