@@ -116,4 +116,7 @@ chunks on average, for 5 dumps on 6 cores of the busy machine; one node, then th
 Six ingests on one node took 4.1 to 4.7 s before, and 4.0 to 4.2 after. So the catalog was a quarter of a
 request, and two thirds are now the puts, at 9 to 11 ms a chunk, one after another. About 1.2 s of the
 command also use little more than one core: importing and opening the set, and then sealing and exiting.
-Whether those two are what stops 32 cores was not measured.
+Whether those two are what stops a Measurement Set on 32 cores was not measured.
+
+There, `main_job`'s ingest of `standin`, generating included, took 38.7, 28.7 and 26.4 s at `30c1d17`,
+and in turn 12.9, 18.3 and 20.4 s at `fc8722b`. Other changes also lie between those two.

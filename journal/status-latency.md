@@ -74,6 +74,25 @@ scans were made one request. Listing *all* 5,000 runs still takes 1.2 to 2 s.
 In five early runs on SQLite, the busy users' runs took 26 to 37 s, against 20 and 23 for the old code.
 The machine's load average was then 42 to 147. It did not recur in the pairs above, and I found no cause.
 
+### On the quiet machine
+
+    python -m benchmarks.sharing standin --set dumps=40 --nodes 4 --cores-per-node 7 --seconds 25 [--etcd]
+
+The setting of the problem. The runs at `fc8722b` were in the order SQLite, etcd, SQLite, and were not
+alternated with the old code, whose figures are the earlier ones. Every answer was within 8e-8.
+
+| | `cfaadaa`, three runs | `fc8722b` | with etcd |
+|---|---|---|---|
+| status calls: median, ms | 79 to 97 | 7.9, 8.7 | 15.8 |
+| **99%** | 263 to 349 | **37, 40** | **57** |
+| worst | | 136, 130 | 132 |
+| listings: median | 558 to 774 | 38, 46 | 86 |
+| 99% | 1,041 to 1,349 | 113, 139 | 238 |
+| runs done | 160 to 188 | 308, 285 | 208 |
+| light users' runs: median, s | 1.3 to 2.0 | 0.7, 0.8 | 1.5 |
+| busy users' runs | 4.7 to 6.6 | 3.4, 4.2 | 7.4 |
+| the two large runs | 32 to 39 | 32, 35 | 33 |
+
 Two fault campaigns on the new code found no violation: seed 7 with 14 faults on `up`, and seed 8 with
 12 on etcd, its network, the API and the coordinator.
 
