@@ -88,6 +88,33 @@ Faults came 2 to 6 s apart for the first seven minutes, and four times no run co
 more. The users made inverts and predicts only, so no cleaning or calibration was tested here. No
 storage machine was destroyed.
 
+## Self-calibration
+
+Five machines of 8 cores, each with a node of 8 gridders, a volume server and a gateway, and three with etcd and a
+master. A sixth ran `benchmarks.selfcal` at 8,192 pixels, with the data and defaults of [its page](../docs/selfcal.md#measured).
+These are all the runs that ended, but for the one [without kept tiles](resident-tiles.md). Times are in seconds, and
+"between" includes waiting for a new leader.
+
+| code | visibilities | faults | whole | passes | streaming | finishing | minor cycles | between | differs by, sigma |
+|---|---|---|---|---|---|---|---|---|---|
+| cfd3cf2 | 6e7 | | 142 | 18 | 79 | 25 | 28 | 6 | |
+| | the same | a kill, 3 power cuts | 242 | 20 | 101 | 32 | 41 | 52 | 0.41 |
+| 80fb1a0 | 6e7 | | 197 | 23 | 105 | 37 | 40 | 10 | |
+| | 2e9 | | 382 | 20 | 297 | 34 | 36 | 9 | |
+| | the same | 2 kills, a partition | 443 | 20 | 319 | 38 | 44 | 37 | 0.23 |
+| 2a85679 | 6e7 | | 173 | 19 | 87 | 38 | 33 | 10 | |
+| | the same | a kill, 3 power cuts | 255 | 19 | 101 | 34 | 35 | 77 | 0.07 |
+
+Every fault took a machine's storage servers with its node. In each faulted run one fault hit the leader, and the last
+power cut was of all five machines. No run failed or needed help. What we saw besides:
+
+- Losing the leader's machine stopped work for about 22 s: 10 to elect another, and 10 in which that one waited for the
+  lost node's facet worker, which the catalog still listed.
+- `verify` reads a run's tiles one after another, and took 40 s for the last run, which it found sound. We stopped it
+  on the other two faulted runs before it had answered, after 70 s and 3 minutes.
+- The final clean took from 1 to 6 passes on the small data, and raised the dynamic range by 0.1% at most.
+- Gridders were busy for only 30 to 55% of most passes, as in the main job above.
+
 ## What failed
 
 All four were in how we ran SeaweedFS, and no test on one machine had shown them.
