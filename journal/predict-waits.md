@@ -59,7 +59,7 @@ reads the disk. Gridders also have 12 writing threads instead of 6; that was not
 - A fold was some ten NumPy calls for each small block, on one thread for each facet, and a facet worker
   with 8 cores kept 3 busy. It is now [native, and shared between 8 threads](exchange.md).
 
-## Where it stands
+## After those changes
 
 At `1f21e3d`, which also has faster towers, on another such VM, whose host was short of CPU. One run each:
 
@@ -76,3 +76,69 @@ part of the way through `standin`. On the second, some 20 cores were in I/O wait
 of the pass, and the end of the ingest before it waited too. So the order's gain is modelled, and not yet
 measured. Also, for the first 2 or 3 s of a new cluster's first pass 20 cores are in the kernel, most
 likely giving the gridders their first pages. That counts as busy.
+
+## The core is free before the writes end (ba4f0fb)
+
+A trace of every unit of `cored` on 32 cores showed what I had misread. I thought that *both* of a gridder's
+units were waiting for their writes. Mostly it had only one. A second unit is queued behind a first only if
+both will end before the pass does, so that the tail stays short, and a unit that was merely writing counted as
+a first. Of 151 core-seconds, 81 computed, and units spent 71 between their last chunk and its last sync, 0.5 to 1 s each.
+
+| option | verdict |
+|---|---|
+| three units for each gridder | the same rule would withhold the third. Not built |
+| receipts that ride on a later call | no more calls, but the last needs one anyway, and a pause waits for it. Not built |
+| **`predict` returns when the core is free, and a second call waits for the receipt** | chosen: one more call for each unit |
+
+The audit found what that broke: a gridder whose writes hang now looked idle, so it was given the second copy
+of its own overdue unit, and no third is ever made. Only a gridder with nothing to write takes a straggler now.
+
+## Writing from memory that is reused (d095d31)
+
+32 processes of 12 threads, on 8 cores of a busy Xeon, wrote 3 GB in synced files. Twice each, in turn:
+
+| | MB/s | CPU-seconds a GB |
+|---|---|---|
+| through the cache, 1 MB files | 1,613, 1,610 | 2.7, 2.7 |
+| the same, several chunks packed in 8 MB | 1,566, 1,971 | 3.7, 2.1 |
+| `O_DIRECT` from ordinary pages, 1 MB | 778, 1,229 | 1.7, 1.8 |
+| from huge pages, 2 MB | 1,779, 1,976 | 1.3, 0.8 |
+| from huge pages, 4 MB | 2,055, 1,937 | 0.5, 0.5 |
+
+I had expected fewer syncs to be the gain. Packing gained nothing, and would have changed receipts. So each chunk
+is still an object, made in one mapping of huge pages and written from there. The lowest gap that fits is used,
+so a quick disk touches little of it.
+
+`cored`'s predict on 8 cores of that Xeon, where the disk is not scarce. Two clusters each, two predicts on each:
+
+| | seconds | CPU-seconds in the kernel |
+|---|---|---|
+| before | 8.63, 8.25, 8.94, 9.08 | 10.6, 9.8, 12.5, 10.7 |
+| the core is freed | 8.15, 7.89, 8.41, 7.96 | 10.7, 8.7, 10.7, 8.3 |
+| and memory is reused | 8.08, 7.88, 8.72, 7.68 | 8.9, 5.8, 12.2, 7.5 |
+
+On 32 quiet cores `cored`'s gridders were then busy for 73 to 80%, against 61 to 67% on an earlier VM.
+
+## The disk has a debt
+
+On the quiet VMs `standin`'s predict then took 27.8, 24.2 and 30.6 s, and in turn with `30c1d17`, 27.7, 16.9 and
+30.0 against 23.7, 21.0 and 23.7. I feared `O_DIRECT`. So both ways wrote 31.5 GB there, in turn, with no service:
+
+| | seconds | CPU-seconds | MB/s in the first 6 s | in the next 20 |
+|---|---|---|---|---|
+| `O_DIRECT` | 41.2, 30.1, 31.4 | 22, 27, 26 | about 2,000 | about 470 |
+| through the cache | 31.0, 32.1, 35.2 | 45, 41, 42 | about 1,900 | about 500 |
+
+**Such a disk takes 12 GB quickly, and then falls to a quarter of that rate**, whichever way it is written. Those
+predicts came straight after their ingest of 16 GB, which had itself become faster (13 to 20 s against 26 to 39), and so left the
+disk less time to recover. That also explains the two slow runs above. [The guide](../docs/performance.md) has
+whole cycles, in which an invert comes between.
+
+## Tried, and not kept
+
+- **Ending the dense units early**, so that the last writes are small. On 28 cores of the busy Xeon, the median
+  of four predicts of `cored` was 3.96 s as it is, 3.86 with them ending at 75%, and 3.96 at 50%.
+- **Keeping 1 GB of freed memory**, measured this time by a profile. Clearing pages fell from 7.7, 6.2 and 3.3
+  core-seconds to 7.3, 4.8 and 1.1, of about 70, in two inverts and a predict. That is 2%, for less slack under the cap.
+- **Degridding in single precision**, on paper only. The tapers magnify a rounding of the grid by about 40 for a
+  dense model, and 600 for a source in a corner, which would pass 1e-6.

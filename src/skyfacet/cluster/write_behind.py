@@ -1,7 +1,7 @@
 """The memory in which a gridder's predicted chunks are made, and wait to be written.
 
-It is one mapping of huge pages, used over and over. A disk takes such pages with no copy, for a
-fifth of the processor's time that fresh arrays and the page cache cost.
+It is one mapping of huge pages, used over and over. A disk takes such pages with no copy, for less
+of the processor's time than fresh arrays and the page cache cost.
 """
 
 import mmap

@@ -393,6 +393,13 @@ class TestPredict:
         write(schedule, attempt)
         assert (schedule.batch(), feed(schedule, G2).unit) == ({}, attempt.unit)
 
+    def test_a_unit_whose_writes_hang_is_repeated_by_another_gridder(self) -> None:
+        schedule = predicting(2)
+        schedule.computed(stuck := feed(schedule, G1))
+        write(schedule, feed(schedule, G2), 1.0)
+        assert feed(schedule, G1, 10.0) is None
+        assert feed(schedule, G2, 10.0).unit == stuck.unit
+
     def test_a_batch_fits_in_one_commit(self) -> None:
         schedule = predicting(150)
         while attempt := feed(schedule, G1):

@@ -183,7 +183,8 @@ class Schedule(ABC):
             self._is_pending.remove(taken)
             self._pending_cost -= self.plan.costs[taken]
         if not self._pending:
-            return self._straggler(now) if idle else None
+            # One that still writes may be the very gridder that is overdue.
+            return self._straggler(now) if idle and not self._writing[gridder] else None
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
         _, unit = self._pending[0]
