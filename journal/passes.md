@@ -39,6 +39,10 @@ I first blamed the order of the blocks, since neighbours in uv had neighbouring 
 first row at 10.6 and 1.32, and it was taken for divergence. I then allowed one block from 100 antennas up, on one good
 seed at 60, until three more seeds showed otherwise. Now every array that is centred keeps two.
 
+On `wide` even two were too few, and the late shift left 1.14 times the noise and a flux 1.15% wrong, after 19.2 reads.
+So the cycle on all the data is not centred: 1.05, 0.35% and 13.2 on the same seed. Whether one block would do again,
+now that nothing moves the sky late, was not tried.
+
 ## Knowing when to stop
 
 With the old rules, the passes over all the data were most of the cost: 5 and then 1 more, for 16,000 channels,
@@ -49,6 +53,9 @@ to 102 sigma, never doubling, and left 1.29 times the thermal noise where stoppi
   T + E. That gives T under any weights. It is trusted only if the thinned noise had settled.
 - **A round that has nothing to gain makes no iterations**, so the residual that it read is still exact, and is published.
   The same rule spares small runs their final clean's passes, when the deep cycle has converged.
+- **It first skipped cycles that it should not.** It compared only the settings of cleaning, so a cycle that asked for
+  amplitudes after one of phases was dropped unsolved, at 32 times the noise. [The audit](audit.md) found that. Now
+  a residual must have had a solve of the latest cycle applied.
 - **A peak that has stopped falling** was at first let be, whatever its height. That is how the 3.57 above was published,
   with a peak of 150 sigma. It may now be at most three times what noise alone gives.
 - **Deeper rounds on all the data** (`mgain` 0.96 for 0.8) took the same three passes to 1.04 instead of 1.08.
@@ -56,6 +63,9 @@ to 102 sigma, never doubling, and left 1.29 times the thermal noise where stoppi
 
 Stopping the thinned cycles at 2.5 sigma, so as not to fit their noise, did not pay. On five kinds of data it read 5.1,
 5.2, 6.4, 5.8 and 4.8, against 5.1, 5.2, 8.6, 6.0 and 4.8, and left up to 6% more noise.
+
+Faint data stop thinning at their first solve, and read 10.2 where they had read 10, with the same residual.
+`wide` still reads 13: its corners' peaks stay near 20 sigma, and its rounds are held to a fifth of the peak.
 
 ## Not built
 

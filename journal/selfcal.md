@@ -108,4 +108,4 @@ Two faults of these cycles were mended later: they [harmed extended skies](balan
 [stalled with few antennas](centring.md), where the blur that is blamed above was mostly a shift. What remains is in
 [the guide](../docs/selfcal.md#measured).
 
-- **Passes.** A run takes 17 to 38. The tests that end a cycle need two or three residuals that gain nothing.
+- **Passes.** A run took 17 to 38. [Large data are now thinned](passes.md), and small ones still take many.
