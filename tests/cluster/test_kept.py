@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.kept import FacetReader, KeptTiles
-from skyfacet.cluster.messages import Incarnation, Job, Worker
+from skyfacet.cluster.messages import Incarnation, Job, UnreachableError, Worker
 from skyfacet.cluster.resident import write_facet_tile
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.records import StoredImage
@@ -75,6 +75,21 @@ def test_a_tile_that_was_given_up_is_read_from_the_store_once(scene):
     for _ in range(2):
         assert (reader.read("model", scene.model, scene.job.layout.facet_region(0)) == 1).all()
     assert reader.tiles_read == 1
+
+
+def test_the_store_stands_in_for_a_neighbour_that_does_not_answer(scene, monkeypatch):
+    asked = []
+
+    def unreachable(peer, *_, size):
+        asked.append(peer)
+        raise UnreachableError(peer)
+
+    monkeypatch.setattr("skyfacet.cluster.kept.PeerCall", unreachable)
+    hosts = {0: FIRST.host, 1: Worker("other", "another node", 0)}
+    reader = FacetReader(scene.store, KeptTiles(), scene.job, 1, hosts)
+    for _ in range(2):
+        assert (reader.read("model", scene.model, scene.job.layout.facet_region(0)) == 1).all()
+    assert (asked, reader.tiles_read) == ([FIRST.host], 2)
 
 
 def test_a_facet_keeps_one_model_and_none_for_a_run_that_does_not_clean(scene):

@@ -9,7 +9,7 @@ import pytest
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.storage.backends import open_store
 from skyfacet.storage.s3_store import LARGEST_SINGLE_PUT
-from skyfacet.storage.store import Store, checksum, read, write
+from skyfacet.storage.store import Store, checksum, find_damage, read, write
 
 
 @pytest.fixture
@@ -97,3 +97,15 @@ def test_damage_is_reported_by_name(store, damage):
         store.put(ref.key, damage)
     with pytest.raises(DamagedError, match="some/object"):
         read(store, ref)
+
+
+def test_among_many_objects_just_the_damaged_are_found(store):
+    large = os.urandom(9 * 2**20)
+    refs = [write(store, f"many/{i}", large if i < 3 else os.urandom(9)) for i in range(70)]
+    store.put("many/1", large[:-1], bytes([large[-1] ^ 1]))
+    store.put("many/2", large[:-1])
+    store.delete("many/69")
+    found = [sentence.partition(":")[0] for sentence in find_damage(store, refs)]
+    assert found == [
+        f"The store has {each}" for each in ("damaged many/1", "damaged many/2", "lost many/69")
+    ]

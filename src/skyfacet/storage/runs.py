@@ -38,7 +38,7 @@ from skyfacet.storage.records import (
 )
 from skyfacet.storage.retention import room_for
 from skyfacet.storage.steps import Draft, shares
-from skyfacet.storage.store import Ref, Store, checksum, read, write
+from skyfacet.storage.store import Ref, Store, checksum, find_damage, read, write
 
 ACTIVE: tuple[RunState, ...] = ("queued", "running")
 """Every other state is final: the run's record and receipts never change again."""
@@ -366,11 +366,7 @@ class Runs:
             manifest = replace(manifest, counted=(tally,))
         for problem in miscounts(step.kind, replace(manifest, accepted=step.observation.accepted)):
             yield f"In the step {step.name}: {problem}" if len(run.steps) > 1 else problem
-        for ref in self._results(run, step):
-            try:
-                read(self.store, ref)
-            except DamagedError as error:
-                yield str(error)
+        yield from find_damage(self.store, self._results(run, step))
 
     def write_document(self, id: str, name: str, data: bytes) -> Ref:
         """Store a plan, model or manifest, under a key that depends on its content."""

@@ -5,8 +5,11 @@ An object counts for nothing until the catalog names it.
 """
 
 import re
+from collections import deque
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import islice
 from typing import Protocol
 
 import xxhash
@@ -15,6 +18,8 @@ from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 
 Bytes = bytes | bytearray | memoryview
 
+_CHECKERS = 8
+_PART = 8 * 2**20
 _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 
@@ -87,6 +92,23 @@ def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memo
         start += size
         yield part
     _require(digest.hexdigest(), ref)
+
+
+def find_damage(store: Store, refs: Iterable[Ref]) -> Iterator[str]:
+    """A sentence for each object that is lost or spoilt. Several are read at once, in parts."""
+
+    def check(ref: Ref) -> str:
+        sizes = (min(_PART, ref.size - start) for start in range(0, ref.size, _PART))
+        try:
+            deque(read_in_parts(store, ref, sizes), maxlen=0)
+        except DamagedError as error:
+            return str(error)
+        return ""
+
+    unread = iter(refs)
+    with ThreadPoolExecutor(_CHECKERS, "check") as threads:
+        while batch := list(islice(unread, 8 * _CHECKERS)):
+            yield from filter(None, threads.map(check, batch))
 
 
 def _get(store: Store, key: str, length: int, start: int) -> memoryview:
