@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 from PIL import Image
-from playwright.sync_api import Page
+from playwright.sync_api import Locator, Page
 
 from skyfacet.client import Client, RunOptions
 from skyfacet.schemas import Priority
@@ -14,8 +14,11 @@ from skyfacet.simulate import Simulation
 from skyfacet.sky import ImageGeometry
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster, wait_for
+from tests.support.selfcal import GAIN_ERRORS
 
 LONG = {"dumps": 96, "size": 2048}
+DRIFTING = {"antennas": 60, "dumps": 4, "channels": 8192, "size": 512, "field": 2, "reach": 0.6}
+DRIFTING |= {"extended": 0, "noise": 0.1} | GAIN_ERRORS
 
 
 def main(folder: Path) -> None:
@@ -36,6 +39,9 @@ def main(folder: Path) -> None:
         page.get_by_text("Jy/beam").wait_for()
         save(page, folder / "page-viewer.png")
 
+        page.goto(f"{cluster.urls[0]}/#/runs/{finish_selfcal(Client(home=home, owner='imaging'))}")
+        save(page.locator(".card", has_text="Data read"), folder / "page-selfcal.png")
+
         client, transients = (Client(home=home, owner=name) for name in ("survey", "transients"))
         long = start_long_run(client, "deep-field", "high", psf=True)
         client.pause(start_long_run(client, "outer-mosaic", "low"))
@@ -44,7 +50,7 @@ def main(folder: Path) -> None:
         wait_for(lambda: client.status(long).progress > 0.62, "progress", seconds=900)
         save(page, folder / "page-run.png")
         other = start_long_run(transients, "galactic-plane", "normal")
-        page.set_viewport_size({"width": 1280, "height": 835})
+        page.set_viewport_size({"width": 1280, "height": 890})
         page.goto(f"{cluster.urls[0]}/#/")
         wait_for(lambda: client.status(other).progress, "progress", seconds=900)
         page.wait_for_timeout(3000)
@@ -58,15 +64,20 @@ def finish_demo(client: Client) -> str:
     return client.wait(client.invert("demo", finer, RunOptions(facets=4), psf=True).id).id
 
 
+def finish_selfcal(client: Client) -> str:
+    client.simulate("standin", "drifting", seed=0, options=DRIFTING)
+    return client.wait(client.selfcal("drifting", Simulation("standin", 0, **DRIFTING).image).id).id
+
+
 def start_long_run(client: Client, name: str, priority: Priority, psf: bool = False) -> str:
     client.simulate("standin", name, options=LONG, streamed=True)
     options = RunOptions(facets=16, checkpoint_seconds=12, priority=priority)
     return client.invert(name, Simulation("standin", 0, **LONG).image, options, psf=psf).id
 
 
-def save(page: Page, path: Path) -> None:
+def save(shown: Page | Locator, path: Path) -> None:
     """With 256 colours, which makes the file a third of the size."""
-    picture = Image.open(io.BytesIO(page.screenshot())).convert("RGB")
+    picture = Image.open(io.BytesIO(shown.screenshot())).convert("RGB")
     picture.quantize(method=Image.Quantize.MAXCOVERAGE, kmeans=1).save(path, optimize=True)
 
 
