@@ -101,7 +101,8 @@ def test_damage_is_reported_by_name(store, damage):
 
 def test_among_many_objects_just_the_damaged_are_found(store):
     large = os.urandom(9 * 2**20)
-    refs = [write(store, f"many/{i}", large if i < 3 else os.urandom(9)) for i in range(70)]
+    refs = [write(store, f"many/{i}", large if i < 3 else os.urandom(69 - i)) for i in range(70)]
+    assert not list(find_damage(store, refs))
     store.put("many/1", large[:-1], bytes([large[-1] ^ 1]))
     store.put("many/2", large[:-1])
     store.delete("many/69")

@@ -98,7 +98,8 @@ def find_damage(store: Store, refs: Iterable[Ref]) -> Iterator[str]:
     """A sentence for each object that is lost or spoilt. Several are read at once, in parts."""
 
     def check(ref: Ref) -> str:
-        sizes = (min(_PART, ref.size - start) for start in range(0, ref.size, _PART))
+        starts = range(0, ref.size or 1, _PART)  # an empty object can be lost too
+        sizes = (min(_PART, ref.size - start) for start in starts)
         try:
             deque(read_in_parts(store, ref, sizes), maxlen=0)
         except DamagedError as error:
