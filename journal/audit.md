@@ -11,7 +11,8 @@ several w-planes, and some samples are flagged, not finite or off the grid.
     python -m tests.audit commands FOLDER SEED    # files, exit codes, bad input, no service
 
 Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
-[A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since.
+[A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since,
+and [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that.
 
 ## The promises
 
@@ -252,3 +253,92 @@ more than three nodes. The astronomers avoid a stranded node's API, which only t
 | several | `test_passes.py`'s helpers moved to `tests/support/passes.py`; new tests there and in `test_supervisor.py` | Stricter: the helpers have the same checks and limits |
 
 `tests/test_overload.py` has not changed, nor had `tests/audit`.
+
+## A third audit: thinning, expiry and writing behind
+
+By a third person who wrote none of the product. The recorder gained calibrators (`calibrators.py`). Each runs the
+default self-calibration on data that are thinned by 3, or a slow variant, or one that must go back. It branches while
+the parent runs, and keeps asking for the images that are about to expire. One chunk of each plain observation is now large
+enough to be written past the page cache, faults can wait for a predict, and the local catalog's server can be paused.
+The judge gained balanced and centred solves. It takes the shift, and which of six staggerings was used, from the record.
+
+    python -m tests.audit signals FOLDER 71 --seconds 420 --rest 6 --cores 2
+    python -m tests.audit network FOLDER 72 --seconds 420 --rest 8
+    python -m tests.audit network FOLDER 73 --seconds 420 --rest 6 --imagers 0 --astronomers 0 --calibrators 3 \
+        --only 'kill-[fcgn]*,restart-*,*-manifest-put,*-tile-put,*-checkpoint-delete,cut-workers,pause-facet-worker'
+    PREDICTS='--seconds 420 --rest 5 --imagers 4 --astronomers 0 --calibrators 0 --aim predict'
+    python -m tests.audit network FOLDER 74 $PREDICTS --only '*-store,*-predicted-put,*-receipt-commit,*-gridder'
+    python -m tests.audit network FOLDER 75 $PREDICTS --store seaweed \
+        --only '*-store,*-store-server,isolate-gateways,*-predicted-put,*-gridder'
+    python -m tests.audit corners FOLDER 76
+    python -m tests.audit commands FOLDER 77
+
+These ran once each on 7d345f1, side by side on 16 cores, in 14 minutes. The machine's load was about 85.
+
+| seed | what | faults (drains) | requests | runs | results held to a reference | images expired | worst error | violations |
+|---|---|---|---|---|---|---|---|---|
+| 71 | signals, every kind of user | 30 (5) | 53,705 | 79 | 277 | 108 | 1.7e-7 | 0 |
+| 72 | network, every kind of user | 47 (11) | 37,616 | 25 | 106 | 44 | 1.3e-7 | 0 |
+| 73 | self-calibration under kills | 49 (11) | 28,670 | 6 | 70 | 70 | 1.2e-7 | 0 |
+| 74 | predicts, with a slow, full or unmounted folder | 59 (13) | 20,171 | 10 | 9 | | 7.5e-8 | 0 |
+| 75 | predicts, with S3 paused, full or cut off | 40 (10) | 17,023 | 8 | 8 | | 8.0e-8 | 0 |
+| 76 | `corners` | | | | | | 3.6e-7 | 0 of 7 checks |
+| 77 | `commands` | | | | | | 6.0e-8 | 0 of 61 checks |
+
+Of the rehearsals before that, three with 6 to 31 faults had no violation. One with none had four, all mistakes in the new
+user's own requests. `corners` showed J, and passed after its fix.
+
+### The promises
+
+Every promise of the first two audits that these commands check was kept. So were these:
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| a thinned PSF or residual is within 1e-6, with each of its chunks once | every one that was kept, with the weights of all the data | kept |
+| a complete self-calibration is of all the data | the counts of its image, and the pixels of its last residual | kept |
+| balanced and centred gains are as documented | every table whose model was kept, to 1e-6 | kept |
+| an image is readable and the same until it expires, and is then absent, not damaged | manifests and tiles, asked for as they expire | kept |
+| the end of each cycle is kept, and a branch can begin there | every status; branches from a running parent | kept |
+| expired images free their space, whatever crashed | the store's keys at the end | kept |
+| progress is saved, though images are deleted and steps dropped | against intact manifests, gains, kept tiles and ledgers | kept |
+| each cycle solves for what it is asked to | amplitudes after phases, with the same cleaning | **broken** (J), then kept |
+| a predicted chunk is whole and right, though its memory is used again | 74 and 75; 900 MB through 8 outages on a real disk, every sample | kept |
+| another gridder repeats an overdue unit | the schedule alone, with writes that hang | **broken** (K), then kept |
+| an upgrade keeps the queue | self-calibrations of 81b8b8f, complete, half done and queued, and a branch: all verified | kept |
+
+### Findings
+
+No campaign lost data or gave a wrong answer. All of these came from reading the code.
+
+- **J. A cycle could be left out before it had solved, with no warning.** The rule for ending early compared only the
+  settings of cleaning. Amplitudes after phases were skipped, and the noise was 1.7e-3 for 5.3e-5. Fixed in d177740.
+- **K. A gridder whose writes hung was given the second copy of its own overdue unit**, since it looked idle. No third
+  copy is made, so a predict could wait 12 minutes for it. Fixed in 583fc1e.
+- **L.** `verify` of a running self-calibration could call an image damaged that had just expired. We did not see it in
+  239 tries. Fixed in d177740.
+- **M.** A run that was amended as it came to rest might never say that it was paused. We did not see it in 3 tries. Fixed in 71a8140.
+- **N.** On 7d345f1, `verify` did not see that an empty object was lost, such as a list of no sources. Fixed in 9fcb484. It saw
+  loss, truncation and a flipped bit, in objects of 5 bytes to 20 MiB.
+
+We also stepped 2,500 runs through `sequels` with random findings and mixes of thinned and whole cycles. None needed an
+expired image, a stale residual or discarded gains, or ended on thinned data.
+
+We put six bugs into a copy of the product, and the judge caught each: ends of cycles that expire, expired tiles that stay,
+reused memory that is not cleared, memory reused before it is written, a wrong median in balancing, and thinned steps
+that pass for whole ones. A seventh, a cycle that may end on thinned data, went in beside the last two, so we cannot say.
+
+Not checked: thinning by more than 3, or with selections or flagged blocks; whether the shift that centring finds is the
+true one; the pixels of images that expired; divergence by rising noise under faults; more than 24 antennas or 64 pixels
+in thinned runs; power cuts, which alone could show that a write past the page cache is durable.
+
+### Changes to fault tests since 3ab7a5a
+
+| commit | change | verdict |
+|---|---|---|
+| 81b8b8f | the kills of `test_cleaning.py` and `test_selfcal.py` moved to `kill_as_steps_begin` | As strict: the same steps, roles, waits and assertions |
+| aeb0053 | `test_passes.py` waits for a paused run to have no placement, not for its reason | As strict: the wait ends no later, and the assertions are the same. `test_steps.py` checks the reason |
+| aeb0053 | `test_steps.py` reads that reason from the API, and has a test of brief resumes | Stricter |
+| 76189c5, 00c7e78 | `get_many` in `test_exactly_once.py`; a choice of catalog in `LocalCluster` | As strict |
+| 76189c5 | none to the test, but the status gained an argument that the seeded bug `progress-from-memory` lacked | **That case of `test_checker.py` failed, unnoticed.** 63d669d, which is ours and was checked by two others, passes it on |
+| cdf2382 | `test_thinning.py` kills a worker and the leader | New. It holds only the PSF to a reference, and the image to its noise. Seed 73 holds the residuals too |
+| 5c11217 | our own: the judge counts an expired image as made, and lets it be absent once a status says so | The rest is as it was, and new checks limit what may expire. Earlier records can no longer be judged |
