@@ -90,6 +90,15 @@ Once runs had steps, and the queue users, four more ran side by side on a busy m
 | 33 | bd6daa2 | 9103 | directory | `--crowded` | 55 | 47/33/0 | 0 |
 | 34 | bd6daa2 | 9104 | up | | 55 | 42/32/1 | 0 |
 
+And again once a predict's receipts came by a second call, and the local catalog had a new server:
+
+| | commit | seed | cluster | options | faults | runs complete/cancelled/failed | violations |
+|---|---|---|---|---|---|---|---|
+| 35 | 7d345f1 | 501 | directory | `--cores 4` | 55 | 93/27/0 | 0 |
+| 36 | 7d345f1 | 502 | directory | `--crowded` | 54 | 39/26/0 | 0 |
+| 37 | 7d345f1 | 503 | seaweed | | 55 | 59/30/0 | 0 |
+| 38 | 7d345f1 | 504 | up | | 55 | 50/31/1 | 0 |
+
 ### What they found
 
 **A. A node that restarted while the directory store was unmounted lost acknowledged data.**

@@ -93,6 +93,20 @@ cluster's `cored` invert on a virtual machine, so each idle gridder with a cap o
 The short passes that it was meant for gained nothing, and predict was slower each time. `standin` was
 faster in two pairs of three, but the ranges overlap. That is not worth 14 GiB on a machine of 32 cores.
 
+Later, `standin`'s invert was 2 to 5% slower than at `30c1d17` in three pairs of three. That commit had the
+reserve, and lacked weighting, users and self-calibration, so I timed the two causes apart. A new cluster's
+first invert of `standin --set dumps=8 --set size=4096`, on 8 cores of a busy Xeon, in rotating order:
+
+| | CPU-seconds in the kernel | outside it | seconds |
+|---|---|---|---|
+| `30c1d17` | 3.9, 5.6, 5.4, 4.8 | 36, 49, 40, 37 | 5.62, 7.67, 6.13, 5.70 |
+| the same with its reserve turned off | 14.5, 11.5, 7.8, 9.7 | 40, 37, 38, 45 | 7.43, 6.54, 6.21, 7.40 |
+| `9fcb484` | 8.7, 10.7, 8.5, 12.6 | 38, 35, 38, 49 | 6.31, 6.25, 6.42, 8.38 |
+
+So it is the reserve, and I had been wrong to take its gain for noise: about 0.6 s at the start of a pass, on a
+virtual machine whose fresh pages cost 1 to 2 s a GB. It stays out all the same. That is 4% of `standin` and
+nothing of a pass that lasts hours, for 448 MiB on every idle core.
+
 ## Not built
 
 **Nodes on the grid's columns.** A track could be resampled at whole and half cells of u, so that each
