@@ -163,6 +163,29 @@ def test_correcting_restores_the_sky_in_each_band_and_drops_what_has_no_solution
         assert corrected.tally == chunk.tally
 
 
+def intervals_of(times, seconds=0.0):
+    dumps = tuple(np.unique(times).tolist())
+    contents = Simulation("standin", 9, **SMALL).contents
+    contents = replace(contents, times=(dumps[0], dumps[-1]), dumps=dumps)
+    return np.array(Solving.of(Calibration(seconds=seconds), [contents]).intervals.times)
+
+
+@pytest.mark.parametrize(("spacing", "jitter"), [(8, 0.01), (1, 0.01), (0.05, 1e-4), (8, 1e-6)])
+@pytest.mark.parametrize(("dumps", "joined"), [(1, 1), (12, 1), (12, 3)])
+def test_times_that_jitter_between_baselines_make_one_dump(spacing, jitter, dumps, joined):
+    errors = np.random.default_rng(1).normal(0, jitter, (dumps, 435))
+    times = 5e9 + spacing * np.arange(dumps)[:, None] + errors
+    rows = times.reshape(dumps // joined, -1)
+    found = intervals_of(times, spacing * joined if joined > 1 else 0)
+    assert np.array_equal(found.T, [rows.min(axis=1), rows.max(axis=1)])
+
+
+@pytest.mark.parametrize("spacing", [2, 0.05, 0.005])
+def test_even_dumps_stay_apart_though_their_scans_lie_much_further_apart(spacing):
+    times = (np.array([[0], [36_000]]) + spacing * np.arange(200)).ravel()
+    assert np.array_equal(intervals_of(times).T, [times, times])
+
+
 def test_intervals_begin_at_dumps_and_skip_gaps():
     contents = Simulation("standin", 9, **SMALL).contents
     dumps = (0.0, 8.0, 15.999, 24.0, 32.0, 1000.0, 1008.0)

@@ -17,6 +17,9 @@ Span = tuple[float, float]
 
 MOST_INTERVALS = 2**17
 _JITTER = 1e-3  # of an interval: a dump this near its end begins the next
+_GAPS = 1e-1, 1e-2, 1e-3, 1e-4  # seconds between times that might part one dump from the next
+_WIDEST_DUMP = 0.5  # seconds, from its first time to its last
+_APART = 4  # dumps lie at least this many of their widths apart
 
 
 @dataclass(frozen=True)
@@ -156,15 +159,31 @@ def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -
     """An interval begins at a dump, so gaps between scans and nights cost nothing."""
     if not all(each.dumps for each in contents):
         return _even_times(seconds, contents)
-    dumps = set[float]()
+    times = set[float]()
     for each in contents:
         first, last = selection.times_of(each)
-        dumps.update(time for time in each.dumps if first <= time <= last)
+        times.update(time for time in each.dumps if first <= time <= last)
     spans: list[Span] = []
-    for time in sorted(dumps):
-        joins = spans and time - spans[-1][0] < seconds * (1 - _JITTER)
-        spans.append((spans.pop()[0] if joins else time, time))
+    for start, end in _dumps(sorted(times)):
+        joins = spans and end - spans[-1][0] < seconds * (1 - _JITTER)
+        spans.append((spans.pop()[0] if joins else start, end))
     return tuple(spans)
+
+
+def _dumps(times: Sequence[float]) -> list[Span]:
+    """The baselines of one dump may differ a little in time, so tight clusters count as one.
+
+    Dumps that are truly fast follow each other evenly, and so make no such clusters.
+    """
+    for gap in _GAPS:
+        spans: list[Span] = []
+        for time in times:
+            spans.append((spans.pop()[0] if spans and time - spans[-1][1] < gap else time, time))
+        pauses = (later[0] - earlier[1] for earlier, later in pairwise(spans))
+        widest = min(_WIDEST_DUMP, min(pauses, default=math.inf) / _APART)
+        if all(end - start <= widest for start, end in spans):
+            return spans
+    return [(time, time) for time in times]
 
 
 def _even_times(seconds: float, contents: Sequence[Contents]) -> tuple[Span, ...]:
