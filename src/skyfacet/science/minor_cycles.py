@@ -7,7 +7,7 @@ seam is thus found from both sides, and each of its pixels is kept once.
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 from itertools import pairwise, product
 from operator import or_
@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from scipy import fft
 
 from skyfacet.science.cleaning import Cleaning, Orders, Survey
+from skyfacet.science.subpixel import refitted
 from skyfacet.sky import ImageGeometry
 
 Pixels = NDArray[np.float32]
@@ -31,6 +32,7 @@ _MASK_GROWTH = 2  # pixels around the model, so that a source between pixels can
 _DAMPING_PER_RADIAN = 0.25  # of the field's width
 _PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
 _SIGMAS_PER_DEVIATION = 1.4826
+_SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pixels can diverge
 
 
 @dataclass(frozen=True)
@@ -121,6 +123,28 @@ class Scene:
 
         `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
         """
+        change = self._refitting(psf, cleaning, orders)
+        if change is None:
+            return self._cleaned(psf, cleaning, orders)
+        model, residual = self.model + change, self.residual - _dirtied(change, psf)
+        scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
+        found, iterations, reached = scene._cleaned(psf, cleaning, orders)
+        return found + own, max(iterations, int(own.any())), reached
+
+    def _refitting(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> Pixels | None:
+        """What puts the model's bright points between pixels, in deep rounds of Hogbom."""
+        deep = orders.mask_level and orders.iterations and cleaning.negative
+        if not deep or cleaning.afresh or cleaning.multiscale:
+            return None
+        points = list(refitted(self.model, self.residual, psf, self.mask, orders.noise))
+        if not points or far_sidelobe(psf) > _SPARSE:
+            return None
+        change = np.zeros_like(self.model)
+        for patch, point in points:
+            change[patch] = point - self.model[patch]
+        return change
+
+    def _cleaned(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:
         inner, heights = self.box.inner, self._heights(cleaning.negative)
         allowed = self.mask
         if orders.mask_level:

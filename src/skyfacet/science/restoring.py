@@ -9,6 +9,7 @@ from scipy import fft, ndimage
 
 from skyfacet.science.minor_cycles import MARGIN, Pixels, Region, Scene
 from skyfacet.science.sources import SOURCE
+from skyfacet.science.subpixel import FAINTEST
 from skyfacet.sky import HALF_POWER, Beam
 
 FAINTEST_SOURCE = 5.0
@@ -69,10 +70,16 @@ def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.voi
         )
         flux = components.sum() + scene.residual[tuple(places[top])]
         if ours and min(abs(heights[top]), abs(flux)) > FAINTEST_SOURCE * noise:
-            weights = np.maximum(components * np.sign(heights[top]), 0)
+            weights = _weights(components * np.sign(heights[top]), noise)
             weights[top] += 1e-30
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
-            width = math.sqrt(2 * HALF_POWER * variance)
+            width = math.sqrt(2 * HALF_POWER * max(variance, 0))
             found.append((*(middle + corner), flux, heights[top], width))
     return np.array(found, SOURCE)
+
+
+def _weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:
+    """Negative components are mostly noise, but those of a bright point between pixels place it."""
+    placed = components.max() > FAINTEST * noise and 4 * components.sum() > np.abs(components).sum()
+    return components.copy() if placed else np.maximum(components, 0)
