@@ -29,8 +29,11 @@ What was wrong lay where two features meet, or where no test looked:
   of cleaning did nothing without `--niter` and said nothing, and a mask had to be of the image's Stokes
   parameter.
 
-Still awkward: if TIME differs a little from baseline to baseline, each value is a dump. With 10 ms of
-such jitter `selfcal` stopped at a dynamic range of 139, and advised longer intervals.
+Where TIME differed a little from baseline to baseline, each value was a dump. With 10 ms of such jitter `selfcal`
+stopped at a dynamic range of 139. A solve now takes tight clusters of times as dumps (c6cf378). Closeness beside the
+next gap is not enough, since short scans would pass, so a cluster may span at most half a second. One set of 30 antennas then
+reached 10,142 with and without that jitter. `--interval` still counts distinct times, and with over 131,072 of them, as from
+64 antennas in 66 dumps, a solve needs `--seconds`.
 
 ## What a paused run waits for
 

@@ -109,3 +109,6 @@ Two faults of these cycles were mended later: they [harmed extended skies](balan
 [the guide](../docs/selfcal.md#measured).
 
 - **Passes.** A run took 17 to 38. [Large data are now thinned](passes.md), and small ones still take many.
+- **Multiscale fits the noise.** On a small `demo` with no gain errors, its automatic mask came to hold 49 to 72% of the
+  image, and all of that is cleaned to 1 sigma. In the script, three seeds ended at 0.64 to 0.82 times the thermal noise. Stopping
+  at 3 sigma left 2.2 to 2.4, so the default stays. A mask for each scale, as WSClean has, was not tried.
