@@ -12,7 +12,8 @@ several w-planes, and some samples are flagged, not finite or off the grid.
 
 Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
 [A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since,
-and [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that.
+[a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that, and
+[a last round](#a-last-round-points-between-pixels) the changes since.
 
 ## The promises
 
@@ -341,4 +342,50 @@ in thinned runs; power cuts, which alone could show that a write past the page c
 | 76189c5, 00c7e78 | `get_many` in `test_exactly_once.py`; a choice of catalog in `LocalCluster` | As strict |
 | 76189c5 | none to the test, but the status gained an argument that the seeded bug `progress-from-memory` lacked | **That case of `test_checker.py` failed, unnoticed.** 63d669d, which is ours and was checked by two others, passes it on |
 | cdf2382 | `test_thinning.py` kills a worker and the leader | New. It holds only the PSF to a reference, and the image to its noise. Seed 73 holds the residuals too |
-| 5c11217 | our own: the judge counts an expired image as made, and lets it be absent once a status says so | The rest is as it was, and new checks limit what may expire. Earlier records can no longer be judged |
+| 5c11217 | our own: the judge counts an expired image as made, and lets it be absent once a status says so | The rest is as it was, and new checks limit what may expire. Earlier records can no longer be judged. Someone who did not write it has since read it, and found it as strict but for the documented expiry |
+
+## A last round: points between pixels
+
+By a fourth person who wrote none of the product. The third audit's seven commands ran once each on f23dc62, unchanged
+but for new seeds and `--seconds 360`, side by side on 16 cores, in 11 minutes.
+
+| seed | what | faults (drains) | requests | runs | results held to a reference | images expired | worst error | violations |
+|---|---|---|---|---|---|---|---|---|
+| 81 | signals, every kind of user | 21 (6) | 44,354 | 53 | 195 | 120 | 1.3e-7 | 0 |
+| 82 | network, every kind of user | 41 (8) | 33,670 | 18 | 89 | 44 | 1.1e-7 | 0 |
+| 83 | self-calibration under kills | 46 (10) | 25,247 | 6 | 73 | 88 | 1.5e-7 | 0 |
+| 84 | predicts, with a slow, full or unmounted folder | 51 (12) | 18,220 | 8 | 8 | | 7.3e-8 | 0 |
+| 85 | predicts, with S3 paused, full or cut off | 44 (8) | 13,307 | 10 | 9 | | 7.7e-8 | 0 |
+| 86 | `corners` | | | | | | 2.5e-7 | 0 of 7 checks |
+| 87 | `commands` | | | | | | 6.7e-8 | 0 of 61 checks |
+
+Since 7d345f1, `docs/promises.md` has not changed, and the lists above still match it. No fault or kill test has changed either.
+`test_store.py`'s test of damage is stricter: the object that it loses is now empty.
+
+### The promises
+
+The campaigns' sources lie on pixels and their times do not jitter, so they say little of the new code.
+These checks were scripts for the occasion.
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| fitting between pixels does not depend on faults | 12 such points on 16 facets, with two facet workers and the coordinator killed: the same image, bit for bit | kept |
+| a point on a seam or a corner counts once | that run listed 12 sources; 20 single points near where four boxes meet were each listed once | kept |
+| `--niter` is the most minor iterations | 16 runs with small budgets through the service, with an automatic mask | **broken** (O) |
+| cleaning stays within its plan | that run took 212 of 513 MiB; a box of 1,536 pixels took 77 of its 80 bytes a pixel, and 63 with no fit | kept, but for P |
+| each time lies in one interval, and even dumps have the intervals that they had | 6,000 random sets of times, beside 7d345f1 | kept, but for Q |
+| an upgrade keeps the queue | self-calibrations of 7d345f1, two complete and one just submitted, and a branch: all verified | kept |
+
+### Findings
+
+- **O. With `--auto-mask`, a `--niter` that ran out could be overspent, and the run could fail.** A box below the threshold has no
+  share of the iterations, but its fit counted as one. The next round's share was then negative, which radler refuses.
+  Budgets of 30 and 36 took 32 and 44, and one of 42 failed, with an error and no image. It came with 8849cdd. Not fixed.
+- **P.** A model that is above 50 sigma everywhere took a box to 157 bytes a pixel, for a list of its bright pixels. Not fixed.
+- **Q.** True dumps in a scan of half a second or less, such as 5 that are 50 ms apart, now share one gain. The guide's rule says so.
+  It does not say that times are never joined across a gap of 0.1 s: such a dump is solved in parts, as before.
+- **R.** The source list joins bright points between pixels that are far apart, because faint components link them. Two of 10,000 and
+  5,000 sigma were one row at 9 beams, and two of 100 and 50 were parted at 4. It was no better without the fit.
+- A bright negative point is not fitted.
+
+Not checked: jittered times through the service, the fit in a wide field or with a user's mask, and power cuts.
