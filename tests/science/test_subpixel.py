@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from itertools import product
 
 import numpy as np
 import pytest
@@ -30,9 +31,13 @@ PSF = dirty(MIDDLE, MIDDLE)
 BEAM = fit_beam(PSF, 1)
 
 
-def cleaned(y, x, boxes=(WHOLE,), mask=None, cleaning=FINAL_CLEANING):
+def thermal_noise():
     noise = np.fft.ifft2(np.random.default_rng(1).normal(size=PSF.shape) * COVERAGE).real
-    noise = (NOISE * noise / noise.std()).astype(np.float32)
+    return (NOISE * noise / noise.std()).astype(np.float32)
+
+
+def cleaned(y, x, boxes=(WHOLE,), mask=None, cleaning=FINAL_CLEANING):
+    noise = thermal_noise()
     scene = Scene(WHOLE, dirty(y, x) + noise, np.zeros_like(PSF), mask, BEAM.major)
     for _ in range(6):
         orders = orders_for(cleaning, [scene.survey(cleaning.negative)], 0, 0, math.inf)
@@ -69,3 +74,22 @@ def test_a_point_is_not_spread_beyond_a_mask_or_into_forbidden_negative_componen
     assert not cleaned(30.45, 31.55, mask=mask).model[~mask].any()
     positive = replace(FINAL_CLEANING, negative=False)
     assert cleaned(30.45, 31.55, cleaning=positive).model.min() == 0
+
+
+@pytest.mark.parametrize("niter", range(60, 180, 15))
+def test_refits_in_boxes_below_the_threshold_do_not_overspend_the_iterations(niter):
+    points = [(15.4, 14.4, 1), (47.3, 48.4, 0.7), (14.3, 47.6, 0.5), (46.4, 15.3, 0.5)]
+    sky = sum(flux * dirty(y, x) for y, x, flux in points) + thermal_noise()
+    sides = slice(0, MIDDLE), slice(MIDDLE, SIDE)
+    boxes = [Box.around(core, SIDE) for core in product(sides, sides)]
+    cleaning, spent = replace(FINAL_CLEANING, niter=niter, gain=0.1), 0
+    scene = Scene(WHOLE, sky, np.zeros_like(PSF), None, BEAM.major)
+    for _ in range(8):
+        scenes, model = [replace(scene, box=box) for box in boxes], scene.model.copy()
+        orders = orders_for(cleaning, [each.survey(True) for each in scenes], 0, spent, math.inf)
+        for each in scenes:
+            found, iterations, _ = each.clean(PSF, cleaning, orders)
+            model[each.box.core] += found
+            spent += iterations
+        assert spent <= niter
+        scene = replace(scene, model=model, residual=sky + dirty(0, 0, model) - dirty(0, 0))

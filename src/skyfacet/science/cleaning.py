@@ -64,6 +64,7 @@ class Orders:
     mask_level: float  # a pixel without a model must be this bright
     iterations: int  # for each box
     last: bool  # whether reaching the threshold ends the cleaning
+    refits: bool = False  # bright points may be moved between pixels, for an iteration a box
 
 
 def noise_of(surveys: Sequence[Survey]) -> float:
@@ -89,7 +90,10 @@ def orders_for(
     settled = noise > _SETTLED * noise_before
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
     left, boxes = cleaning.niter - iterations_done, sum(each > threshold for each in peaks)
+    deep = bool(mask_level) and cleaning.negative and not (cleaning.afresh or cleaning.multiscale)
+    if refits := deep and left >= 3 * len(peaks):
+        left -= len(peaks) - boxes  # boxes below the threshold refit too
     if left < 2 * boxes:  # so the brightest box alone goes on
         threshold = max(threshold, sorted([0.0, *peaks])[-2])
         boxes, last = 1, True
-    return Orders(noise, peak, threshold, mask_level, left // max(boxes, 1), last)
+    return Orders(noise, peak, threshold, mask_level, left // max(boxes, 1), last, refits)

@@ -123,7 +123,7 @@ class Scene:
 
         `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
         """
-        change = self._refitting(psf, cleaning, orders)
+        change = self._refitting(psf, orders)
         if change is None:
             return self._cleaned(psf, cleaning, orders)
         model, residual = self.model + change, self.residual - _dirtied(change, psf)
@@ -131,10 +131,9 @@ class Scene:
         found, iterations, reached = scene._cleaned(psf, cleaning, orders)
         return found + own, max(iterations, int(own.any())), reached
 
-    def _refitting(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> Pixels | None:
+    def _refitting(self, psf: Pixels, orders: Orders) -> Pixels | None:
         """What puts the model's bright points between pixels, in deep rounds of Hogbom."""
-        deep = orders.mask_level and orders.iterations and cleaning.negative
-        if not deep or cleaning.afresh or cleaning.multiscale:
+        if not (orders.refits and orders.iterations):
             return None
         points = list(refitted(self.model, self.residual, psf, self.mask, orders.noise))
         if not points or far_sidelobe(psf) > _SPARSE:

@@ -45,9 +45,10 @@ def refitted(
 def _bright_patches(model: Floats, level: float) -> Iterator[Patch]:
     """Disjoint, and wholly within the model: each is around the brightest component near it."""
     inside = model[_REACH:-_REACH, _REACH:-_REACH]
-    for y, x in (np.argwhere(inside > level) + _REACH).tolist():
-        if model[y, x] == model[_around(y, x, 2 * _REACH)].max():
-            yield _around(y, x, _REACH)
+    for y, row in enumerate(inside, _REACH):
+        for x in (np.flatnonzero(row > level) + _REACH).tolist():
+            if model[y, x] == model[_around(y, x, 2 * _REACH)].max():
+                yield _around(y, x, _REACH)
 
 
 def _around(y: int, x: int, reach: int) -> Patch:
