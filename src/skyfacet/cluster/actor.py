@@ -64,10 +64,10 @@ class Actor(ABC, Generic[State]):
         with self._jobs_lock:
             if job.id in self._ended:
                 raise GoneError
-            if not self._jobs:
-                allocator.reset_peak_memory()
             if job.id not in self._jobs:
                 self._jobs[job.id] = self._new_state(job)
+                if len(self._jobs) == 1:
+                    allocator.reset_peak_memory()
                 log.info("Starting on run %s", job.run, extra={"run": job.run})
             return self._jobs[job.id]
 
@@ -83,4 +83,7 @@ class Actor(ABC, Generic[State]):
         if not self._jobs:
             forget_peers()
         gc.collect()
+        self._return_memory()
+
+    def _return_memory(self) -> None:
         allocator.return_memory()

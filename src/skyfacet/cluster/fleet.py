@@ -207,7 +207,8 @@ class Fleet:
 
     def _create(self, role: Role, worker: Worker, raylet: str) -> ActorHandle:
         options = {"label_selector": {"ray.io/node-id": raylet}, "resources": {_RESOURCE[role]: 1}}
-        return _actor_class(role).options(name=worker.name, **options).remote(self._store_url)
+        arguments = (self._store_url, worker.memory) if role is Gridder else (self._store_url,)
+        return _actor_class(role).options(name=worker.name, **options).remote(*arguments)
 
     async def _watch(self, role: Role, worker: Worker) -> None:
         """Returns when the worker is lost."""

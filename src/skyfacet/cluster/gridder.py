@@ -40,6 +40,7 @@ from skyfacet.cluster.messages import (
 )
 from skyfacet.cluster.model_reader import ModelReader
 from skyfacet.cluster.read_ahead import ReadAhead
+from skyfacet.cluster.reserve import Reserve
 from skyfacet.cluster.write_behind import WriteBehind
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.science.density import DensityUnit
@@ -79,7 +80,6 @@ class _State:
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
     running: set[int] = field(default_factory=set)
-    workspace: Workspace = field(default_factory=Workspace)
 
 
 class _Turn:
@@ -106,15 +106,21 @@ class Gridder(Actor[_State]):
     THREADS = 4  # two units, and two that were called off and are giving up
     GROUPS = (("control", 2), ("serve", 2), ("receipts", MOST_WRITING))
 
-    def __init__(self, store_url: str) -> None:
+    def __init__(self, store_url: str, cap: int) -> None:
         super().__init__(store_url, cache_puts=False)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._behind = WriteBehind(self._store, writers, IO_BYTES)
+        self._reserve = Reserve(cap)
+        self._tidy_soon()
 
     def _new_state(self, job: Job) -> _State:
+        # So that the job's peak is its own. An abandoned attempt may hold the core for long.
+        if not self._jobs and self._core.acquire(timeout=0.1):
+            self._reserve.workspace(job.layout)
+            self._core.release()
         return _State(open_source(self._store, job.observation), Preparation(self._store, job))
 
     def grid(
@@ -135,7 +141,7 @@ class Gridder(Actor[_State]):
             with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
                 turn, waited = _Turn(), 0.0
                 self._behind.release()  # the plan has room for reading or writing, not both
-                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(state)
+                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
                 gridding: Gridding
                 if job.kind == "density":
                     stream = map(state.prepare.corrected, stream)
@@ -181,7 +187,7 @@ class Gridder(Actor[_State]):
             with self._core:
                 turn = _Turn()
                 check()
-                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(state))
+                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(job))
                 model = _degrid(job, unit, hosts, check)
                 writes = []
                 arrays = unit.visibilities(turn.waiting()(self._behind.room))
@@ -223,19 +229,19 @@ class Gridder(Actor[_State]):
         finally:
             state.running.discard(attempt)
 
-    def _sole_workspace(self, state: _State) -> Workspace:
-        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
-        for other in list(self._jobs.values()):
-            if other is not state:
-                other.workspace.release()
-                other.prepare.release()
-        return state.workspace
-
-    def _tidy(self) -> None:
-        if self._core.acquire(blocking=False):
+    def _return_memory(self) -> None:
+        if self._jobs:
+            return super()._return_memory()
+        with self._core:
             self._behind.release()
-            self._core.release()
-        super()._tidy()
+            return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
+
+    def _sole_workspace(self, job: Job) -> Workspace:
+        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
+        for id, other in list(self._jobs.items()):
+            if id != job.id:
+                other.prepare.release()
+        return self._reserve.workspace(job.layout)
 
 
 def _predicted_key(job: Job, index: int) -> str:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet import allocator
 from skyfacet.storage.store import Ref, Store, write
 
 MOST_WAITING = 256
@@ -41,6 +42,7 @@ class WriteBehind:
         while (start := self._first_gap(size)) is None:
             wait([place.written for place in self._places], return_when=FIRST_COMPLETED)
         if self._memory is None:
+            allocator.return_memory()  # what is kept for reading chunks makes way
             self._memory = _huge_pages(self._size)
         return self._memory[start : start + size].view("<c8").reshape(shape)
 

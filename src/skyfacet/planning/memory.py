@@ -31,6 +31,9 @@ GAIN_CACHE_BYTES = 32 * MIB
 FOLD_THREADS = 8
 """Of a facet worker. They share out the blocks of every fold."""
 
+MOST_SCRATCH = 640 * MIB
+"""For a tower, however much room a gridder has."""
+
 SLACK = 0.92
 """The share of a cap that a plan may use."""
 

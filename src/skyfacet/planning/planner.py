@@ -30,7 +30,6 @@ _VAST = 200_000
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
 _IMAGE_SHARE = 0.12
-_MOST_SCRATCH = 640 * MIB  # however much room a gridder has
 
 
 def make_plan(
@@ -199,7 +198,7 @@ class _Search:
             gridders = min(len(units), self._resources.gridders)
             scratch = memory.tower_bytes(layout)
             seconds += gridders * scratch * costs.FRESH_BYTE
-            excess = scratch / min(_TOWER_SHARE * self._room, _MOST_SCRATCH)
+            excess = scratch / min(_TOWER_SHARE * self._room, memory.MOST_SCRATCH)
             return max(1, excess, lone_chunk), seconds
 
         ranked = ((rank(layout), layout) for layout in self._layouts())

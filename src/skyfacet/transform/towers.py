@@ -63,9 +63,6 @@ class Workspace:
     """Scratch that units may use one after another, since fresh pages cost a tenth of a pass."""
 
     def __init__(self) -> None:
-        self.release()
-
-    def release(self) -> None:
         self._array = np.empty(0, np.uint8)
 
     def scratch(self, size: int) -> NDArray[np.uint8]:
