@@ -9,7 +9,7 @@ their processors differ by up to a factor of two, so the speeds are only a guide
 Five machines of 8 cores. Each ran a node (6 gridders, every worker capped at 1000 MiB), a volume
 server and a gateway; three also ran etcd and a master. There were no other storage machines. Every
 object had two synced copies. A sixth machine ran `benchmarks.main_job standin` (2.04e9 visibilities,
-16.3 GB, 8,192 pixels). These are all the runs:
+16.3 GB, 8,192 pixels). These were the first runs:
 
 | code | step | seconds | MB/s | error | gridder peak / plan, MiB | facet worker | gridders busy |
 |---|---|---|---|---|---|---|---|
@@ -24,6 +24,27 @@ object had two synced copies. A sixth machine ran `benchmarks.main_job standin` 
 
 The manifests' counts were exact in every checked run. The gridders wait for half of the time or more.
 We did not find out for what; the store, the tunnels and the workers share the same cores.
+
+### After predicted chunks came to be written behind
+
+The same layout on five other machines, with an empty store and a new seed for each row, in this order.
+81b8b8f is from before that change. Counts were exact, and errors at most 6.4e-8 by the spot checks above.
+
+| code | seed | ingest, s | invert, s | MB/s | busy | predict, s | MB/s | busy | awaiting the store | between units |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 9fcb484 | 611 | 39 | 18.1 | 899 | 56% | 44.3 | **368** | 29% | 14% | 48% |
+| 81b8b8f | 612 | 42 | 17.3 | 943 | 58% | 33.2 | 491 | 38% | 7% | 49% |
+| 9fcb484 | 613 | 31 | 17.0 | 960 | 54% | 33.5 | 487 | 39% | 20% | 34% |
+| f23dc62 | 614 | 37 | 16.7 | 979 | 59% | 36.0 | 453 | 37% | 17% | 41% |
+| 81b8b8f | 615 | 40 | 17.2 | 946 | 54% | 29.7 | 548 | 43% | 6% | 46% |
+
+Gridders peaked at 704 MiB of the plan's 920, and facet workers at 645 of 841.
+
+The invert is as it was. **The predict gained nothing here, and seems to have lost**: all three of the
+later code's runs are slower than both of the earlier's. The first was also the machines' first use of
+their memory and disks, which may be why it is the worst. Without it the means differ by 10%, about as
+much as the two runs of 81b8b8f do. We did not find the cause. With either code, gridders spend over half
+of the time between units or awaiting the store, which writes 33 GB with the same cores.
 
 ## Fault campaigns
 
@@ -88,6 +109,29 @@ Faults came 2 to 6 s apart for the first seven minutes, and four times no run co
 more. The users made inverts and predicts only, so no cleaning or calibration was tested here. No
 storage machine was destroyed.
 
+### Campaigns 8 and 9: after the predict's writes and the catalog's reads were changed
+
+The machines were of the same sizes as in campaign 7. Neither campaign had a violation, each was run
+once, and neither needed an operator.
+
+| | campaign 8 | campaign 9 |
+|---|---|---|
+| code; seed | fdbb062; 508 | 42e2b8b; 609 |
+| seconds of load; faults | 680; 32 | 330; 16 |
+| power cuts (of all the storage machines; of all the nodes) | 9 (2; 1) | 5 (1; 2) |
+| nodes destroyed | one, replaced by an empty machine | one, for good |
+| partitions (one-way) | 7 (3) | 3 (1) |
+| pauses; kills | 6; 5 | 3; 2 |
+| slow disks; lossy and disordered links | 2; 2 | 1; 1 |
+| requests (unanswered or refused) | 41,879 (640) | 23,408 (503) |
+| chunks acknowledged; predicted chunks read | 5,700; 9,073 | 3,420; 5,302 |
+| runs complete (predicts); cancelled by their users; other | 209 (69); 28; 0 | 127 (41); 18; 0 |
+| longest time in which no run completed | 42 s | 34 s |
+
+In each, one cut of all the nodes came a second after one of all the storage machines. With the times of
+the nodes' cuts added, the checker found no invert that had reported progress before one and went on after it, so
+these campaigns do not show that runs resume from checkpoints. No clock was stepped, and no storage machine destroyed.
+
 ## Self-calibration
 
 Five machines of 8 cores, each with a node of 8 gridders, a volume server and a gateway, and three with etcd and a
@@ -104,14 +148,17 @@ These are all the runs that ended, but for the one [without kept tiles](resident
 | | the same | 2 kills, a partition | 443 | 20 | 319 | 38 | 44 | 37 | 0.23 |
 | 2a85679 | 6e7 | | 173 | 19 | 87 | 38 | 33 | 10 | |
 | | the same | a kill, 3 power cuts | 255 | 19 | 101 | 34 | 35 | 77 | 0.07 |
+| f23dc62 | 6e7, seed 57 | | 124 | 18 | 76 | 19 | 20 | 5 | |
+| | the same | a kill, 3 power cuts | 215 | 18 | 98 | 41 | 24 | 48 | 2.9e-7 |
 
 Every fault took a machine's storage servers with its node. In each faulted run one fault hit the leader, and the last
 power cut was of all five machines. No run failed or needed help. What we saw besides:
 
 - Losing the leader's machine stopped work for about 22 s: 10 to elect another, and 10 in which that one waited for the
   lost node's facet worker, which the catalog still listed.
-- `verify` reads a run's tiles one after another, and took 40 s for the last run, which it found sound. We stopped it
-  on the other two faulted runs before it had answered, after 70 s and 3 minutes.
+- `verify` used to read a run's tiles one after another. It took 40 s for the faulted run at 2a85679, which it found
+  sound, and we stopped it on the two before that after 70 s and 3 minutes. At f23dc62 it reads eight at once: the
+  faulted run took 6 s, then 11 s from the command line, and the other 12 s. Both were sound.
 - The final clean took from 1 to 6 passes on the small data, and raised the dynamic range by 0.1% at most.
 - Gridders were busy for only 30 to 55% of most passes, as in the main job above.
 
