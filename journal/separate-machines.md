@@ -109,28 +109,29 @@ Faults came 2 to 6 s apart for the first seven minutes, and four times no run co
 more. The users made inverts and predicts only, so no cleaning or calibration was tested here. No
 storage machine was destroyed.
 
-### Campaigns 8 and 9: after the predict's writes and the catalog's reads were changed
+### Campaigns 8 to 10: after the predict's writes and the catalog's reads were changed
 
-The machines were of the same sizes as in campaign 7. Neither campaign had a violation, each was run
-once, and neither needed an operator.
+The machines were of the same sizes as in campaign 7. No campaign had a violation, each was run
+once, and none needed an operator.
 
-| | campaign 8 | campaign 9 |
-|---|---|---|
-| code; seed | fdbb062; 508 | 42e2b8b; 609 |
-| seconds of load; faults | 680; 32 | 330; 16 |
-| power cuts (of all the storage machines; of all the nodes) | 9 (2; 1) | 5 (1; 2) |
-| nodes destroyed | one, replaced by an empty machine | one, for good |
-| partitions (one-way) | 7 (3) | 3 (1) |
-| pauses; kills | 6; 5 | 3; 2 |
-| slow disks; lossy and disordered links | 2; 2 | 1; 1 |
-| requests (unanswered or refused) | 41,879 (640) | 23,408 (503) |
-| chunks acknowledged; predicted chunks read | 5,700; 9,073 | 3,420; 5,302 |
-| runs complete (predicts); cancelled by their users; other | 209 (69); 28; 0 | 127 (41); 18; 0 |
-| longest time in which no run completed | 42 s | 34 s |
+| | campaign 8 | campaign 9 | campaign 10 |
+|---|---|---|---|
+| code; seed | fdbb062; 508 | 42e2b8b; 609 | bcc325e; 710 |
+| seconds of load; faults | 680; 32 | 330; 16 | 240; 12 |
+| power cuts (of all the storage machines; of all the nodes) | 9 (2; 1) | 5 (1; 2) | 4 (1; 1) |
+| nodes destroyed | one, replaced by an empty machine | one, for good | one, for good |
+| partitions (one-way) | 7 (3) | 3 (1) | 2 (1) |
+| pauses; kills | 6; 5 | 3; 2 | 2; 2 |
+| slow disks; lossy and disordered links | 2; 2 | 1; 1 | 1; 0 |
+| requests (unanswered or refused) | 41,879 (640) | 23,408 (503) | 16,784 (96) |
+| chunks acknowledged; predicted chunks read | 5,700; 9,073 | 3,420; 5,302 | 2,460; 3,881 |
+| runs complete (predicts); cancelled by their users; other | 209 (69); 28; 0 | 127 (41); 18; 0 | 91 (30); 14; 0 |
+| longest time in which no run completed | 42 s | 34 s | not measured |
 
-In each, one cut of all the nodes came a second after one of all the storage machines. With the times of
-the nodes' cuts added, the checker found no invert that had reported progress before one and went on after it, so
-these campaigns do not show that runs resume from checkpoints. No clock was stepped, and no storage machine destroyed.
+In each, a cut of all the nodes came a second after one of all the storage machines. With the times of the
+nodes' cuts added to histories 8 and 9, the checker found no invert that had reported progress before one and
+went on after it. We did not add them to history 10. So these campaigns do not show that runs resume from
+checkpoints. No clock was stepped, and no storage machine destroyed.
 
 ## Self-calibration
 
