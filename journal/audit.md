@@ -371,8 +371,8 @@ These checks were scripts for the occasion.
 |---|---|---|
 | fitting between pixels does not depend on faults | 12 such points on 16 facets, with two facet workers and the coordinator killed: the same image, bit for bit | kept |
 | a point on a seam or a corner counts once | that run listed 12 sources; 20 single points near where four boxes meet were each listed once | kept |
-| `--niter` is the most minor iterations | 16 runs with small budgets through the service, with an automatic mask | **broken** (O) |
-| cleaning stays within its plan | that run took 212 of 513 MiB; a box of 1,536 pixels took 77 of its 80 bytes a pixel, and 63 with no fit | kept, but for P |
+| `--niter` is the most minor iterations | 16 runs with small budgets through the service, with an automatic mask | **broken** (O), then kept |
+| cleaning stays within its plan | that run took 212 of 513 MiB; a box of 1,536 pixels took 77 of its 80 bytes a pixel, and 63 with no fit | **broken** (P), then kept |
 | each time lies in one interval, and even dumps have the intervals that they had | 6,000 random sets of times, beside 7d345f1 | kept, but for Q |
 | an upgrade keeps the queue | self-calibrations of 7d345f1, two complete and one just submitted, and a branch: all verified | kept |
 
@@ -380,8 +380,8 @@ These checks were scripts for the occasion.
 
 - **O. With `--auto-mask`, a `--niter` that ran out could be overspent, and the run could fail.** A box below the threshold has no
   share of the iterations, but its fit counted as one. The next round's share was then negative, which radler refuses.
-  Budgets of 30 and 36 took 32 and 44, and one of 42 failed, with an error and no image. It came with 8849cdd. Not fixed.
-- **P.** A model that is above 50 sigma everywhere took a box to 157 bytes a pixel, for a list of its bright pixels. Not fixed.
+  Budgets of 30 and 36 took 32 and 44, and one of 42 failed, with an error and no image. It came with 8849cdd. Fixed in 42e2b8b.
+- **P.** A model that is above 50 sigma everywhere took a box to 157 bytes a pixel, for a list of its bright pixels. Fixed in 42e2b8b.
 - **Q.** True dumps in a scan of half a second or less, such as 5 that are 50 ms apart, now share one gain. The guide's rule says so.
   It does not say that times are never joined across a gap of 0.1 s: such a dump is solved in parts, as before.
 - **R.** The source list joins bright points between pixels that are far apart, because faint components link them. Two of 10,000 and
@@ -389,3 +389,26 @@ These checks were scripts for the occasion.
 - A bright negative point is not fitted.
 
 Not checked: jittered times through the service, the fit in a wide field or with a user's mask, and power cuts.
+
+### Again, after the last changes
+
+42e2b8b mended O and P, and bcc325e brought back the memory that idle gridders keep. The seven commands ran once more on
+bcc325e, with `--seconds 240`. `network` caps gridders at 900 MiB, where they keep nothing, so seed 98 ran from a copy of the
+harness whose cap was 2 GiB, with `--seconds 210 --rest 6 --astronomers 1 --calibrators 1`. Its first start failed at an import, before any cluster.
+
+| seed | what | faults (drains) | requests | runs | results held to a reference | images expired | worst error | violations |
+|---|---|---|---|---|---|---|---|---|
+| 91 | signals, every kind of user | 14 (3) | 26,336 | 38 | 131 | 42 | 1.5e-7 | 0 |
+| 92 | network, every kind of user | 24 (6) | 30,501 | 17 | 79 | 46 | 1.2e-7 | 0 |
+| 93 | self-calibration under kills | 28 (6) | 19,080 | 6 | 73 | 86 | 1.5e-7 | 0 |
+| 94 | predicts, with a slow, full or unmounted folder | 32 (8) | 14,194 | 8 | 6 | | 6.3e-8 | 0 |
+| 95 | predicts, with S3 paused, full or cut off | 31 (7) | 8,734 | 10 | 9 | | 9.8e-8 | 0 |
+| 96 | `corners` | | | | | | 1.9e-7 | 0 of 7 checks |
+| 97 | `commands` | | | | | | 6.1e-8 | 0 of 61 checks |
+| 98 | network, with gridders of 2 GiB | 29 (7) | 20,483 | 21 | 66 | 34 | 1.3e-7 | 0 |
+
+- O's three budgets now took 14, 27 and 38 and completed, and none of 122 random skies overspent. P's box took 67 bytes a pixel.
+  By reading alone, a box that its fit lifts above the threshold could still take a share too many, and nothing stops a negative share.
+- At a cap of 1 GiB, 12 inverts and predicts, large and small in turn, stayed within their plans; the closest took 420 of 433 MiB.
+  Four at once peaked at 539 MiB. Repeated images agreed to 1.3e-10. Pages are dropped only by whoever holds the core, and we found no deadlock.
+- No fault or kill test changed in these commits.
