@@ -134,6 +134,12 @@ predicts came straight after their ingest of 16 GB, which had itself become fast
 disk less time to recover. That also explains the two slow runs above. [The guide](../docs/performance.md) has
 whole cycles, in which an invert comes between.
 
+## It may cost time on S3
+
+On five separate machines whose S3 store was the limit, `standin`'s predict made 368 (their first run), 487 and 453 MB/s
+with these changes, against 491 and 548 [without](separate-machines.md). That is few runs, but all three are slower. A
+store that is the limit cannot gain from a freer core, and we have not found why it would lose.
+
 ## Tried, and not kept
 
 - **Ending the dense units early**, so that the last writes are small. On 28 cores of the busy Xeon, the median

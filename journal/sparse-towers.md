@@ -80,7 +80,9 @@ write, which is what bounds ingest and `cored`'s predict.
 is the noise. The planner now prices a gridder's scratch instead, at 1 ns a byte, and takes narrower
 towers for short passes.
 
-**Memory faulted in beforehand** (built in 8293559, removed in 0fc8513). Page faults were 12% of a warm
+## Memory faulted in beforehand
+
+Built in 8293559, removed in 0fc8513, and brought back in bcc325e. Page faults were 12% of a warm
 cluster's `cored` invert on a virtual machine, so each idle gridder with a cap of 1 GiB or more kept
 448 MiB faulted in. Seconds on 32 quiet cores, the two commits in turn, all answers checked:
 
@@ -103,9 +105,20 @@ first invert of `standin --set dumps=8 --set size=4096`, on 8 cores of a busy Xe
 | the same with its reserve turned off | 14.5, 11.5, 7.8, 9.7 | 40, 37, 38, 45 | 7.43, 6.54, 6.21, 7.40 |
 | `9fcb484` | 8.7, 10.7, 8.5, 12.6 | 38, 35, 38, 49 | 6.31, 6.25, 6.42, 8.38 |
 
-So it is the reserve, and I had been wrong to take its gain for noise: about 0.6 s at the start of a pass, on a
-virtual machine whose fresh pages cost 1 to 2 s a GB. It stays out all the same. That is 4% of `standin` and
-nothing of a pass that lasts hours, for 448 MiB on every idle core.
+So it was the reserve, and I had been wrong to take its gain for noise. I still left it out, reckoning 0.6 s a
+pass, or 4% of `standin`. That was wrong too: 32 cores that fault at once each wait longer. The whole `standin`'s
+invert on all 32 of that Xeon, otherwise idle:
+
+| | seconds | CPU-seconds in the kernel, on 8 of the cores |
+|---|---|---|
+| `30c1d17`, with its reserve | 11.53, 12.04, 10.14 | |
+| `42e2b8b`, without, in turn with that | 13.35, 13.83, 12.67 | |
+| `30c1d17` with it turned off; these answers were not checked | 12.56, 12.70 | 17.3, 18.1 |
+| `bcc325e`, with it again; nor these | 11.72, 11.76 | 5.9, 7.3 |
+
+**It stays.** It is worth 1 to 2 s of each pass on a virtual machine, where fresh pages are dear, and a
+self-calibration has twenty passes. It takes only memory that the node has set aside for that gridder anyway. A predict
+gives the heap's part back before it maps its own memory for writing, so that the plan's figure holds.
 
 ## Not built
 
