@@ -98,6 +98,14 @@ And again once a predict's receipts came by a second call, and the local catalog
 | 36 | 7d345f1 | 502 | directory | `--crowded` | 54 | 39/26/0 | 0 |
 | 37 | 7d345f1 | 503 | seaweed | | 55 | 59/30/0 | 0 |
 | 38 | 7d345f1 | 504 | up | | 55 | 50/31/1 | 0 |
+| 39 | f23dc62 | 601 | directory | `--cores 4` | 55 | 63/29/2 | 0 |
+| 40 | f23dc62 | 602 | directory | `--crowded` | 55 | 42/30/0 | 0 |
+| 41 | f23dc62 | 603 | seaweed | | 55 | 71/38/1 | 0 |
+| 42 | f23dc62 | 604 | up | | 55 | 66/41/1 | 0 |
+| 43 | bcc325e | 701 | directory | `--cores 4` | 53 | 76/30/2 | 0 |
+| 44 | bcc325e | 702 | directory | `--crowded` | 55 | 39/28/0 | 0 |
+| 45 | bcc325e | 703 | seaweed | | 54 | 46/24/0 | 0 |
+| 46 | bcc325e | 704 | up | | 55 | 72/36/1 | 0 |
 
 ### What they found
 
