@@ -131,6 +131,19 @@ def test_samples_at_the_very_edge_of_the_grid(size, facets):
     np.testing.assert_array_equal(predicted == 0, np.abs(uvw[:, :2]).max(axis=1) >= edge)
 
 
+@pytest.mark.parametrize(("size", "facets"), [(36, 9), (40, 4), (60, 9), (84, 9), (56, 4)])
+@pytest.mark.parametrize("side", [(1, 0), (-1, 0), (0, 1), (1, 1), (-1, 1)])
+@pytest.mark.usefixtures("support")
+def test_a_chunk_wholly_in_the_last_half_cell(size, facets, side):
+    """With an odd number of cells, the grid ends in the middle of one."""
+    edge = 2.0**11
+    uvw = np.array([[*side, 0.1]]) * edge * np.array([[1 - 1e-4], [1 - 2e-4]])
+    samples = Samples(ImageGeometry(size, 2.0**-12), uvw, np.array([SPEED_OF_LIGHT]))
+    options = Options(facets=facets)
+    assert samples.invert_error(options=options) <= BOUND
+    assert samples.sources_error((np.array([0]), np.array([0])), options=options) <= BOUND
+
+
 def test_rows_that_leave_the_grid_within_the_band():
     samples = Samples.scattered(geometry(64, 5), 300, band(300), reach=1.5)
     assert_within(samples.errors())

@@ -13,6 +13,7 @@ HALF_POWER = 4 * math.log(2)
 SPEED_OF_LIGHT = 299_792_458.0
 SMALLEST_IMAGE = 32
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
+SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be somewhat wider
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
 Stokes = Literal["I", "Q", "U", "V"]
@@ -41,11 +42,7 @@ class ImageGeometry:
         if not (math.isfinite(self.pixel) and self.pixel >= SMALLEST_PIXEL):
             raise BadInputError("The pixel scale must be a positive angle, such as 2.5asec.")
         if self.size * self.pixel >= math.sqrt(2):
-            limit = math.degrees(math.sqrt(2) / self.size) * 3600
-            raise BadInputError(
-                f"The corners of this field lie beyond the horizon: with {self.size} pixels, "
-                f"use a scale well below {limit:.4g}asec."
-            )
+            raise field_too_wide(self.size)
 
     def require_pixels_of(self, model: "ImageGeometry") -> None:
         """A mask, or a model that is subtracted, shares the image's facets."""
@@ -61,6 +58,15 @@ class ImageGeometry:
         """max |n - 1|, reached at a corner."""
         radius_squared = (self.size * self.pixel) ** 2 / 2
         return radius_squared / (1 + math.sqrt(1 - radius_squared))
+
+
+def field_too_wide(size: int) -> BadInputError:
+    """The refusal of an image of `size` pixels whose corners or padding pass the horizon."""
+    arcseconds = SAFE_FIELD_DEGREES * 3600 / size
+    return BadInputError(
+        "The corners of this field reach the horizon: keep size times scale below "
+        f"{SAFE_FIELD_DEGREES} degrees, which is a scale of {arcseconds:.4g}asec at this size."
+    )
 
 
 @dataclass(frozen=True)

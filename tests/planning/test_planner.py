@@ -119,11 +119,18 @@ def test_suggested_accuracies_work(accuracy):
 
 
 @pytest.mark.parametrize("size", [32, 34, 100, 1000])
-def test_the_suggested_field_works(size):
+@pytest.mark.parametrize("field", [80.5, 120])
+def test_the_suggested_field_works(size, field):
     with pytest.raises(BadInputError, match="horizon") as refusal:
-        Samples.scattered(geometry(size, 80.5), 10, band(1)).plan()
+        Samples.scattered(geometry(size, field), 10, band(1)).plan()
     (degrees,) = re.findall(r"below (\d+) degrees", str(refusal.value))
     Samples.scattered(geometry(size, int(degrees)), 10, band(1)).plan()
+
+
+def test_a_small_wide_image_gets_no_more_facets_than_the_horizon_requires():
+    samples = Samples.scattered(geometry(64, 71.1), 100, band(1))
+    assert samples.plan().layout.facet_count == 64
+    assert max(samples.errors().values()) < 5e-7
 
 
 def test_bad_footprints_are_refused():

@@ -79,7 +79,8 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     ends[:, 2] += 0.5
     low, high = np.floor(ends.min(axis=0) - 1e-6), np.floor(ends.max(axis=0) + 1e-6)
     edge = lattice.cells // 2 + 1
-    on_grid = ((low[:2] < edge) & (high[:2] > -edge)).all(axis=0)
+    # With an odd number of cells, the grid begins in the middle of the cell at -edge.
+    on_grid = ((low[:2] < edge) & (high[:2] >= -((lattice.cells + 1) // 2))).all(axis=0)
     low, high = low * on_grid, high * on_grid
     if max(-low[2].min(), high[2].max()) > MOST_SLABS:
         raise BadInputError(

@@ -8,7 +8,7 @@ from itertools import count
 
 from skyfacet.errors import BadInputError
 from skyfacet.planning.request import Options, Resources
-from skyfacet.sky import ImageGeometry
+from skyfacet.sky import ImageGeometry, field_too_wide
 from skyfacet.transform._native import GROUP, WIDEST
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import EDITION, FACET_QUANTA, Lattice, fast_size
@@ -18,6 +18,8 @@ COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
 MOST_FACETS_PER_AXIS = 32
 SUPPORTS = (GROUP, WIDEST)
+
+_TINY_FACET = 32  # pixels
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
 # to single precision. Condensing can double the kernels' errors: see journal/accuracy-budget.md.
@@ -69,10 +71,7 @@ def _usable(image: ImageGeometry, accuracy: float) -> list[Lattice]:
     sides = range(2, MOST_FACETS_PER_AXIS + 1)
     usable = [found for side in sides if (found := _lattice(image, side, accuracy))]
     if not usable:
-        raise BadInputError(
-            "The corners of this field are too near the horizon: keep size times scale below "
-            f"{math.degrees(1.1):.0f} degrees."
-        )
+        raise field_too_wide(image.size)
     return usable
 
 
@@ -83,7 +82,9 @@ def _is_comfortable(lattice: Lattice, resources: Resources) -> bool:
     shared_out = lattice.facet_count >= wanted or lattice.facet_size <= 256
     edge = image.size * image.pixel / 2
     steepening = math.sqrt((1 - 2 * edge**2) / (1 - 2 * lattice.farthest**2))
-    return shared_out and lattice.facet_size <= LARGEST_FACET and steepening < 1.3
+    # Below some size, the fixed cost of more facets outweighs what their thinner padding saves.
+    gentle = steepening < 1.3 or lattice.facet_size <= _TINY_FACET
+    return shared_out and lattice.facet_size <= LARGEST_FACET and gentle
 
 
 def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None:
