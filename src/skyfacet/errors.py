@@ -29,6 +29,10 @@ class DamagedError(SkyfacetError):
     """A stored object does not match its checksum. The message names the object."""
 
 
+class UnreadableError(DamagedError):
+    """A stored record does not decode: it is corrupt, or another version of Skyfacet wrote it."""
+
+
 class UnavailableError(SkyfacetError):
     """The store, the catalog or the service is full or out of reach; trying again is safe.
 

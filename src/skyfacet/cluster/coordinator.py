@@ -11,10 +11,11 @@ import logging
 import math
 import os
 import time
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +33,7 @@ from skyfacet.cluster.housekeeping import chores
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.kinds import new_pass
-from skyfacet.errors import BadInputError, NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.errors import NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.storage.backends import open_catalog, open_store
@@ -52,6 +53,8 @@ from skyfacet.storage.users import Users
 
 log = logging.getLogger("skyfacet.cluster.coordinator")
 
+Delay = Callable[[], Awaitable[None]]
+
 QUEUE_SECONDS = 0.05
 EMPTY_QUEUE_SECONDS = 0.01
 """With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
@@ -62,6 +65,9 @@ USE_SECONDS = 10.0
 """Between commits of what each owner has used, which is all of it that a new leader can lose."""
 
 OVERDUE_SECONDS = 30.0
+RETRY_SECONDS = 30.0
+"""Before a run that could be neither read nor failed is tried again, or a failed chore is."""
+
 IO_THREADS = 64
 OBJECTS_BETWEEN_COLLECTIONS = 100_000
 """Offers live for a second or two. By default, the collector would walk them all several times."""
@@ -98,6 +104,18 @@ class _Entry:
         return self.active.progress if schedule.facets.away else schedule.streamed
 
 
+async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    """Run an endless loop that no pass depends on, so that its failure stops no run."""
+    while True:
+        try:
+            await chore()
+        except DeposedError:
+            raise
+        except Exception:
+            log.exception("A background task failed, and will be started again")
+        await asyncio.sleep(RETRY_SECONDS)
+
+
 class Coordinator:
     def __init__(
         self, runs: Runs, store_url: str, node: str, fence: int, heartbeat: Path | None
@@ -123,10 +141,10 @@ class Coordinator:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
         self._sharing = Sharing(await persist(self._runs.standing), self._clock.now())
         async with self._tasks:
-            for loop in (self._follow_nodes, self._follow_queue, self._tick, self._keep_standing):
+            for loop in (self._follow_nodes, self._follow_queue, self._tick):
                 self._spawn(loop())
-            for chore in chores(self._runs):
-                self._spawn(chore)
+            for chore in (self._keep_standing, *chores(self._runs)):
+                self._spawn(_restarting(chore))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         return self._tasks.create_task(work)
@@ -171,7 +189,8 @@ class Coordinator:
             self._admit()
             self._move_facets()
             for each in self._passes:
-                each.tick()
+                with each.isolated():
+                    each.tick()
             self._feed_all()
             await asyncio.sleep(TICK_SECONDS)
 
@@ -188,11 +207,25 @@ class Coordinator:
 
     # The life of a run
 
-    def _enqueue(self, id: str, reserved: Demand | None = None) -> None:
+    def _enqueue(self, id: str, reserved: Demand | None = None, delay: Delay | None = None) -> None:
+        """Begin the run's present step, after awaiting `delay`, during which it holds nothing."""
         entry = self._queue[id] = _Entry(self._clock.now(), reserved=reserved)
-        entry.task = self._spawn(self._conduct(id, entry))
+        entry.task = self._spawn(self._conduct(id, entry, delay))
 
-    async def _conduct(self, id: str, entry: _Entry) -> None:
+    async def _conduct(self, id: str, entry: _Entry, delay: Delay | None) -> None:
+        """Contain every error of one run, which would end this coordinator and each successor."""
+        try:
+            if delay:
+                await delay()
+            await self._take_step(id, entry)
+        except DeposedError:
+            raise
+        except Exception as error:
+            unforeseen = not isinstance(error, SkyfacetError)
+            log.error("Run %s is set aside: %s", id, error, exc_info=unforeseen, extra={"run": id})
+            self._enqueue(id, delay=partial(asyncio.sleep, RETRY_SECONDS))
+
+    async def _take_step(self, id: str, entry: _Entry) -> None:
         """Take the run through a step. For the next it asks for memory afresh, in its old place."""
         with suppress(RunEndedError, NotFoundError):  # it may even have been deleted by now
             fenced = FencedRun(self._runs, await persist(self._runs.get, id), self._fence)
@@ -211,12 +244,7 @@ class Coordinator:
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
-            try:
-                await persist(fenced.fail, explain(error))
-            except BadInputError:  # which must not end this coordinator, and then each successor
-                log.exception("Run %s cannot be ended, and is set aside", id, extra={"run": id})
-                entry.active = entry.reserved = None
-                await asyncio.Event().wait()
+            await persist(fenced.fail, explain(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
         demand, gridder_bytes = await persist(self._needs_of, fenced.run)
@@ -319,8 +347,9 @@ class Coordinator:
         for id, homes in admission.homes.items():
             entry = self._queue[id]
             if entry.active:
-                entry.active.schedule.place(homes)
-                entry.active.act()
+                with entry.active.isolated():
+                    entry.active.schedule.place(homes)
+                    entry.active.act()
             else:
                 entry.wants = demands[id].housed(homes)
                 entry.admitted.set_result(homes)
@@ -338,10 +367,11 @@ class Coordinator:
         demands = {id: each for id, each in self._demands(now).items() if each.held}
         for each in self._passes:
             others = [demand for id, demand in demands.items() if id != each.job.run]
-            self._drainer.vacate(each.schedule, now)
-            each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
-            if not fleet.settling:
-                each.schedule.rebalance(others, workers - sluggish, now)
+            with each.isolated():
+                self._drainer.vacate(each.schedule, now)
+                each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
+                if not fleet.settling:
+                    each.schedule.rebalance(others, workers - sluggish, now)
 
     def _feed_all(self) -> None:
         """In rounds, so that everyone gets a first unit before anyone gets a second."""
@@ -360,7 +390,8 @@ class Coordinator:
         barred = self._sharing.lending.barred(gridder)
         choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now(), barred)
         if choice:
-            passes[choice[0]].begin(choice[1], gridder)
+            with passes[choice[0]].isolated():
+                passes[choice[0]].begin(choice[1], gridder)
         return choice is not None
 
     def _worker_lost(self, worker: Worker, is_facet_worker: bool) -> None:
@@ -369,10 +400,11 @@ class Coordinator:
         schedules = [each.schedule for each in self._passes]
         on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
         for each in self._passes:
-            if not on_trial:
-                each.schedule.suspicion.outside_fault()
-            each.schedule.worker_lost(worker, self._clock.now())
-            each.act()
+            with each.isolated():
+                if not on_trial:
+                    each.schedule.suspicion.outside_fault()
+                each.schedule.worker_lost(worker, self._clock.now())
+                each.act()
         for id, active in suspects.items():
             if self._deaths.is_guilty(id):
                 reason = "Its facet workers die every time that it runs: see the nodes' logs."

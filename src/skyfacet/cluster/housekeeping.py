@@ -3,10 +3,11 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from skyfacet.cluster.passes.base import persist
-from skyfacet.errors import NotFoundError, SkyfacetError
+from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.models import Models
 from skyfacet.storage.runs import Runs
@@ -20,27 +21,30 @@ IDLE_UPLOAD_SECONDS = 3600.0
 """An upload of a model that sends no tile for so long, or up to twice that, is given up."""
 
 
-def chores(runs: Runs) -> list[Coroutine[Any, Any, None]]:
+def chores(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
     """Endless loops, apart so that emptying a vast observation delays nothing else."""
     deletion = Deletion(runs.catalog, runs.store)
     return [
-        _sweep(runs.unswept, runs.sweep),
-        _sweep(deletion.trash, deletion.empty),
-        _trim_recent(runs),
-        _collect_uploads(Models(runs.catalog, runs.store)),
+        partial(_sweep, runs.unswept, runs.sweep),
+        partial(_sweep, deletion.trash, deletion.empty),
+        partial(_trim_recent, runs),
+        partial(_collect_uploads, Models(runs.catalog, runs.store)),
     ]
 
 
 async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) -> None:
+    """Try each item once in each round, so that one which always fails holds up no other."""
     while True:
         found = await persist(find)
         await asyncio.sleep(SWEEP_SECONDS)
         for each in found:
             try:
-                await persist(clear, each)
+                await asyncio.to_thread(clear, each)
             except NotFoundError:
                 pass  # a run that has been deleted since, and is in the trash
-            except (SkyfacetError, OSError):
+            except UnavailableError as error:
+                log.warning("%s will be swept later: %s", each, error)
+            except Exception:
                 log.exception("%s was not swept", each)
 
 
@@ -53,8 +57,5 @@ async def _trim_recent(runs: Runs) -> None:
 async def _collect_uploads(models: Models) -> None:
     seen: dict[str, int] = {}
     while True:
-        try:
-            seen = await persist(models.collect_idle, seen)
-        except (SkyfacetError, OSError):
-            log.exception("Idle uploads were not collected")
+        seen = await persist(models.collect_idle, seen)
         await asyncio.sleep(IDLE_UPLOAD_SECONDS)

@@ -260,7 +260,7 @@ def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
     needed = 0
     with suppress(UnavailableError):
         for id in runs.waiting():
-            with suppress(DamagedError):  # the coordinator will fail that run
+            with suppress(DamagedError):  # the coordinator will deal with that run
                 run = runs.get(id)
                 for step in run.steps[run.steps_done :]:
                     needed = max(needed, math.ceil(runs.plan(run, step).gridder_bytes / SLACK))

@@ -3,11 +3,14 @@
 No answer is ever stale: the records are read for each request, and only their wording is kept.
 """
 
+import logging
 from collections.abc import Iterable
 
 from skyfacet.service.views import place_of, run_status
 from skyfacet.storage.records import Run
 from skyfacet.storage.runs import Runs
+
+log = logging.getLogger(__name__)
 
 
 class Listing:
@@ -30,7 +33,11 @@ class Listing:
             place = place_of(run, standing)
             kept = self._last.get(run.id)
             if kept is None or kept[:2] != (run, place):
-                kept = run, place, run_status(run, place=place).model_dump_json().encode()
+                try:
+                    kept = run, place, run_status(run, place=place).model_dump_json().encode()
+                except Exception:  # one run that cannot be shown must not hide all the others
+                    log.exception("Run %s is left out of the list", run.id)
+                    continue
             worded[run.id] = kept
         return worded
 

@@ -14,12 +14,20 @@ A run's steps are passes of their own. One commit names a step's manifest and fo
 checkpoints, which begins the next step. No commit of an earlier step can follow that one.
 """
 
+import math
+import sys
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 
-from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnavailableError,
+)
 from skyfacet.storage.catalog import ABSENT, MOST_KEYS, Catalog
 from skyfacet.storage.records import (
     Checkpoint,
@@ -145,6 +153,7 @@ class FencedRun:
 
     def complete(self, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
         """End the step, and with the last one the run. Returns objects for `delete`."""
+        statistics = _finite(statistics)
         counted = decode(Manifest, read(self._runs.store, manifest)).counted[0]
         spent = [ref for each in self.run.checkpoints.values() for ref in each.copies]
 
@@ -200,6 +209,18 @@ class FencedRun:
                 return
             check_fence(catalog, self._fence)
             new = {key: value for key, value in new.items() if catalog.get(key) is None}
+
+
+def _finite(statistics: dict[str, float]) -> dict[str, float]:
+    """Replace infinities, which JSON lacks, by the largest numbers, which compare alike."""
+    for name, value in statistics.items():
+        if math.isnan(value):
+            raise BadInputError(
+                f"The statistic {name} is not a number: check the data, the model and the options "
+                "for extreme values."
+            )
+    largest = sys.float_info.max
+    return {name: max(-largest, min(value, largest)) for name, value in statistics.items()}
 
 
 def _naming(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:

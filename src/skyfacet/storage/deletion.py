@@ -32,7 +32,7 @@ class Deletion:
 
     def delete_run(self, id: str, by: User) -> None:
         def attempt() -> Change:
-            run, version = self._runs.versioned(id)
+            run, version = self._runs.salvaged(id)
             by.require(run.owner, f"Run {id}")
             if run.state in ACTIVE:
                 raise ConflictError(f"Run {id} has not ended: cancel it first.")

@@ -5,10 +5,11 @@ Nothing here bears on an answer: a node that is stopped too early is only one mo
 """
 
 from collections.abc import Collection, Iterable
+from functools import partial
 
 from skyfacet.storage.catalog import ABSENT, Catalog
 from skyfacet.storage.nodes import LEADER
-from skyfacet.storage.records import Drain, Node, decode, encode
+from skyfacet.storage.records import Drain, Node, decode, encode, readable
 
 DRAINS = "drains/"
 
@@ -23,15 +24,16 @@ def end_drain(catalog: Catalog, node: str) -> None:
 
 
 def drain_of(catalog: Catalog, node: str) -> Drain | None:
-    entry = catalog.get(DRAINS + node)
-    return decode(Drain, entry.value) if entry else None
+    key = DRAINS + node
+    return readable(catalog.get_many([key]), partial(decode, Drain)).get(key)
 
 
 def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
     """By node, each with its version."""
+    entries = catalog.scan(DRAINS)
     return {
-        key.removeprefix(DRAINS): (decode(Drain, entry.value), entry.version)
-        for key, entry in catalog.scan(DRAINS).items()
+        key.removeprefix(DRAINS): (drain, entries[key].version)
+        for key, drain in readable(entries, partial(decode, Drain)).items()
     }
 
 

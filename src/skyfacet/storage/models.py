@@ -5,19 +5,23 @@ written only once: by the commit, or as an empty one by whoever gives the upload
 deleted only after that, so none is ever lost that a model names, or could come to name.
 """
 
+import logging
 import math
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Literal
 
 import numpy as np
 
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.sky import ImageGeometry, Pointing
 from skyfacet.storage.catalog import ABSENT, Catalog, Change, Entry
-from skyfacet.storage.records import Claim, StoredImage, decode, encode
+from skyfacet.storage.records import Claim, StoredImage, decode, encode, readable
 from skyfacet.storage.store import Bytes, Ref, Store, checksum
 from skyfacet.storage.users import CLUSTER, User
+
+log = logging.getLogger(__name__)
 
 PixelType = Literal["float32", "float64"]
 
@@ -76,18 +80,19 @@ class Models:
         return decode(StoredImage, entry.value) if entry and entry.value != _GIVEN_UP else None
 
     def all(self) -> dict[str, tuple[Claim, StoredImage]]:
-        images, claims = self._catalog.scan("models/"), self._catalog.scan("claims/")
+        entries = self._catalog.scan("models/")
+        kept = {key: entry for key, entry in entries.items() if entry.value != _GIVEN_UP}
+        claims = readable(self._catalog.scan("claims/"), partial(decode, Claim))
         found = {}
-        for key, entry in images.items():
-            if entry.value != _GIVEN_UP:
-                model = key.removeprefix("models/")
-                claim = _claim_in(claims.get(f"claims/{model}"))
-                found[model] = claim, decode(StoredImage, entry.value)
+        for key, image in readable(kept, partial(decode, StoredImage)).items():
+            model = key.removeprefix("models/")
+            found[model] = claims.get(f"claims/{model}", _UNCLAIMED), image
         return found
 
     def removal(self, model: str, by: User) -> Change:
         """The change that hides a model, and keeps its id from being used again."""
-        if self.find(model) is None:
+        entry = self._catalog.get(f"models/{model}")
+        if entry is None or entry.value == _GIVEN_UP:
             raise NotFoundError(f"There is no model {model}.")
         self._claim(model, by)
         return {}, {f"models/{model}": _GIVEN_UP}, []
@@ -114,7 +119,10 @@ class Models:
     def collect_idle(self, seen: Mapping[str, int]) -> dict[str, int]:
         """Collect the uploads that are as `seen` a long while ago. Returns what to pass next."""
         for model, version in self.uploads().items() & seen.items():
-            self.collect(model, version)
+            try:
+                self.collect(model, version)
+            except UnreadableError as error:
+                log.error("Keeping every tile of the model %s. %s", model, error)
         return self.uploads()
 
     def collect(self, model: str, version: int) -> None:

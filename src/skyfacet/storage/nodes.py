@@ -4,8 +4,10 @@ Machines' clocks may disagree by any amount, so a report's age is counted in bea
 lease. The beat stops while the catalog is out of reach, so an outage makes no node look dead.
 """
 
+from functools import partial
+
 from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.records import Lease, Node, decode, encode
+from skyfacet.storage.records import Lease, Node, decode, encode, readable
 
 LEADER = "leader"
 LEASE = "lease"
@@ -25,7 +27,7 @@ def withdraw(catalog: Catalog, name: str) -> None:
 
 def all_nodes(catalog: Catalog) -> list[Node]:
     """Every node that has reported and has not left in good order, by name."""
-    return [decode(Node, entry.value) for entry in catalog.scan(NODES).values()]
+    return list(readable(catalog.scan(NODES), partial(decode, Node)).values())
 
 
 def lease_beat(catalog: Catalog) -> int:

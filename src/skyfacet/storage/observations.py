@@ -13,7 +13,7 @@ import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,7 +31,7 @@ from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, Catalog, Entry, delete_all
 from skyfacet.storage.chunk_table import ChunkTable, chunk_ref, rows_of
-from skyfacet.storage.records import Observation, Recipe, decode, encode
+from skyfacet.storage.records import Observation, Recipe, decode, encode, readable
 from skyfacet.storage.sources import simulation_of
 from skyfacet.storage.store import Bytes, Ref, Store, checksum, read, write
 from skyfacet.storage.users import CLUSTER, User
@@ -68,7 +68,7 @@ class Observations:
 
     def all(self) -> list[Observation]:
         entries = self._catalog.scan("observations/")
-        return [decode(Observation, entry.value) for entry in entries.values()]
+        return list(readable(entries, partial(decode, Observation)).values())
 
     def open(
         self,

@@ -23,20 +23,27 @@ users/NAME              User         see `users`
 deleted/, trash/        (empty)      see `deletion`, also for `used/` and `deletions`
 """
 
+import logging
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
+from functools import lru_cache
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from skyfacet.chunks import Tally
+from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.science.calibration import GainSummary, Solving
 from skyfacet.science.cleaning import Cleaning
 from skyfacet.science.selfcal import worth_applying
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.selection import EVERYTHING, Selection
 from skyfacet.sky import Beam, ImageGeometry, Pointing
+from skyfacet.storage.catalog import Entry
 from skyfacet.storage.store import Bytes, Ref
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
@@ -411,11 +418,50 @@ class Live:
 
 
 def encode(record: object) -> bytes:
-    return msgspec.json.encode(record, enc_hook=_fraction_to_text)
+    """Encode a record as JSON, or raise `BadInputError` if it could not be decoded again.
+
+    JSON has no infinity or NaN, and dataclasses do not check their fields. Every record is
+    therefore decoded once here, so that nothing is ever stored that would fail each of its readers.
+    """
+    try:
+        data = msgspec.json.encode(record, enc_hook=_fraction_to_text)
+        msgspec.json.decode(data, type=type(record), dec_hook=_fraction_from_text)
+    except (msgspec.MsgspecError, ValueError) as error:
+        raise BadInputError(
+            f"A value is not finite or not valid, so it cannot be stored ({error}): "
+            "check the data and the options for extreme values."
+        ) from error
+    return data
 
 
 def decode(kind: type[T], data: Bytes) -> T:
-    return msgspec.json.decode(data, type=kind, dec_hook=_fraction_from_text)
+    """Decode a record of this type, or raise `UnreadableError`."""
+    try:
+        return msgspec.json.decode(data, type=kind, dec_hook=_fraction_from_text)
+    except (msgspec.MsgspecError, ValueError) as error:
+        raise UnreadableError(
+            f"A stored record cannot be read ({error}): use the version of Skyfacet that wrote "
+            "it, or cancel or delete what it describes."
+        ) from error
+
+
+def readable(entries: Mapping[str, Entry], decoder: Callable[[bytes], T]) -> dict[str, T]:
+    """Decode catalog entries, by key. Any that cannot be read is logged and left out.
+
+    Every loop over many records uses this, so that one bad record cannot stop it.
+    """
+    records = {}
+    for key, entry in entries.items():
+        try:
+            records[key] = decoder(entry.value)
+        except UnreadableError as error:
+            _report_unreadable(key, entry.version, str(error))
+    return records
+
+
+@lru_cache(maxsize=1024)  # so that a loop which polls logs each version of a record only once
+def _report_unreadable(key: str, version: int, reason: str) -> None:
+    log.error("Skipping version %d of %s in the catalog. %s", version, key, reason)
 
 
 def decode_run(data: Bytes) -> Run:

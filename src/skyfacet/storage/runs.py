@@ -5,16 +5,24 @@ What the coordinator writes while a run goes on is in `commits`.
 
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from functools import cache, lru_cache, partial
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
-from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnreadableError,
+)
 from skyfacet.planning import Plan
+from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
 from skyfacet.storage.records import (
@@ -35,10 +43,13 @@ from skyfacet.storage.records import (
     decode,
     decode_run,
     encode,
+    readable,
 )
 from skyfacet.storage.retention import room_for
 from skyfacet.storage.steps import Draft, shares
 from skyfacet.storage.store import Ref, Store, checksum, find_damage, read, write
+
+T = TypeVar("T")
 
 ACTIVE: tuple[RunState, ...] = ("queued", "running")
 """Every other state is final: the run's record and receipts never change again."""
@@ -51,6 +62,7 @@ LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
 
 _STATISTICS_BYTES = 1500  # that a step gains when it ends
 _CHECKPOINT_BYTES = 600
+_UNREADABLE = "The record of this run could not be read."
 
 
 def folder(run_id: str) -> str:
@@ -131,7 +143,7 @@ def _no_result(run: Run) -> ConflictError:
 
 
 def _ticket(entry: Entry) -> Ticket:
-    ticket = decode(Ticket, entry.value or b"{}")
+    ticket = _decode_or(Ticket(), entry)
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
 
 
@@ -142,11 +154,35 @@ def _existing(id: str, entry: Entry | None) -> Entry:
 
 
 def _live(entry: Entry | None) -> Live | None:
-    return decode(Live, entry.value) if entry else None
+    """An unreadable report counts as none, because the next one replaces it."""
+    with suppress(UnreadableError):
+        return decode(Live, entry.value) if entry else None
+    return None
 
 
 def _standing(entry: Entry | None) -> Standing:
-    return decode(Standing, entry.value) if entry else Standing()
+    return _decode_or(Standing(), entry)
+
+
+def _decode_or(default: T, entry: Entry | None) -> T:
+    """Decode a record of the type of `default`, which stands in if it is absent or unreadable."""
+    with suppress(UnreadableError):
+        return decode(type(default), entry.value) if entry else default
+    return default
+
+
+@dataclass(frozen=True)
+class _Owned:
+    owner: str
+
+
+def _placeholder(id: str, entry: Entry, ticket: Entry | None) -> Run:
+    """Stand in for a run's unreadable record, with just enough to cancel or delete the run."""
+    owner = _decode_or(_Owned(_decode_or(Ticket(), ticket).owner), entry).owner
+    observation = Observation("unknown", "unknown", owner, Pointing(0.0, 0.0, 1.0, 1.0), "")
+    step = Step("image", "image", observation, Ref(f"{folder(id)}unknown-plan", 0, ""))
+    run = Run(id, owner, "invert", observation, 0.0, 0.0, (step,), error=_UNREADABLE)
+    return run if ticket else replace(run, state="failed")
 
 
 class Runs:
@@ -224,13 +260,16 @@ class Runs:
     def cancel(self, id: str) -> Run:
         """End a run. This changes the record's version, so no commit under way can follow it."""
         while True:
-            run, version = self.versioned(id)
+            run, version = self.salvaged(id)
             if run.state == "cancelled":
                 return run
             if run.state not in ACTIVE:
                 raise ConflictError(f"Run {id} cannot be cancelled: its state is {run.state}.")
             run = ended(run, "cancelled")
-            if self.catalog.commit({f"runs/{id}": version}, *changes(run)) is not None:
+            put, delete = changes(run)
+            if run.error == _UNREADABLE:  # a sweep would take all its results for orphans
+                del put[f"sweep/{id}"]
+            if self.catalog.commit({f"runs/{id}": version}, put, delete) is not None:
                 return run
 
     def get(self, id: str) -> Run:
@@ -247,6 +286,15 @@ class Runs:
         entry = _existing(id, self.catalog.get(f"runs/{id}"))
         return decode_run(entry.value), entry.version
 
+    def salvaged(self, id: str) -> tuple[Run, int]:
+        """As `versioned`, with a placeholder if the record is unreadable. Only for ending a run."""
+        found = self.catalog.get_many([f"runs/{id}", f"queue/{id}"])
+        entry = _existing(id, found.get(f"runs/{id}"))
+        try:
+            return decode_run(entry.value), entry.version
+        except UnreadableError:
+            return _placeholder(id, entry, found.get(f"queue/{id}")), entry.version
+
     def glance(self, id: str) -> tuple[Run, Live | None, Standing]:
         """All that a run's status needs, in one read of the catalog."""
         keys = f"runs/{id}", f"live/{id}", "standing"
@@ -255,7 +303,7 @@ class Runs:
 
     def all(self) -> list[Run]:
         """Oldest first."""
-        runs = [decode_run(entry.value) for entry in self.catalog.scan("runs/").values()]
+        runs = readable(self.catalog.scan("runs/"), decode_run).values()
         return sorted(runs, key=lambda run: run.submitted)
 
     def waiting(self) -> list[str]:
@@ -272,7 +320,7 @@ class Runs:
         """The queue and the last runs to end, oldest first, however many went before."""
         # The queue first, so that a run which ends meanwhile is not missed.
         queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
-        runs = {run.id: run for run in map(self._decode_queued, (e.value for e in queued.values()))}
+        runs = {run.id: run for run in readable(queued, self._decode_queued).values()}
         if len(copies := self._copies()) >= RECENT:
             latest = self._ended(copies[-RECENT:])
         else:  # the history is short, or is older than the copies
@@ -289,7 +337,7 @@ class Runs:
         """Each is fetched once: an ended run never changes, and its id is never used again."""
         known = self._lately_ended
         new = get_all(self.catalog, [key for key in copies if key not in known])
-        known = known | {key: decode_run(entry.value) for key, entry in new.items()}
+        known = known | readable(new, decode_run)
         self._lately_ended = kept = {key: known[key] for key in copies if key in known}
         return list(kept.values())
 

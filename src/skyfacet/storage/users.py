@@ -11,6 +11,7 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 
 from skyfacet.errors import (
     BadInputError,
@@ -19,7 +20,7 @@ from skyfacet.errors import (
     NotFoundError,
 )
 from skyfacet.storage.catalog import ABSENT, Catalog
-from skyfacet.storage.records import decode, encode
+from skyfacet.storage.records import decode, encode, readable
 
 MOST_TOKENS = 50
 
@@ -83,7 +84,7 @@ class Users:
         return self._versioned(name)[0]
 
     def all(self) -> list[User]:
-        return [decode(User, entry.value) for entry in self._catalog.scan("users/").values()]
+        return list(readable(self._catalog.scan("users/"), partial(decode, User)).values())
 
     def add(self, user: User) -> User:
         """Adding the same user again is harmless until they have a token."""

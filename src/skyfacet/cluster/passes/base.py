@@ -4,8 +4,8 @@ import asyncio
 import logging
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from typing import Any, Generic, ParamSpec, TypeVar
 
@@ -157,6 +157,17 @@ class Pass(ABC, Generic[S]):
     @property
     def progress(self) -> float:
         return self._fenced.run.step_progress
+
+    @contextmanager
+    def isolated(self) -> Iterator[None]:
+        """Let an exception end only this pass, when a loop that serves all runs works on it."""
+        try:
+            yield
+        except Exception as error:
+            if self.streaming:
+                self._outcome.set_exception(error)
+            else:
+                self._log.exception("Run %s raised an error after its pass", self.job.run)
 
     def begin(self, unit: int, gridder: Worker) -> None:
         self._spawn(self._attempt(self.schedule.begin(unit, gridder, self._now())))
