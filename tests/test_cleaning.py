@@ -11,13 +11,14 @@ from astropy.wcs import WCS
 from skyfacet import reference
 from skyfacet.client import Cleaning, Client, ImageGeometry, RunOptions
 from skyfacet.client.models import Model
+from skyfacet.cluster.decisions.placement import MOST_RUNS
 from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
 from skyfacet.storage.backends import open_store
 from skyfacet.storage.runs import Runs
-from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
+from tests.support.clusters import kill_as_steps_begin, killable_children, local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.wsclean import wsclean
 
@@ -156,3 +157,22 @@ def test_fluxes_and_residual_agree_with_wsclean(cluster, tmp_path, multiscale):
     listed = SkyCoord(points[0][2], points[0][3].replace(".", ":", 2), unit="hour,deg", frame="fk5")
     wcs = WCS(fits.getheader(tmp_path / "theirs-image.fits")).celestial
     assert listed.separation(wcs.pixel_to_world(x, y)).rad < 0.2 * pixel
+
+
+def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cluster, client):
+    def cleaning_processes():
+        everything = [each for node in cluster.nodes() for each in cluster.processes(node)]
+        return killable_children(everything, "radler")
+
+    endless = Cleaning(niter=10**15, gain=1e-12)
+    with Client(home=cluster.home, owner="mallory") as mallory:
+        runs = [submit(mallory, endless) for _ in range(MOST_RUNS)]
+        wait_for(cleaning_processes, "minor cycles to begin")
+        honest = submit(client, Cleaning(niter=100, nmiter=1))
+        wait_for(lambda: client.status(honest).state == "complete", "another user's cleaning")
+        workers = [cluster.process(node, "facet_worker") for node in cluster.nodes()]
+        assert cleaning_processes()
+        for run in runs:
+            mallory.cancel(run)
+    wait_for(lambda: not cleaning_processes(), "the minor cycles to be killed")
+    assert all(worker.is_running() for worker in workers)

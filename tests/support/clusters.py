@@ -119,6 +119,16 @@ def tree(process: psutil.Process) -> list[psutil.Process]:
     return [process, *process.children(recursive=True)]
 
 
+def killable_children(processes: Iterable[psutil.Process], module: str) -> list[psutil.Process]:
+    """Those that were forked by a fork server which imports this module."""
+    family = {}
+    for process in processes:
+        if "-m skyfacet.killable" in (command := _command(process)) and module in command:
+            with suppress(psutil.NoSuchProcess):
+                family[process.pid] = process, process.ppid()
+    return [process for process, parent in family.values() if parent in family]
+
+
 def signal_all(processes: Iterable[psutil.Process], number: int) -> None:
     for process in processes:
         with suppress(psutil.NoSuchProcess):

@@ -9,7 +9,7 @@ import numpy as np
 from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
-from skyfacet.cluster.decisions.placement import Demand, is_small
+from skyfacet.cluster.decisions.placement import Demand
 from skyfacet.cluster.decisions.schedule import Load, Release
 from skyfacet.cluster.decisions.sharing import Sharing
 from skyfacet.cluster.messages import Delivery, Gridded, Spent, Worker
@@ -35,6 +35,7 @@ class Job:
     ledgers: dict[int, np.ndarray] = field(default_factory=dict)
     units_gridded: int = 0
     suspensions: int = 0
+    cleans_for_ever: bool = False  # its facets keep every core busy, and never finish
     seconds: float | None = None  # from submit to complete
 
 
@@ -56,7 +57,7 @@ class SimulatedCluster:
         plan = replace(_template(), costs=costs, facet_bytes=memory, overhead_bytes=0)
         run = f"{owner}-{len(self.jobs)}"
         self.jobs[run] = Job(plan, self.now, steps)
-        self.tickets[run] = Ticket(owner, priority, accepted=len(self.jobs))
+        self.tickets[run] = Ticket(owner, priority, effort=costs.sum(), accepted=len(self.jobs))
         return run
 
     def amend(self, run, **wishes) -> None:
@@ -107,14 +108,16 @@ class SimulatedCluster:
         demands = {}
         for run in self.tickets:
             plan, schedule = self.jobs[run].plan, self.jobs[run].schedule
-            demand = Demand(plan.facet_bytes, 0, range(FACETS), {})
-            small = is_small(plan.costs.sum(), len(self.gridders))
-            demands[run] = replace(schedule.demand(self.now) if schedule else demand, small=small)
+            demand = schedule.demand(self.now) if schedule else None
+            demand = demand or Demand(plan.facet_bytes, 0, range(FACETS), {})
+            demands[run] = self.sharing.classified(run, demand, len(self.gridders))
         admission = self.sharing.admit(demands, self.active, self._hosts, (), self.now)
         for run, homes in admission.homes.items():
             job = self.jobs[run]
             job.schedule = InvertSchedule(job.plan, job.saved, 300.0, self.now)
             job.schedule.place(homes)
+        if admission.suspend:
+            self.jobs[admission.suspend].schedule = None
 
     def _feed(self) -> None:
         runs = {schedule: run for run, schedule in self.active.items()}
@@ -151,6 +154,8 @@ class SimulatedCluster:
                 job.saved[facet.facet] = job.ledgers[facet.facet].copy()
                 schedule.checkpoint(facet, (_REF,), job.saved[facet.facet])
                 schedule.saved(facet, self.now)
+            case Finish() if job.cleans_for_ever:
+                schedule.cleaning_cores = len(self.gridders)
             case Finish(facet):
                 assert job.ledgers[facet.facet].all()
                 schedule.finished(facet, _REF, Tally())

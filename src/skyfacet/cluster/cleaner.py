@@ -2,16 +2,20 @@
 
 import math
 import secrets
+import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from skyfacet.cluster.kept import FacetReader, KeptTiles
-from skyfacet.cluster.messages import Job, Worker
+from skyfacet.cluster.messages import GoneError, Job, Worker
 from skyfacet.cluster.resident import read_facet_tile, write_facet_tile
+from skyfacet.errors import BadInputError
+from skyfacet.killable import DeadlineError, ForkServer, StoppedError, call_with_scratch
 from skyfacet.science.cleaning import Cleaning, Orders, Survey
 from skyfacet.science.minor_cycles import (
     Box,
@@ -31,6 +35,12 @@ from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, read, write
 
 T = TypeVar("T")
+
+MAX_BOX_SECONDS = 1800.0
+"""How long one round of minor cycles may take on one box, before the run fails."""
+
+MINOR_CYCLE_PROCESSES = ForkServer("skyfacet.science.minor_cycles", "radler", "astropy.io.fits")
+"""radler cannot be interrupted, so each box is cleaned in a process that can be killed."""
 
 
 @dataclass(frozen=True)
@@ -69,8 +79,10 @@ class FacetCleaner:
         materials: Materials,
         hosts: Mapping[int, Worker],
         threads: Executor,
+        wanted: Callable[[], bool],
     ) -> None:
-        """`threads` are the job's, and so bound how many boxes a worker has in hand."""
+        """`threads` bound how many boxes are in hand. All work stops once `wanted` says no."""
+        self._wanted = wanted
         self._store, self._job, self._materials, self._threads = store, job, materials, threads
         self._kept, self._index = kept, facet
         self._reader = FacetReader(store, kept, job, facet, hosts)
@@ -107,7 +119,7 @@ class FacetCleaner:
         if cleaning.negative:
             psf[side // 2, side // 2] += damping(layout.image)
         model, total, all_reached = self._model.copy(), 0, True
-        results = self._each_box(lambda scene: scene.clean(psf, cleaning, orders))
+        results = self._each_box(lambda scene: self._clean_box(scene, psf, orders))
         for place, (components, iterations, reached) in results:
             model[place] += components
             total, all_reached = total + iterations, all_reached and reached
@@ -129,10 +141,32 @@ class FacetCleaner:
         read(self._store, sources)
         return Restored(self._write(image), sources)
 
+    def _clean_box(self, scene: Scene, psf: Pixels, orders: Orders) -> tuple[Pixels, int, bool]:
+        clean = partial(scene.clean, psf, self._materials.cleaning, orders)
+        if not orders.iterations:
+            return clean()
+        try:
+            with tempfile.TemporaryDirectory() as scratch, MINOR_CYCLE_PROCESSES.fork() as child:
+                work = partial(call_with_scratch, scratch, clean)
+                return child.call(work, MAX_BOX_SECONDS, self._wanted)
+        except StoppedError:
+            raise GoneError from None
+        except DeadlineError:
+            raise BadInputError(
+                f"A round of minor cycles took more than {MAX_BOX_SECONDS / 60:.0f} minutes on one "
+                "part of the image: lower --niter or --mgain, or raise --gain or the threshold."
+            ) from None
+
     def _each_box(self, work: Callable[[Scene], T]) -> Iterator[tuple[Region, T]]:
         """With each result, the place of the box's core in the facet."""
+
+        def if_wanted(scene: Scene) -> T:
+            if not self._wanted():
+                raise GoneError
+            return work(scene)
+
         places = (within(scene.box.core, self._facet.core) for scene in self._scenes)
-        return zip(places, self._threads.map(work, self._scenes), strict=True)
+        return zip(places, self._threads.map(if_wanted, self._scenes), strict=True)
 
     def _read(self, kind: StepKind, image: StoredImage | None) -> Pixels:
         if image is None:

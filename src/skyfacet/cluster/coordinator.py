@@ -24,7 +24,7 @@ import ray
 from skyfacet.cluster.decisions.deaths import Deaths, Tenant
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.overflows import Overflows
-from skyfacet.cluster.decisions.placement import Demand, Homes, is_small
+from skyfacet.cluster.decisions.placement import Demand, Homes
 from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.decisions.sharing import Sharing
 from skyfacet.cluster.drainer import Drainer
@@ -314,9 +314,8 @@ class Coordinator:
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._deaths.is_suspect(id, entry.reach)
                 shunned = {*demand.shunned, *sluggish}
-                effort = self._sharing.tickets[id].effort
-                small = effort is not None and is_small(effort, len(self._fleet.gridders))
-                demands[id] = replace(demand, shunned=shunned, alone=alone, small=small)
+                demand = self._sharing.classified(id, demand, len(self._fleet.gridders))
+                demands[id] = replace(demand, shunned=shunned, alone=alone)
         return demands
 
     def _admitted(self) -> set[str]:
@@ -327,7 +326,7 @@ class Coordinator:
         schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
         gridders = self._drainer.staying(self._fleet.gridders)
         for id in self._sharing.tick(schedules, gridders, self._clock.now()):
-            self._suspend(id, "with all its work saved")
+            self._suspend(id, "to pause it or to make way")
 
     def _admit(self) -> None:
         now = self._clock.now()
@@ -354,7 +353,7 @@ class Coordinator:
                 entry.wants = demands[id].housed(homes)
                 entry.admitted.set_result(homes)
         if admission.suspend:
-            self._suspend(admission.suspend, "for lack of memory")
+            self._suspend(admission.suspend, "for lack of memory or of a place")
 
     def _suspend(self, id: str, why: str) -> None:
         log.warning("Suspending run %s, %s", id, why, extra={"run": id})

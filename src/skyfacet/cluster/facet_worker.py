@@ -9,11 +9,13 @@ import pickle
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 import numpy as np
 import ray
@@ -22,7 +24,14 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Tally
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.budget import Budget
-from skyfacet.cluster.cleaner import Cleaned, FacetCleaner, Materials, Restored, Surveyed
+from skyfacet.cluster.cleaner import (
+    MINOR_CYCLE_PROCESSES,
+    Cleaned,
+    FacetCleaner,
+    Materials,
+    Restored,
+    Surveyed,
+)
 from skyfacet.cluster.kept import FacetReader, KeptTiles, Pixels, Shelf
 from skyfacet.cluster.machine import usable_cores
 from skyfacet.cluster.means import copy_tile, mean_tile
@@ -56,6 +65,9 @@ PULLS = 16
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
 
+FACETS_CLEANED_AT_ONCE = 8
+"""By one job on one worker. Their boxes share the threads of the job's owner."""
+
 _PROBE = np.broadcast_to(1e9, 2**18)
 """Some 20 ms of work: longer than the turns that a scheduler gives a process which it throttles."""
 
@@ -67,6 +79,10 @@ class _State:
     facets: dict[Incarnation, Resident[Any]] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
     cleaners: dict[Incarnation, FacetCleaner] = field(default_factory=dict)
+    outcomes: dict[Incarnation, Future[Any]] = field(default_factory=dict)  # of their cleaners
+    facet_threads: ThreadPoolExecutor = field(
+        default_factory=lambda: ThreadPoolExecutor(FACETS_CLEANED_AT_ONCE)
+    )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     deliveries: SimpleQueue[tuple[int, Delivery]] = field(default_factory=SimpleQueue)
 
@@ -80,11 +96,16 @@ class FacetWorker(Actor[_State]):
         super().__init__(store_url)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
         self._kept = KeptTiles()
+        self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
     def _new_state(self, job: Job) -> _State:
         state = _State(job, Budget(job.facet_credit_bytes))
         if job.kind in ("model", "restored"):
-            state.threads = ThreadPoolExecutor(job.slots)
+            # An owner's runs share their threads, so that more runs win them no more cores.
+            threads = ThreadPoolExecutor(job.slots)
+            state.threads = self._box_threads.setdefault((job.owner, job.slots), threads)
+        if job.keeps:
+            MINOR_CYCLE_PROCESSES.start()
         return state
 
     @ray.method(concurrency_group="control")
@@ -93,6 +114,7 @@ class FacetWorker(Actor[_State]):
             state.facets.pop(incarnation, None)
             state.models.pop(incarnation, None)
             state.cleaners.pop(incarnation, None)
+            state.outcomes.pop(incarnation, None)
 
     @ray.method(concurrency_group="control")
     def probe(self) -> float:
@@ -199,20 +221,46 @@ class FacetWorker(Actor[_State]):
     @ray.method(concurrency_group="clean")
     def survey(
         self, job: Job, incarnation: Incarnation, materials: Materials, hosts: dict[int, Worker]
-    ) -> Surveyed:
-        """Give the facet's residual and model their margins, from the hosts of other facets."""
+    ) -> Surveyed | None:
+        """Give the facet's residual and model their margins, from the hosts of other facets.
+
+        Like `clean` and `restore_image`, it returns None if it needs longer: ask for the `outcome`.
+        """
         state, facet = self._open(job), incarnation.facet
-        cleaner = FacetCleaner(self._store, self._kept, job, facet, materials, hosts, state.threads)
-        state.cleaners[incarnation] = cleaner
-        return cleaner.survey()
+
+        def wanted() -> bool:
+            current = self._jobs.get(job.id)
+            return current is not None and incarnation in current.outcomes
+
+        def work() -> Surveyed:
+            if not wanted():
+                raise GoneError
+            parts = self._store, self._kept, job, facet, materials, hosts
+            state.cleaners[incarnation] = cleaner = FacetCleaner(*parts, state.threads, wanted)
+            return cleaner.survey()
+
+        return self._begin(job.id, incarnation, work)
 
     @ray.method(concurrency_group="clean")
-    def clean(self, job: str, incarnation: Incarnation, orders: Orders) -> Cleaned:
-        return _resident(self._state(job).cleaners, incarnation).clean(orders)
+    def clean(self, job: str, incarnation: Incarnation, orders: Orders) -> Cleaned | None:
+        cleaner = _resident(self._state(job).cleaners, incarnation)
+        return self._begin(job, incarnation, lambda: cleaner.clean(orders))
 
     @ray.method(concurrency_group="clean")
-    def restore_image(self, job: str, incarnation: Incarnation, noise: float) -> Restored:
-        return _resident(self._state(job).cleaners, incarnation).restore(noise)
+    def restore_image(self, job: str, incarnation: Incarnation, noise: float) -> Restored | None:
+        cleaner = _resident(self._state(job).cleaners, incarnation)
+        return self._begin(job, incarnation, lambda: cleaner.restore(noise))
+
+    @ray.method(concurrency_group="clean")
+    def outcome(self, job: str, incarnation: Incarnation) -> Any:
+        """The result of what was last begun on this facet, or None if it is not ready soon."""
+        return _result_soon(_resident(self._state(job).outcomes, incarnation))
+
+    def _begin(self, job: str, incarnation: Incarnation, work: Callable[[], T]) -> T | None:
+        state = self._state(job)
+        state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line
+        state.outcomes[incarnation] = outcome = state.facet_threads.submit(work)
+        return _result_soon(outcome)
 
     # Predict
 
@@ -241,6 +289,10 @@ class FacetWorker(Actor[_State]):
             with lock:
                 model.extract(subgrids, [each[index] for each in out])
         return out
+
+
+def _result_soon(outcome: Future[T]) -> T | None:
+    return outcome.result() if wait([outcome], POLL_SECONDS).done else None
 
 
 def _kind_of(job: Job) -> type[Resident[Any]]:

@@ -51,6 +51,7 @@ class Job:
     solve: Ref | None = None  # the encoded Solving
     may_be_empty: bool = False
     keeps: bool = False  # a later step cleans or restores, so tiles stay in the facet workers
+    owner: str = ""  # of the run
 
     @property
     def weight_grid(self) -> WeightGrid:

@@ -50,8 +50,14 @@ def test_nothing_waits_behind_a_run_that_can_never_fit() -> None:
 
 
 def test_only_so_many_runs_are_active() -> None:
-    queue = {str(index): wanting(1) for index in range(MOST_RUNS + 3)}
+    queue = {str(index): replace(wanting(1), owner=str(index)) for index in range(MOST_RUNS + 3)}
     assert len(admit(queue, [worker("vast", 10**6)]).homes) == MOST_RUNS
+
+
+def test_each_owner_leaves_places_for_the_next() -> None:
+    runs = [(owner, index) for owner in "abcd" for index in range(MOST_RUNS)]
+    queue = {f"{owner}{index}": replace(wanting(1), owner=owner) for owner, index in runs}
+    assert "".join(run[0] for run in admit(queue, [worker("vast", 10**6)]).homes) == "aaaabbcd"
 
 
 def test_runs_that_hold_each_others_memory_do_not_wait_for_ever() -> None:

@@ -61,7 +61,10 @@ class TestFairShare:
         backlog = [cluster.submit("ann", 40, 1) for _ in range(30)]
         cluster.advance(5)
         late = cluster.submit("bob", 40, 1)
-        assert cluster.sharing.standing(cluster.active).waiting[:2] == (late, backlog[MOST_RUNS])
+        assert cluster.sharing.standing(cluster.active).waiting[:2] == (
+            late,
+            backlog[MOST_RUNS // 2],
+        )
 
     def test_priority_orders_ones_own_runs_and_urgent_ones_go_before_all(self, cluster):
         wishes = [("ann", "low"), ("ann", "normal"), ("ann", "high"), ("bob", "urgent")]
@@ -151,3 +154,36 @@ def test_a_pause_frees_everything_and_loses_nothing(cluster):
     assert [ledger.sum() for ledger in job.saved.values()] == [job.units_gridded] * 4
     cluster.amend(run, paused=False)
     assert cluster.finish(run, within=100).units_gridded == 40
+
+
+class TestOneOwnerCannotHoldEveryPlace:
+    """Endless cleaning stands for any run whose plan underestimates it."""
+
+    def endless(self, cluster, owner, memory=1):
+        run = cluster.submit(owner, **SMALL, memory=memory)
+        cluster.jobs[run].cleans_for_ever = True
+        return run
+
+    def test_with_small_runs_that_never_end(self, cluster):
+        for _ in range(20):
+            self.endless(cluster, "mallory")
+        for _ in range(5):
+            cluster.advance(100)
+            cluster.finish(cluster.submit("bob", **SMALL), within=8)
+            cluster.finish(cluster.submit("bob", 100, 1), within=40)
+
+    def test_nor_can_many_owners_for_long(self, cluster):
+        for owner in range(MOST_RUNS):
+            self.endless(cluster, f"mallory{owner}")
+        cluster.advance(1)
+        cluster.finish(cluster.submit("bob", **SMALL), within=130)
+
+    def test_nor_all_the_memory(self, cluster):
+        self.endless(cluster, "mallory", WHOLE_MEMORY)
+        cluster.advance(1)
+        cluster.finish(cluster.submit("bob", **SMALL), within=170)
+
+    def test_and_minor_cycles_count_as_use(self, cluster):
+        self.endless(cluster, "mallory")
+        cluster.advance(100)
+        assert cluster.sharing.shares.use["mallory"] > 300

@@ -28,6 +28,7 @@ class Demand:
     shunned: Collection[Worker] = ()  # found slow or cut off
     alone: bool = False  # it is suspected of using more memory than it states
     small: bool = False
+    owner: str = ""
 
     def housed(self, homes: Homes) -> "Demand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
@@ -73,11 +74,23 @@ def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker])
 
 def fits(demand: Demand, active: Collection[Demand], workers: Collection[Worker]) -> bool:
     """Whether a new run would find both a place and memory beside these."""
-    return _has_place(demand, active) and place(demand, active, workers) is not None
+    return has_place(demand, active) and place(demand, active, workers) is not None
 
 
-def _has_place(demand: Demand, active: Collection[Demand]) -> bool:
-    return sum(each.small == demand.small for each in active) < MOST_RUNS
+def has_place(demand: Demand, active: Collection[Demand]) -> bool:
+    """Whether the run's owner holds fewer places of its kind, large or small, than are free.
+
+    One owner thus gets at most half of the places, and the next at most half of the rest.
+    """
+    return _places_held(demand, active) < _places_free(demand, active)
+
+
+def _places_held(demand: Demand, active: Collection[Demand]) -> int:
+    return sum((each.small, each.owner) == (demand.small, demand.owner) for each in active)
+
+
+def _places_free(demand: Demand, active: Collection[Demand]) -> int:
+    return MOST_RUNS - sum(each.small == demand.small for each in active)
 
 
 @dataclass(frozen=True)
@@ -94,7 +107,8 @@ def admit(
 
     No new run overtakes a run that waits for others to end, except that small runs overtake a
     large one which would have to wait without them too. A run that would not fit even alone waits
-    for more nodes, and nothing waits behind it.
+    for more nodes, and nothing waits behind it. Nor does anything wait behind a run whose owner
+    has their share of the places.
     """
     demands, homes = dict(queue), {}
     blocked: list[str] = []
@@ -107,9 +121,10 @@ def admit(
         exclusive = others and any(each.alone for each in (demand, *others))
         if not demand.held and exclusive:
             break
-        if not demand.held and not _has_place(demand, others):
-            blocked.append(run)
-            barred.add(demand.small)
+        if not demand.held and not has_place(demand, others):
+            if _places_free(demand, others) <= 0:
+                blocked.append(run)
+                barred.add(demand.small)
         elif found := place(demand, others, workers):
             homes[run] = found
             demands[run] = demand.housed(found)

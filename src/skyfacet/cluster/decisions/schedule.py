@@ -91,6 +91,8 @@ class Schedule(ABC):
         self.portion = Portion()
         self.crowded = False
         """If so, the gridders are all at work, and some of them for other runs."""
+        self.cleaning_cores = 0
+        """How many cores of the facet workers its minor cycles keep busy."""
         self.winding_down = False
         """If so, it begins no more units, and makes all its work durable."""
         self._ids = count()

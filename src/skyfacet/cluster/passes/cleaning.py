@@ -78,7 +78,7 @@ class _SurveyingPass(FacetsOnlyPass):
     async def _load(self, incarnation: Incarnation) -> None:
         hosts = {facet: each.host for facet, each in self.schedule.facets.current.items()}
         arguments = self.job, incarnation, self._materials, hosts
-        self._by_facet[incarnation.facet] = await self._call_host(incarnation, "survey", *arguments)
+        self._by_facet[incarnation.facet] = await self._poll(incarnation, "survey", *arguments)
         if len(self._by_facet) == self.job.layout.facet_count:
             self._surveyed.set()
         await super()._load(incarnation)
@@ -88,8 +88,19 @@ class _SurveyingPass(FacetsOnlyPass):
         return [each for facet in sorted(self._by_facet) for each in self._by_facet[facet].boxes]
 
     async def _have(self, incarnation: Incarnation, method: str, argument: object) -> None:
-        result = await self._call_host(incarnation, method, self.job.id, incarnation, argument)
+        result = await self._poll(incarnation, method, self.job.id, incarnation, argument)
         self.schedule.finished(incarnation, result, self._imaged.counted[0])
+
+    async def _poll(self, incarnation: Incarnation, method: str, *arguments: object) -> Any:
+        """Have the host start on a facet, and ask until it has the result.
+
+        No call lasts long. A long one would hold one of the few threads that all runs share, and
+        at its deadline the worker would be killed, with other users' facets.
+        """
+        result = await self._call_host(incarnation, method, *arguments)
+        while result is None:
+            result = await self._call_host(incarnation, "outcome", self.job.id, incarnation)
+        return result
 
     def _stored(self, results: tuple[Any, ...]) -> StoredImage:
         tiles, side = tuple(each.tile for each in results), self.job.layout.facet_size
@@ -127,6 +138,12 @@ class MinorCyclesPass(_SurveyingPass):
         """The model then stays as it is, so that its residual needs no further pass."""
         found, pixels = super()._findings(), self.job.layout.image.size**2
         return has_nothing_to_gain(self._fenced.run, found["noise"], found["peak"], pixels)
+
+    def tick(self) -> None:
+        facets, done = self.schedule.facets.current, self.schedule.tiles
+        busy = {each.host for facet, each in facets.items() if facet not in done}
+        self.schedule.cleaning_cores = self.job.slots * len(busy)
+        super().tick()
 
     async def _finish(self, incarnation: Incarnation) -> None:
         await self._surveyed.wait()

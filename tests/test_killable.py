@@ -1,0 +1,72 @@
+import os
+import signal
+import subprocess
+import sys
+import time
+from functools import partial
+
+import numpy as np
+import psutil
+import pytest
+
+from skyfacet.killable import ChildDiedError, DeadlineError, ForkServer, StoppedError
+from tests.support.clusters import await_end
+
+SERVER = ForkServer("numpy")
+ENDLESS = partial(time.sleep, 3600)
+
+
+def call(child, work, seconds=60, wanted=lambda: True):
+    return child.call(work, seconds, wanted)
+
+
+def test_a_child_returns_results_and_exceptions_and_can_be_used_again():
+    with SERVER.fork() as child:
+        assert call(child, partial(np.arange, 10**6)).sum() == 499999500000
+        with pytest.raises(ValueError, match="invalid literal"):
+            call(child, partial(int, "x"))
+        assert child.usable and call(child, os.getpid) != os.getpid()
+
+
+@pytest.mark.parametrize(
+    ("limit", "error"),
+    [({"seconds": 0.2}, DeadlineError), ({"wanted": lambda: False}, StoppedError)],
+)
+def test_a_child_is_killed_at_its_deadline_or_when_its_result_is_not_wanted(limit, error):
+    with SERVER.fork() as child, SERVER.fork() as sibling:
+        process = psutil.Process(call(child, os.getpid))
+        with pytest.raises(error):
+            call(child, ENDLESS, **limit)
+        await_end([process])
+        assert not child.usable and call(sibling, os.getpid)
+
+
+def test_a_child_cannot_pass_its_memory_limit():
+    with SERVER.fork(memory=2**28) as child, pytest.raises(MemoryError):
+        call(child, partial(np.empty, 2**30, np.uint8))
+
+
+def test_the_death_of_a_child_or_of_the_fork_server_costs_one_call():
+    for victim in (os.getpid, os.getppid):
+        with SERVER.fork() as child:
+            process = psutil.Process(call(child, victim))
+            process.kill()
+            with pytest.raises(ChildDiedError):
+                call(child, ENDLESS)
+            await_end([process])
+    with SERVER.fork() as child:
+        assert call(child, os.getpid)
+
+
+def test_a_caller_that_is_killed_leaves_nothing_running():
+    script = (
+        "import functools, os, time; from skyfacet.killable import ForkServer;"
+        "server = ForkServer(); child = server.fork();"
+        "print(child.call(os.getpid, 60, lambda: True), flush=True);"
+        "child.call(functools.partial(time.sleep, 3600), 3600, lambda: True)"
+    )
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as caller:
+        child = psutil.Process(int(caller.stdout.readline()))
+        family = [child, child.parent()]
+        caller.send_signal(signal.SIGKILL)
+    await_end(family)
