@@ -9,7 +9,7 @@ import pytest
 
 from skyfacet.science import minor_cycles
 from skyfacet.science.beam import fit_beam
-from skyfacet.science.cleaning import orders_for
+from skyfacet.science.cleaning import Cleaning, Orders, Survey, orders_for
 from skyfacet.science.minor_cycles import Box, Scene
 from skyfacet.science.restoring import find_sources, restore
 from skyfacet.science.selfcal import FINAL_CLEANING
@@ -93,3 +93,28 @@ def test_refits_in_boxes_below_the_threshold_do_not_overspend_the_iterations(nit
             spent += iterations
         assert spent <= niter
         scene = replace(scene, model=model, residual=sky + dirty(0, 0, model) - dirty(0, 0))
+
+
+def test_a_box_that_was_not_given_iterations_spends_none_on_a_neighbours_mask():
+    """A bright pixel just across the seam opens the automatic mask in this box too."""
+    residual = thermal_noise()
+    residual[[30, 32], [MIDDLE - 1, MIDDLE + 1]] = 20 * NOISE, 9 * NOISE
+    scenes = [Scene(box, residual, np.zeros_like(PSF), None, BEAM.major) for box in HALVES]
+    cleaning = Cleaning(niter=400, mgain=0.95, auto_mask=10, negative=False)
+    orders = orders_for(cleaning, [each.survey(True) for each in scenes], 0, 0, math.inf)
+    assert orders.iterations == 400
+    assert scenes[1].clean(PSF, cleaning, orders)[1] == 0
+
+
+def test_a_refit_that_raises_the_residual_earns_its_box_no_more_iterations(monkeypatch):
+    model, change = np.zeros_like(PSF), np.zeros_like(PSF)
+    model[10, 10], change[10, 10] = 1, 0.5
+    monkeypatch.setattr(Scene, "_refitting", lambda *_: change)
+    scene = Scene(WHOLE, thermal_noise(), model, None, BEAM.major)
+    orders = Orders(NOISE, 1, 0.01, 5 * NOISE, iterations=50, last=False, refits=True)
+    assert scene.clean(PSF, FINAL_CLEANING, orders)[1] == 1
+
+
+def test_iterations_that_are_already_overspent_give_no_negative_orders():
+    surveys = [Survey(NOISE, 1, 1, 1)] * 2
+    assert orders_for(Cleaning(niter=10), surveys, 0, 12, math.inf).iterations == 0

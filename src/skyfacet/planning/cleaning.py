@@ -1,4 +1,4 @@
-"""The memory of a step that cleans or restores, on the facets of a pass's plan."""
+"""The facets and the memory of a step that cleans or restores."""
 
 import math
 from dataclasses import replace
@@ -8,6 +8,10 @@ from skyfacet.planning import memory
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Resources
 from skyfacet.science.minor_cycles import MARGIN, widest_box
+from skyfacet.transform.layout import FACET_QUANTA, Layout
+
+MIN_FACET = 128
+"""Pixels along the side of a facet that is cleaned by itself, if the image has room for two."""
 
 _LIBRARY_BYTES = 100 * memory.MIB  # radler and astropy
 _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 and 235
@@ -15,7 +19,7 @@ _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 
 
 def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_tile: int) -> Plan:
     """Its `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes."""
-    layout = plan.layout
+    layout = _without_tiny_facets(plan.layout)
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)
@@ -35,8 +39,22 @@ def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_til
     overhead = _LIBRARY_BYTES + slots * box
     return replace(
         plan,
+        layout=layout,
         slots=slots,
         facet_bytes=facet,
         overhead_bytes=overhead,
         facet_worker_bytes=fixed + slots * box,
     )
+
+
+def _without_tiny_facets(layout: Layout) -> Layout:
+    """The layout of the passes, or one with fewer facets that serves only for cleaning.
+
+    Near the horizon the transform needs many small facets. One that is a few beams across is too
+    small to measure the noise in, and its share of the iterations is too small to clean with.
+    """
+    size = layout.image.size
+    side = max(size // MIN_FACET, 2) if size >= MIN_FACET else 1
+    if layout.facets_per_axis <= side:
+        return layout
+    return replace(layout, facets_per_axis=side, quantum=math.ceil(size / (FACET_QUANTA * side)))

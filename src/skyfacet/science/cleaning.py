@@ -53,6 +53,10 @@ class Survey:
     model_flux: float  # Jy
     brightest: float = 0.0  # in the image that the two would restore to
 
+    def cleanable_peak(self, mask_level: float) -> float:
+        """The peak under an automatic mask, which is open above `mask_level` and on the model."""
+        return self.peak if self.peak >= mask_level else self.modelled_peak
+
 
 @dataclass(frozen=True)
 class Orders:
@@ -81,7 +85,7 @@ def orders_for(
     """`sidelobe` is the PSF's highest beyond a box's margin; `noise_before` is the last cycle's."""
     noise = noise_of(surveys)
     mask_level = (cleaning.auto_mask or 0) * noise
-    peaks = [each.peak if each.peak >= mask_level else each.modelled_peak for each in surveys]
+    peaks = [each.cleanable_peak(mask_level) for each in surveys]
     peak = max(peaks)
     depth = max(1 - cleaning.mgain, min(SIDELOBE_MARGIN * sidelobe, _SHALLOWEST))
     automatic = (cleaning.auto_threshold or 0) * noise
@@ -89,7 +93,7 @@ def orders_for(
     # Early on, the noise is mostly sidelobes, and an automatic threshold will fall with it.
     settled = noise > _SETTLED * noise_before
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
-    left, boxes = cleaning.niter - iterations_done, sum(each > threshold for each in peaks)
+    left, boxes = max(cleaning.niter - iterations_done, 0), sum(each > threshold for each in peaks)
     deep = bool(mask_level) and cleaning.negative and not (cleaning.afresh or cleaning.multiscale)
     if refits := deep and left >= 3 * len(peaks):
         left -= len(peaks) - boxes  # boxes below the threshold refit too

@@ -124,6 +124,10 @@ class Scene:
         `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
         """
         change = self._refitting(psf, orders)
+        # Iterations were shared among the boxes that the survey found above the threshold. A box
+        # that only a refit, or a neighbour's mask, lifts above it must wait for the next round.
+        if self.survey(cleaning.negative).cleanable_peak(orders.mask_level) <= orders.threshold:
+            orders = replace(orders, iterations=0)
         if change is None:
             return self._cleaned(psf, cleaning, orders)
         model, residual = self.model + change, self.residual - _dirtied(change, psf)

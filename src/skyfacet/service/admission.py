@@ -111,7 +111,8 @@ def _selfcal_drafts(context: Context, new: NewSelfcal, inputs: Inputs) -> list[D
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
     parent = context.runs.get(new.parent.run) if new.parent else None
     cleaner = _cleaner(context, new, inputs, duties, cleanings)
-    same_tiles = new.options.model_copy(update={"facets": cleaner.plan.layout.facet_count})
+    facets = cleaner.residual.plan.layout.facet_count
+    same_tiles = new.options.model_copy(update={"facets": facets})
 
     def plan_for(source: ChunkSource) -> Plan:
         return _plan(context, source, new.image, same_tiles, replace(duties, subtracting=True))[0]
@@ -129,7 +130,7 @@ def _cleaner(
     sky: StoredImage | None = None,
     gains: Ref | None = None,
 ) -> Cleaner:
-    """One plan serves every pass, so that all the run's images have the same tiles."""
+    """One plan serves every pass, so that all the run's residuals have the same tiles."""
     observation, source, _ = inputs.whole
     mask = _model(context, new.mask, observation) if new.mask else None
     if mask:
