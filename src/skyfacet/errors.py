@@ -29,6 +29,17 @@ class DamagedError(SkyfacetError):
     """A stored object does not match its checksum. The message names the object."""
 
 
+class MissingObjectError(DamagedError):
+    """An object that the catalog names is not in the store, though it may yet be restored."""
+
+    def __init__(self, key: str) -> None:
+        super().__init__(key)
+        self.key = key
+
+    def __str__(self) -> str:
+        return f"The store has lost {self.key}: restore it or make it again."
+
+
 class UnreadableError(DamagedError):
     """A stored record does not decode: it is corrupt, or another version of Skyfacet wrote it."""
 

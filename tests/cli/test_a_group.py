@@ -59,7 +59,7 @@ def test_a_user_works_through_tls_and_clears_up(secure_cluster, tmp_path):
     assert ann.run("delete --older-than 1d --with-observations") == ""
     assert admin.run("delete --older-than 0s --with-observations") == ""  # none of it is theirs
     assert ann.run("delete --older-than 0s --with-observations").count("Deleted") == 2
-    wait_for(lambda: not any(p.is_file() for p in (home / "store").rglob("*")), "an empty store")
+    wait_for(lambda: not stored_objects(home), "an empty store")
 
     [token] = json.loads(ann.run("tokens list --json"))
     ann.run(f"tokens revoke {token['id']}")
@@ -97,4 +97,10 @@ def test_deleting_frees_the_space_with_no_cluster_up(tmp_path):
     shell = Shell(tmp_path / "home", tmp_path)
     shell.run(SIMULATE)
     shell.run("delete --observation obs")
-    assert not any(path.is_file() for path in (tmp_path / "home" / "store").rglob("*"))
+    assert not stored_objects(tmp_path / "home")
+
+
+def stored_objects(home):
+    """All but the store's identity."""
+    paths = (home / "store").rglob("*")
+    return [path for path in paths if path.is_file() and path.parent.name != "identity"]

@@ -5,10 +5,13 @@ from collections.abc import Iterator
 import pytest
 
 from skyfacet.client import Client
+from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.storage.observations import Observations
+from skyfacet.storage.records import Observation, Recipe
 from tests.support.clusters import LocalCluster, local_cluster, wait_for
 from tests.support.commands import Shell
-from tests.support.passes import Service
-from tests.support.plans import TINY
+from tests.support.passes import LONG, Service
+from tests.support.plans import TINY, simulation_of
 
 
 @pytest.fixture(scope="module")
@@ -38,3 +41,38 @@ def test_unreadable_records_do_not_stop_the_coordinator(cluster, client) -> None
     assert cluster.fence() == fence
     assert client.cancel("bad").state == "cancelled"
     cluster.catalog.commit({}, {}, keys)
+
+
+@pytest.mark.parametrize("missing", ["a chunk", "its plan"])
+def test_a_run_whose_input_is_missing_waits_with_its_checkpoints(cluster, missing) -> None:
+    service, store = Service(cluster), cluster.home / "store"
+    observation = stored(service, LONG, name=missing.replace(" ", "-"))
+    id = service.submit("invert", observation=observation)
+    service.under_way(id)
+    service.runs.amend(id, paused=True)
+    wait_for(lambda: (live := service.runs.live(id)) and not live.placement, "the run to rest")
+    before = service.runs.get(id)
+    key = f"observations/{observation.id}/chunks" if missing == "a chunk" else before.step.plan.key
+    (store / key).rename(store / "hidden")
+    service.runs.amend(id, paused=False)
+
+    def waits_or_has_ended() -> bool:
+        live = service.runs.live(id)
+        return bool(service.runs.get(id).finished or (live and key in live.waiting_for))
+
+    wait_for(waits_or_has_ended, "the run to be suspended")
+    service.checked(service.submit("invert", TINY), TINY)
+    run = service.runs.get(id)
+    assert (run.state, run.checkpoints) == ("running", before.checkpoints)
+    assert key in run.warnings[-1]
+    (store / "hidden").rename(store / key)
+    assert service.checked(id).statistics["facets_restored"] >= 4
+
+
+def stored(service: Service, recipe: Recipe, name: str) -> Observation:
+    observations = Observations(service.cluster.catalog, service.store)
+    simulation = simulation_of(recipe)
+    observations.open(name, "tester", simulation.pointing, name)
+    for index in range(simulation.chunk_count):
+        observations.accept(name, index, b"".join(encode_chunk(simulation.chunk(index))))
+    return observations.seal(name, simulation.chunk_count)

@@ -10,6 +10,7 @@ from skyfacet.cluster.kept import FacetReader, KeptTiles
 from skyfacet.cluster.messages import Incarnation, Job, UnreachableError, Worker
 from skyfacet.cluster.resident import write_facet_tile
 from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.identity import identity_key
 from skyfacet.storage.records import StoredImage
 from tests.support.plans import observe, plan_of
 
@@ -24,7 +25,8 @@ class Scene:
         self.store, layout = open_store(str(folder / "store")), plan_of().layout
         observation = observe(open_catalog(f"sqlite:///{folder}/catalog"), self.store)
         self.job = Job("run/1", "run", observation, layout, 1, 8, 0, 0, keeps=True)
-        self.worker = FacetWorker(str(folder / "store"))
+        self.store.put(identity_key("test"), b"test")
+        self.worker = FacetWorker(str(folder / "store"), "test")
         self.tile = self.load(self.job, 1.0)
 
     def load(self, job: Job, level: float):

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import httpx
 import psutil
 import pytest
 
@@ -16,8 +17,10 @@ from skyfacet.cluster.election import LEASE_SECONDS
 from skyfacet.cluster.membership import read_view
 from skyfacet.cluster.settings import reserve_port
 from skyfacet.errors import BadInputError
-from skyfacet.storage.backends import open_catalog
+from skyfacet.schemas import CHECKSUM_HEADER
+from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.nodes import all_nodes
+from skyfacet.storage.store import checksum
 from tests.support.clusters import (
     LocalCluster,
     Nodes,
@@ -187,3 +190,31 @@ def test_a_node_that_alone_has_lost_the_store_is_given_no_work_until_it_is_back(
             assert not cluster.processes("astray", "facet_worker") and not has_ended(kept)
             mount.symlink_to(tmp_path / "store")
             cluster.await_engine(["sound", "astray"])
+
+
+def test_a_node_with_another_store_neither_leads_nor_works_nor_accepts_data(tmp_path):
+    cluster = Nodes(open_catalog(f"sqlite://{tmp_path}/catalog"))
+    with node(
+        tmp_path, "sound", "--cores=0", "--no-api", f"--port-base={free_port_base()}"
+    ) as first:
+        cluster.await_engine(["sound"])
+        first.terminate()
+        first.wait()
+    open_store(tmp_path / "other")
+    base, fence = free_port_base(), cluster.fence()
+    with node(tmp_path, "astray", "--cores=1", f"--port-base={base}", f"--store={tmp_path}/other"):
+        url = wait_for(lambda: cluster.nodes().get("astray"), "a report").url
+        time.sleep(LEASE_SECONDS)  # the lease is free, and any other node would take it
+        assert cluster.fence() == fence and not cluster.nodes()["astray"].reaches_store
+        assert not cluster.processes("astray", "raylet")
+
+        tile = bytes(16)
+        headers = {"Authorization": "Bearer a token", CHECKSUM_HEADER: checksum(tile)}
+        path = f"{url}/models/sky/tiles?tile=2&dtype=float32"
+        answer = httpx.post(path, content=tile, headers=headers, trust_env=False, timeout=60)
+        assert answer.status_code == 503 and "--store" in answer.text
+        assert not list(open_store(tmp_path / "other").keys(""))
+
+        (tmp_path / "other").rename(tmp_path / "gone")
+        (tmp_path / "other").symlink_to(tmp_path / "store")
+        assert cluster.await_engine(["astray"], after_epoch=1).node == "astray"

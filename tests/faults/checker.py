@@ -18,6 +18,7 @@ from tests.faults.history import (
     Planned,
     SavedWork,
     Trouble,
+    suspensions,
 )
 from tests.faults.record import Record, index_in, succeeded
 from tests.faults.witness import ROUNDING
@@ -240,6 +241,9 @@ def runs_end_as_they_should(record: Record) -> Problems:
         submitted = record.attempts(f"PUT /runs/{run}")[0].start
         reads = record.attempts(f"GET /observations/{request['observation']}/chunks/#")
         unmended = any(each.status == 500 for each in reads)
+        for warning in suspensions(record.outcome(run)["warnings"]):
+            if not any(each.key in warning for each in damage):
+                yield f"{run} was suspended: {warning}"
         if state in ACTIVE:
             yield f"{run} never ended: {record.outcome(run)['live']}"
         elif state == "cancelled" and not record.attempts(f"POST /runs/{run}/cancel"):

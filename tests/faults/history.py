@@ -60,6 +60,11 @@ class Damage(Event):
     key: str
 
 
+def suspensions(warnings: list[str]) -> list[str]:
+    """Those of a run's warnings which say that it waits for an object that the store has lost."""
+    return [each for each in warnings if "suspended" in each]
+
+
 class Planned(Event):
     """How the service planned a run, as found in the store."""
 

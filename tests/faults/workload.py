@@ -32,7 +32,7 @@ from skyfacet.schemas import (
 from skyfacet.storage.chunk_format import encode_chunk
 from skyfacet.storage.store import Store
 from tests.faults.data import POINTING, Shape, observe
-from tests.faults.history import ClosedError, History, Recorder, Trouble
+from tests.faults.history import ClosedError, History, Recorder, Trouble, suspensions
 from tests.faults.witness import Witness
 
 POLL_SECONDS = 0.3
@@ -176,13 +176,13 @@ class User(ABC):
         return NewInvert(image=self._shape.image, **common)
 
     def _run(self, request: NewInvert | NewPredict, patience: float = np.inf) -> RunStatus:
-        """Submit it, and cancel it if it takes more than `patience` seconds."""
+        """Submit it, and cancel it if it takes more than `patience` seconds or lacks input."""
         status = self._api.submit(next(self._names), request)
         self._runs.append(status.id)
         self._workload.awaited.add(status.id)
         cancel_at = time.monotonic() + patience
         while not (status := self._api.status(status.id)).ended:
-            if time.monotonic() > cancel_at:
+            if time.monotonic() > cancel_at or suspensions(status.warnings):
                 with suppress(ConflictError):
                     self._api.cancel(status.id)
             self._peek(status)

@@ -3,8 +3,8 @@ import sys
 
 import pytest
 
-from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.storage.backends import establish_store, open_catalog, open_store
+from skyfacet.errors import BadInputError
+from skyfacet.storage.backends import open_catalog, open_store
 
 
 @pytest.mark.parametrize(
@@ -29,20 +29,3 @@ open_store({str(tmp_path)!r})
 assert not {{"obstore", "httpx"}} & set(sys.modules)
 """
     subprocess.run([sys.executable, "-c", script], check=True)
-
-
-def test_a_catalog_creates_its_store_only_once(tmp_path):
-    catalog, root = open_catalog(f"sqlite://{tmp_path}/catalog"), tmp_path / "store"
-    establish_store(str(root), catalog)
-    open_store(root, create=False).put("a/b", b"data")
-    root.rename(tmp_path / "unmounted")
-    root.mkdir()
-
-    establish_store(str(root), catalog)  # as a node does when it restarts
-    store = open_store(root, create=False)
-    for call in (store.get, store.put):
-        with pytest.raises(UnavailableError, match="mount"):
-            call("a/b")
-
-    (tmp_path / "unmounted").replace(root)  # fails if anything was written to the mount point
-    assert store.get("a/b") == b"data"

@@ -69,15 +69,15 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
 def _own_api(home: Path) -> Iterator[Address]:
     from skyfacet.service.app import create_app
     from skyfacet.service.server import serving
-    from skyfacet.storage.backends import establish_store, open_catalog, open_store
+    from skyfacet.storage.backends import open_catalog
     from skyfacet.storage.deletion import Deletion
+    from skyfacet.storage.identity import open_cluster_store
 
     home.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
     token = secrets.token_urlsafe()
-    store = str(home / "store")
-    establish_store(store, catalog)
-    objects = open_store(store, create=False)
+    objects = open_cluster_store(str(home / "store"), catalog)
+    objects.check()
     with serving(create_app(catalog, objects, token)) as url:
         yield Address((url,), token)
     deletion = Deletion(catalog, objects)

@@ -16,6 +16,7 @@ from skyfacet.cluster.messages import GoneError, Job
 from skyfacet.cluster.peers import forget_peers
 from skyfacet.logs import log_to_stderr
 from skyfacet.storage.backends import open_store
+from skyfacet.storage.identity import IdentifiedStore
 
 log = logging.getLogger(__name__)
 
@@ -32,11 +33,12 @@ class Actor(ABC, Generic[State]):
     THREADS: ClassVar[int]  # for calls in no group
     GROUPS: ClassVar[tuple[tuple[str, int], ...]]
 
-    def __init__(self, store_url: str, cache_puts: bool = True) -> None:
+    def __init__(self, store_url: str, store_identity: str, cache_puts: bool = True) -> None:
         log_to_stderr("INFO", self.ROLE)
         allocator.reuse_buffers()
         threadpool_limits(1)
-        self._store = open_store(store_url, create=False, cache_puts=cache_puts)
+        store = open_store(store_url, create=False, cache_puts=cache_puts)
+        self._store = IdentifiedStore(store, lambda: store_identity)
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()

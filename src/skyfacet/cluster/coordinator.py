@@ -33,10 +33,10 @@ from skyfacet.cluster.housekeeping import chores
 from skyfacet.cluster.messages import Released, Worker, explain
 from skyfacet.cluster.passes.base import Context, Pass, persist
 from skyfacet.cluster.passes.kinds import new_pass
-from skyfacet.errors import NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import MIB, SLACK
-from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.backends import open_catalog
 from skyfacet.storage.commits import (
     DeposedError,
     FencedRun,
@@ -46,9 +46,11 @@ from skyfacet.storage.commits import (
     publish_standing,
 )
 from skyfacet.storage.drains import all_drains
+from skyfacet.storage.identity import establish_store, open_cluster_store
 from skyfacet.storage.nodes import live_nodes
 from skyfacet.storage.records import Live, Run, Standing
 from skyfacet.storage.runs import Runs
+from skyfacet.storage.store import exists
 from skyfacet.storage.users import Users
 
 log = logging.getLogger("skyfacet.cluster.coordinator")
@@ -67,6 +69,10 @@ USE_SECONDS = 10.0
 OVERDUE_SECONDS = 30.0
 RETRY_SECONDS = 30.0
 """Before a run that could be neither read nor failed is tried again, or a failed chore is."""
+
+MISSING_POLL_SECONDS = 2.0
+MISSING_RETRY_SECONDS = 600.0
+"""A suspended run is tried again this often even so, in case it can now do without the object."""
 
 IO_THREADS = 64
 OBJECTS_BETWEEN_COLLECTIONS = 100_000
@@ -118,13 +124,19 @@ async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
 
 class Coordinator:
     def __init__(
-        self, runs: Runs, store_url: str, node: str, fence: int, heartbeat: Path | None
+        self,
+        runs: Runs,
+        store_url: str,
+        store_identity: str,
+        node: str,
+        fence: int,
+        heartbeat: Path | None,
     ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
         self._clock = Clock()
         self._tasks = asyncio.TaskGroup()
         self._fleet = Fleet(
-            store_url, self._clock, self._spawn, self._worker_lost, self._overflowed
+            store_url, store_identity, self._clock, self._spawn, self._worker_lost, self._overflowed
         )
         self._drainer = Drainer(runs.catalog, node, fence)
         self._overflows, self._deaths = Overflows(), Deaths()
@@ -229,17 +241,22 @@ class Coordinator:
         """Take the run through a step. For the next it asks for memory afresh, in its old place."""
         with suppress(RunEndedError, NotFoundError):  # it may even have been deleted by now
             fenced = FencedRun(self._runs, await persist(self._runs.get, id), self._fence)
-            with suppress(StepEndedError):
+            delay = None
+            try:
                 await self._succeed_or_fail(fenced, entry)
+            except StepEndedError:
+                pass
+            except MissingObjectError as error:
+                entry.reserved, delay = None, partial(self._await_object, fenced, error.key)
             if not fenced.run.finished:
                 self._overflows.forget(id)
                 self._deaths.forget(id)
-                self._enqueue(id, entry.reserved)
+                self._enqueue(id, entry.reserved, delay)
 
     async def _succeed_or_fail(self, fenced: FencedRun, entry: _Entry) -> None:
         try:
             await self._carry_out(fenced, entry)
-        except (DeposedError, RunEndedError, StepEndedError):
+        except (DeposedError, RunEndedError, StepEndedError, MissingObjectError):
             raise
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
@@ -289,6 +306,22 @@ class Coordinator:
                 await self._say_waiting(fenced, wanted)
                 told = True
             await asyncio.sleep(0.2)
+
+    async def _await_object(self, fenced: FencedRun, key: str) -> None:
+        """Keep a run suspended, with its checkpoints, while the store lacks one of its inputs."""
+        warning = (
+            f"The store has lost {key}, so the run was suspended with its saved work: "
+            "it resumes by itself once that object is restored or sent again."
+        )
+        log.warning("Run %s: %s", fenced.run.id, warning, extra={"run": fenced.run.id})
+        with suppress(RunEndedError, StepEndedError):
+            await persist(fenced.warn, warning)
+        retry_at = self._clock.now() + MISSING_RETRY_SECONDS
+        await self._say_waiting(fenced, f"the lost object {key} to be restored")
+        while self._clock.now() < retry_at:
+            await asyncio.sleep(MISSING_POLL_SECONDS)
+            if await persist(exists, self._runs.store, key):
+                return
 
     async def _rest(self, fenced: FencedRun) -> None:
         if self._deaths.is_resting(fenced.run.id, self._clock.now()):
@@ -450,9 +483,13 @@ def main() -> None:
     log_to_stderr("INFO", "coordinator")
     gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
     try:
-        runs = Runs(open_catalog(flags.catalog), open_store(flags.store, create=False))
+        catalog = open_catalog(flags.catalog)
+        runs = Runs(catalog, open_cluster_store(flags.store, catalog))
+        identity = asyncio.run(persist(establish_store, flags.store, catalog))
         ray.init(address=flags.engine, _node_ip_address=flags.host, log_to_driver=False)
-        coordinator = Coordinator(runs, flags.store, flags.node, flags.fence, flags.heartbeat)
+        coordinator = Coordinator(
+            runs, flags.store, identity, flags.node, flags.fence, flags.heartbeat
+        )
         asyncio.new_event_loop().run_until_complete(coordinator.run())
     except* DeposedError:
         log.info("The coordinator on %s has been deposed", flags.node)

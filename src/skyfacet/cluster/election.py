@@ -136,7 +136,8 @@ def should_give_way(leader: Node, epoch: int, live: Sequence[Node], failing: boo
     """Whether another node would lead better. `failing`: the coordinator keeps dying here."""
     rivals = [n for n in live if n.name != leader.name and n.may_lead and n.reaches_store]
     joined = sum(node.epoch == epoch for node in live)
-    cut_off = 2 * joined < len(live)
+    absent = sum(node.epoch != epoch and node.reaches_store for node in live)
+    cut_off = joined < absent  # a node without the store stays away under any leader
     return bool(rivals) and (cut_off or failing or not leader.reaches_store)
 
 

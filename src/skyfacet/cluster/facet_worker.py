@@ -92,8 +92,8 @@ class FacetWorker(Actor[_State]):
     THREADS = 8  # loading, saving and finishing
     GROUPS = (("control", 2), ("collect", 8), ("serve", 8), ("clean", 8))
 
-    def __init__(self, store_url: str) -> None:
-        super().__init__(store_url)
+    def __init__(self, store_url: str, store_identity: str) -> None:
+        super().__init__(store_url, store_identity)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
         self._kept = KeptTiles()
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()

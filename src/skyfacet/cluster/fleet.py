@@ -72,6 +72,7 @@ class Fleet:
     def __init__(
         self,
         store_url: str,
+        store_identity: str,
         clock: Clock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
         on_loss: Callable[[Worker, bool], None],  # with whether it was a facet worker
@@ -83,7 +84,7 @@ class Fleet:
         self.facet_workers: set[Worker] = set()
         self.speeds = Speeds()
         self._stranding = Stranding()
-        self._store_url = store_url
+        self._store = store_url, store_identity
         self._clock = clock
         self._spawn = spawn
         self._on_loss = on_loss
@@ -207,7 +208,7 @@ class Fleet:
 
     def _create(self, role: Role, worker: Worker, raylet: str) -> ActorHandle:
         options = {"label_selector": {"ray.io/node-id": raylet}, "resources": {_RESOURCE[role]: 1}}
-        arguments = (self._store_url, worker.memory) if role is Gridder else (self._store_url,)
+        arguments = (*self._store, worker.memory) if role is Gridder else self._store
         return _actor_class(role).options(name=worker.name, **options).remote(*arguments)
 
     async def _watch(self, role: Role, worker: Worker) -> None:

@@ -106,8 +106,8 @@ class Gridder(Actor[_State]):
     THREADS = 4  # two units, and two that were called off and are giving up
     GROUPS = (("control", 2), ("serve", 2), ("receipts", MOST_WRITING))
 
-    def __init__(self, store_url: str, cap: int) -> None:
-        super().__init__(store_url, cache_puts=False)
+    def __init__(self, store_url: str, store_identity: str, cap: int) -> None:
+        super().__init__(store_url, store_identity, cache_puts=False)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)

@@ -50,9 +50,10 @@ from skyfacet.cluster.tls import Tls
 from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import SLACK
-from skyfacet.storage.backends import establish_store, open_catalog, open_store
+from skyfacet.storage.backends import open_catalog
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.catalog_server import serve_catalog
+from skyfacet.storage.identity import open_cluster_store
 from skyfacet.storage.nodes import all_nodes, withdraw
 from skyfacet.storage.records import decode, encode
 from skyfacet.storage.runs import Runs
@@ -90,7 +91,7 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
         stopping = stack.enter_context(guardianship())
         catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
         nodes = _lay_out(home, settings, catalog, catalog_url, stack)
-        establish_store(nodes[0].store, catalog)
+        open_cluster_store(nodes[0].store, catalog).check()  # or no node would ever join
         cluster = _Supervisors(home, nodes)
         stack.callback(cluster.stop)
         stack.callback(address_file.unlink, missing_ok=True)
@@ -220,7 +221,7 @@ def _lay_out(
             return reserve()
 
     store = settings.store or str(home / "store")
-    runs = Runs(catalog, open_store(store, create=False))  # a bad URL is refused here, not in logs
+    runs = Runs(catalog, open_cluster_store(store, catalog))  # a bad URL is refused here
     cores, gridder_memory, facet_memory = _size_nodes(settings, runs)
     api_ports = [reserve(settings.port)] if settings.port else []
     earlier = _earlier_ports(home / "ports.json")

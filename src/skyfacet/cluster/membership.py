@@ -5,6 +5,7 @@ node's processes. The threads share only frozen values, each of which has one wr
 """
 
 import logging
+import math
 import os
 import threading
 import time
@@ -23,14 +24,13 @@ from skyfacet.cluster.election import (
     should_give_way,
 )
 from skyfacet.cluster.settings import NodeSettings
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import UnavailableError
 from skyfacet.logs import identify
-from skyfacet.storage.backends import establish_store
 from skyfacet.storage.catalog import ABSENT, Catalog
 from skyfacet.storage.drains import drain_of
-from skyfacet.storage.nodes import LEADER, LEASE, live_nodes, report, withdraw
+from skyfacet.storage.identity import IdentifiedStore, WrongStoreError
+from skyfacet.storage.nodes import LEADER, LEASE, lease_beat, live_nodes, report, withdraw
 from skyfacet.storage.records import Leader, Lease, Node, decode, encode
-from skyfacet.storage.store import Store
 
 log = logging.getLogger(__name__)
 
@@ -69,9 +69,11 @@ class Membership:
     """The supervisor reads `term` and writes `condition`.
 
     While the catalog is out of reach `term` stays as it was, so a working engine is left alone.
+    There is no `term` until the node has seen that its store is the cluster's, so a node with the
+    wrong store reports itself, but neither leads nor works.
     """
 
-    def __init__(self, settings: NodeSettings, catalog: Catalog, store: Store) -> None:
+    def __init__(self, settings: NodeSettings, catalog: Catalog, store: IdentifiedStore) -> None:
         self.term: Term | None = None
         self.condition = Condition()
         self._settings = settings
@@ -81,8 +83,8 @@ class Membership:
         self._beat: int | None = None
         self._outdone = False
         self._reported: tuple[Condition, float] | None = None
-        self._store_answered = time.monotonic()
-        self._store_established = False
+        self._store_answered = -math.inf
+        self._store_recognised = threading.Event()
         self._leaving = threading.Event()
         self._threads: list[threading.Thread] = []
 
@@ -109,8 +111,9 @@ class Membership:
                     action()
                 except Exception as error:  # a node whose thread had died would never recover
                     log.warning("%s", error, exc_info=not isinstance(error, UnavailableError))
-                    self._leaving.wait(BEAT_SECONDS)
-                self._leaving.wait(period)
+                    self._leaving.wait(BEAT_SECONDS + min(period, BEAT_SECONDS))
+                else:
+                    self._leaving.wait(period)
             with suppress(UnavailableError):
                 farewell()
 
@@ -119,6 +122,9 @@ class Membership:
         return thread
 
     def _take_part(self) -> None:
+        if not self._store_recognised.wait(BEAT_SECONDS):
+            self._beat = lease_beat(self._catalog)
+            return
         try:
             view = read_view(self._catalog)
             health = self._health(self._election.leads(view))
@@ -193,12 +199,13 @@ class Membership:
         )
 
     def _check_store(self) -> None:
-        if not self._store_established:
-            establish_store(self._settings.store, self._catalog)
-            self._store_established = True
-        with suppress(NotFoundError):
-            self._store.get("probe")
+        try:
+            self._store.check()
+        except WrongStoreError:
+            self._store_answered = -math.inf
+            raise
         self._store_answered = time.monotonic()
+        self._store_recognised.set()
 
     def _reaches_store(self) -> bool:
         return time.monotonic() - self._store_answered < _STORE_PATIENCE

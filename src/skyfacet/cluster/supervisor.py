@@ -34,7 +34,8 @@ from skyfacet.cluster.processes import (
 from skyfacet.cluster.pulses import GRPC_GREETING, Reply, Touched
 from skyfacet.cluster.settings import ENGINE_SECRET, NodeSettings, engine_token, reserve_port
 from skyfacet.logs import EPOCH, NODE, log_to_stderr
-from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.backends import open_catalog
+from skyfacet.storage.identity import open_cluster_store
 from skyfacet.storage.records import decode
 
 log = logging.getLogger(__name__)
@@ -132,7 +133,8 @@ def run_node(settings: NodeSettings) -> None:
     engine_token()
     for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
         reserve_port(settings.host, port).close()
-    catalog, store = open_catalog(settings.catalog), open_store(settings.store, create=False)
+    catalog = open_catalog(settings.catalog)
+    store = open_cluster_store(settings.store, catalog)
     if not os.environ.get(ENGINE_SECRET):
         log.warning("%s is not set, so whoever has the API's token can reach Ray", ENGINE_SECRET)
     with guardianship() as stopping:

@@ -11,7 +11,8 @@ from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
 from skyfacet.service.traffic import reset_shared_counts
-from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.backends import open_catalog
+from skyfacet.storage.identity import open_cluster_store
 
 
 def main() -> None:
@@ -32,10 +33,9 @@ def main() -> None:
     allocator.reuse_buffers()
 
     def make_app() -> FastAPI:
-        store, limits = open_store(arguments.store, create=False), Limits()
-        return create_app(
-            open_catalog(arguments.catalog), store, token, limits.shared_by(arguments.processes)
-        )
+        catalog = open_catalog(arguments.catalog)
+        store = open_cluster_store(arguments.store, catalog)
+        return create_app(catalog, store, token, Limits().shared_by(arguments.processes))
 
     tls = arguments.certificate, arguments.key
     serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes, *tls)

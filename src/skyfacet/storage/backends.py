@@ -12,7 +12,7 @@ from skyfacet.storage.store import Store
 def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: bool = True) -> Store:
     """A path, file:///path, or s3://bucket[/prefix][?endpoint=http://host:port[,more]].
 
-    A cluster's processes leave it to `establish_store` to create a folder.
+    A cluster's processes use `identity.open_cluster_store`, which checks that it is the right one.
     """
     url = os.fspath(url)
     scheme, separator, rest = url.partition("://")
@@ -33,17 +33,6 @@ def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: boo
         f"Give the store as a folder or as s3://bucket/prefix?endpoint=http://host:port, "
         f"not {url!r}."
     )
-
-
-def establish_store(url: str, catalog: Catalog) -> None:
-    """Create the store, unless this catalog has ever had one.
-
-    From then on an empty folder is a file system that is not mounted. A new store made there
-    would call every object lost, and what it accepted would vanish under the next mount.
-    """
-    if catalog.get("store") is None:
-        open_store(url)
-        catalog.commit({}, {"store": b""})
 
 
 def open_catalog(url: str) -> Catalog:

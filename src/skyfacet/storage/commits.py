@@ -172,6 +172,15 @@ class FencedRun:
             spent += self._runs.expired_tiles(before, self.run)
         return spent if self.run.state in ACTIVE else []  # else the sweep takes them
 
+    def warn(self, warning: str) -> None:
+        """Add a sentence to the run's warnings, unless it is there already."""
+
+        def change(run: Run) -> Run:
+            warnings = tuple(dict.fromkeys((*run.warnings, warning)))
+            return replace(run, warnings=warnings[-MOST_WARNINGS:])
+
+        self._commit(change)
+
     def fail(self, reason: str) -> None:
         self._commit(lambda run: replace(ended(run, "failed"), error=reason))
 

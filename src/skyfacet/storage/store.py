@@ -14,7 +14,7 @@ from typing import Protocol
 
 import xxhash
 
-from skyfacet.errors import BadInputError, DamagedError, NotFoundError
+from skyfacet.errors import BadInputError, DamagedError, MissingObjectError, NotFoundError
 
 Bytes = bytes | bytearray | memoryview
 
@@ -74,6 +74,15 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
     return Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
 
 
+def exists(store: Store, key: str) -> bool:
+    """Ask for the object itself, because a listing may omit objects that can be read."""
+    try:
+        store.get(key, 1)
+    except NotFoundError:
+        return False
+    return True
+
+
 def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
     """The `ref.size` bytes of the object from `start` on, which must match the checksum."""
     data = _get(store, ref.key, ref.size, start)
@@ -116,7 +125,7 @@ def _get(store: Store, key: str, length: int, start: int) -> memoryview:
     try:
         return store.get(key, length, start)
     except NotFoundError:
-        raise DamagedError(f"The store has lost {key}: restore it or make it again.") from None
+        raise MissingObjectError(key) from None
 
 
 def _require(found: str, ref: Ref) -> None:

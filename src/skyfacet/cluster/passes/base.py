@@ -29,7 +29,13 @@ from skyfacet.cluster.messages import (
     explain,
 )
 from skyfacet.cluster.passes.report import Report
-from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    DamagedError,
+    MissingObjectError,
+    SkyfacetError,
+    UnavailableError,
+)
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest
 from skyfacet.storage.store import Ref, Store
@@ -111,6 +117,7 @@ class Pass(ABC, Generic[S]):
         self._log = logging.LoggerAdapter(log, {"run": run.id})
         self._committing = asyncio.Lock()
         self._report = Report(schedule, self._now())
+        self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._used: set[Worker] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -202,7 +209,8 @@ class Pass(ABC, Generic[S]):
             case Drop(incarnation):
                 await self._tell(incarnation.host, "drop", incarnation)
             case Fail(reason):
-                raise SkyfacetError(reason)
+                causes = (error for text, error in self._missing.items() if reason.endswith(text))
+                raise next(causes, SkyfacetError(reason))
 
     async def _move_in(self, incarnation: Incarnation) -> None:
         facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
@@ -221,7 +229,7 @@ class Pass(ABC, Generic[S]):
             self.schedule.abandoned(attempt)
         except Exception as error:
             self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
-            self.schedule.failed(attempt, explain(error), self._now())
+            self.schedule.failed(attempt, self._explain(error), self._now())
         self.act()
         self._feed(attempt.gridder)
 
@@ -260,7 +268,14 @@ class Pass(ABC, Generic[S]):
         except (WorkerLostError, GoneError, UnavailableError, BadInputError):
             raise
         except Exception as error:
-            raise FacetError(explain(error)) from error
+            raise FacetError(self._explain(error)) from error
+
+    def _explain(self, error: Exception) -> str:
+        """Word a worker's error. If the schedule gives up over a missing object, the pass raises
+        that error itself, so that the coordinator suspends the run and does not fail it."""
+        if isinstance(error, MissingObjectError):
+            self._missing[str(error)] = error
+        return explain(error)
 
     async def _tell(self, worker: Worker, method: str, *arguments: object) -> Any:
         with suppress(WorkerLostError):
