@@ -1,5 +1,8 @@
+import sys
+from contextlib import ExitStack
 from dataclasses import asdict, replace
 from functools import partial
+from subprocess import PIPE, Popen
 
 import numpy as np
 import pytest
@@ -91,18 +94,74 @@ def test_each_stokes_parameter_becomes_an_observation(service, tmp_path, process
     assert service.contents() == before
 
 
-@pytest.mark.parametrize("flaw", ["a bad chunk", "everything flagged"])
-def test_bad_input_leaves_nothing(service, flaw):
+@pytest.mark.parametrize("flaw", ["a bad chunk", "a locked file", "everything flagged"])
+def test_bad_input_keeps_what_was_acknowledged_and_says_how_to_go_on(service, flaw):
     def spoil(index):
         chunk = SIMULATION.chunk(index)
         if flaw == "everything flagged":
             return replace(chunk, weights=chunk.weights * 0)
+        if flaw == "a locked file" and index == 2:
+            raise BadInputError("Another program is writing to the file: try again.")
         return replace(chunk, weights=-chunk.weights) if index == 2 else chunk
+
+    with pytest.raises(BadInputError, match="skyfacet abandon obs"):
+        send(service, spoil)
+    if flaw == "everything flagged":
+        assert service.client.received("obs") == list(range(COUNT))
+    else:
+        assert service.client.received("obs") == [0, 1]
+        assert send(service, SIMULATION.chunk).state == "sealed"
+
+
+def test_bad_input_before_any_acknowledgement_leaves_nothing(service):
+    def spoil(index):
+        return replace(chunk := SIMULATION.chunk(index), weights=-chunk.weights)
 
     before = service.contents()
     with pytest.raises(BadInputError):
         send(service, spoil)
     assert service.contents() == before
+
+
+def test_bad_input_in_one_sender_keeps_what_another_has_just_sent(service):
+    def fail_after_another_sender(index):
+        service.put_chunk("obs", 3)
+        raise BadInputError("The file is bad: mend it.")
+
+    with pytest.raises(BadInputError):
+        send(service, fail_after_another_sender)
+    assert service.client.received("obs") == [3]
+
+
+LOCK = """
+import sys
+from casacore.tables import table
+main = table(sys.argv[1], readonly=False, ack=False)
+main.lock()
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def test_a_program_that_locks_the_set_during_an_ingest_costs_nothing(
+    service, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 240)
+    monkeypatch.setattr(sorting, "_FEWEST_ROWS", 1)
+    path, acknowledged = build(tmp_path / "a.ms", blemished=False), []
+    with ExitStack() as other_program:
+
+        def lock_the_set(*_):
+            if not acknowledged:
+                acknowledged.extend(service.client.received("obs"))
+                command = [sys.executable, "-c", LOCK, str(path)]
+                locker = other_program.enter_context(Popen(command, stdin=PIPE, stdout=PIPE))
+                assert locker.stdout.readline()
+
+        with pytest.raises(BadInputError, match="to resume"):
+            service.client.ingest(path, "obs", progress=lock_the_set)
+    assert acknowledged and set(acknowledged) <= set(service.client.received("obs"))
+    assert service.client.ingest(path, "obs").state == "sealed"
 
 
 @pytest.mark.parametrize("streamed", [False, True])

@@ -81,3 +81,27 @@ def test_a_name_is_not_a_path(service, name):
     with pytest.raises(BadInputError):
         service.client.open(name, NEW)
     assert service.client.observations() == []
+
+
+def test_abandoning_takes_one_commit_however_large_the_ingest(service, monkeypatch):
+    service.simulate(shard=(0, 2))
+    deleted = []
+    monkeypatch.setattr(service.store, "delete", deleted.append)
+    service.client.abandon("obs")
+    assert (service.client.observations(), deleted) == ([], [])
+
+
+def test_a_repeated_abandonment_succeeds_and_spares_a_new_ingest_of_the_name(service, monkeypatch):
+    service.simulate(shard=(0, 2))
+    request = service.client._request
+
+    def lose_the_first_answer(method, *arguments, **keywords):
+        if method == "DELETE":
+            request(method, *arguments, **keywords)
+            request(method, *arguments, **keywords)
+            service.client.open("obs", NEW)
+        return request(method, *arguments, **keywords)
+
+    monkeypatch.setattr(service.client, "_request", lose_the_first_answer)
+    service.client.abandon("obs")
+    assert service.client.observation("obs").state == "open"

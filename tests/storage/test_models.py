@@ -72,13 +72,13 @@ def test_an_upload_that_has_gone_on_is_left_alone(upload: Upload) -> None:
 
 
 def test_a_commit_that_saw_its_tiles_before_they_went_is_refused(upload, monkeypatch) -> None:
-    def list_then_lose(prefix: str) -> list[str]:
+    def find_then_lose(*arguments) -> memoryview:
         monkeypatch.undo()
-        keys = list(upload.store.keys(prefix))
+        data = upload.store.get(*arguments)
         upload.collect()
-        return keys
+        return data
 
-    monkeypatch.setattr(upload.store, "keys", list_then_lose)
+    monkeypatch.setattr(upload.store, "get", find_then_lose)
     with pytest.raises(ConflictError, match="new id"):
         upload.commit()
     assert upload.models.find("sky") is None

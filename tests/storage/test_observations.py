@@ -20,6 +20,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.observations import Observations
 from skyfacet.storage.records import Observation, Recipe
 from skyfacet.storage.views import open_source
@@ -177,12 +178,38 @@ def test_a_sealer_overtaken_between_pages_agrees(observations, catalog, store, m
     assert len(open_source(store, sealed).footprints()) == sealed.accepted.chunks == 3
 
 
-def test_an_observation_with_no_weight_leaves_nothing(observations, catalog, store):
+def test_an_observation_with_no_weight_is_not_sealed_and_not_discarded(observations):
     begin(observations)
     observations.accept("obs", 0, encoded(replace(noise_chunk(0), weights=np.zeros((5, 1)))))
     with pytest.raises(BadInputError, match="flagged"):
         observations.seal("obs", 1)
-    assert list(catalog.scan("")) == list(store.keys("")) == []
+    assert observations.received("obs") == [0]
+
+
+def test_a_chunk_sent_again_outlives_a_table_of_an_unknown_edition(
+    observations, store, monkeypatch
+):
+    begin(observations, 0)
+    with monkeypatch.context() as newer_version:
+        newer_version.setattr(chunk_table, "EDITION", chunk_table.EDITION + 1)
+        observations.seal("obs", 1)
+    before = sorted(store.keys(""))
+    with pytest.raises(ConflictError, match="another version"):
+        begin(observations, 0)
+    assert sorted(store.keys("")) == before
+
+
+def test_a_chunk_that_a_newer_version_seals_while_it_is_sent_is_kept(
+    observations, catalog, store, monkeypatch
+):
+    def send_and_seal():
+        begin(observations, 0)
+        monkeypatch.setattr(chunk_table, "EDITION", chunk_table.EDITION + 1)
+        observations.seal("obs", 1)
+
+    with pytest.raises(ConflictError, match="another version"):
+        begin(Observations(catalog, Watched(store, "put", at_step(0, send_and_seal))), 0)
+    assert any("/chunks/" in key for key in store.keys(""))
 
 
 def test_a_chunk_acknowledged_during_sealing_is_not_dropped(observations, catalog, store):
@@ -215,12 +242,13 @@ def test_several_chunks_overtaken_by_an_abandonment_leave_nothing(observations, 
         Observations(catalog, Watched(store, "put", hook)).accept_several(
             "obs", {index: encoded(noise_chunk(index)) for index in range(3)}
         )
-    assert list(catalog.scan("")) == list(store.keys("")) == []
+    assert list(catalog.scan("chunks/")) == observations.all() == list(store.keys("")) == []
 
 
-def test_a_stale_sender_cannot_reach_a_new_observation_of_the_name(observations, store):
+def test_a_stale_sender_cannot_reach_a_new_observation_of_the_name(observations, catalog, store):
     old = begin(observations, 0)
     observations.abandon("obs")
+    Deletion(catalog, store).empty(chunk_table.folder(old.id))
     with pytest.raises(NotFoundError):
         observations.get("obs")
     begin(observations, source="other")

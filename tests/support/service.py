@@ -68,9 +68,9 @@ class Service:
 
 
 @contextmanager
-def running_service(folder: Path, limits=None):
+def running_service(folder: Path, limits=None, wrap_store=lambda store: store):
     catalog = open_catalog(f"sqlite://{folder / 'catalog.sqlite'}")
-    store = open_store(str(folder / "store"))
+    store = wrap_store(open_store(str(folder / "store")))
     headers = {"Authorization": f"Bearer {TOKEN}"}
     with (
         serving(create_app(catalog, store, TOKEN, limits)) as url,

@@ -130,7 +130,13 @@ class Api:
         return ObservationInfo(**self._request("POST", path, BULK, json={"chunks": chunks}).json())
 
     def abandon(self, name: str) -> None:
-        self._request("DELETE", _observation(name), LABORIOUS)
+        """Discard an unfinished ingest with all its chunks, and free its name."""
+        self._request("DELETE", f"{_observation(name)}?id={self.observation(name).id}", LABORIOUS)
+
+    def abandon_if_empty(self, observation: ObservationInfo) -> None:
+        """Free the name of an ingest, unless it has accepted a chunk from any sender."""
+        path = f"{_observation(observation.name)}?id={observation.id}&if_empty=true"
+        self._request("DELETE", path, LABORIOUS)
 
     def delete_observation(self, observation: ObservationInfo) -> None:
         path = f"{_observation(observation.name)}/sealed?id={observation.id}"

@@ -135,7 +135,7 @@ def ingest(
 ) -> list[ObservationInfo]:
     """Send the source's chunks, and seal the observations if they then have all.
 
-    An interrupted ingest is left to be resumed. One whose input proves bad is abandoned.
+    Whatever goes wrong, the chunks that were acknowledged stay, so that it can be resumed.
     """
     observations = _open_all(api, wanted)
     api.nodes()
@@ -148,11 +148,15 @@ def ingest(
                 done += count
                 if progress:
                     progress(done, len(source.indices) * len(wanted))
-    except BadInputError:
-        for name in wanted:
-            with suppress(SkyfacetError):
-                api.abandon(name)
-        raise
+    except BadInputError as error:
+        kept = [each.name for each in observations if not _freed_if_empty(api, each)]
+        if not kept:
+            raise
+        commands = " and ".join(f"`skyfacet abandon {name}`" for name in kept)
+        raise BadInputError(
+            f"{str(error).rstrip('.')}; the chunks already sent are kept, so repeat the command "
+            f"to resume, or discard them with {commands}."
+        ) from error
 
     def seal(observation: ObservationInfo) -> ObservationInfo:
         count = source.chunk_count
@@ -161,6 +165,16 @@ def ingest(
         return api.seal(observation, count)
 
     return list(map(seal, observations))
+
+
+def _freed_if_empty(api: Api, observation: ObservationInfo) -> bool:
+    """Free the name if no chunk has been accepted. Returns whether it is known to be free."""
+    try:
+        api.abandon_if_empty(observation)
+        api.observation(observation.name)
+    except SkyfacetError as error:
+        return isinstance(error, NotFoundError)
+    return False
 
 
 def _open_all(api: Api, wanted: Mapping[str, NewObservation]) -> list[ObservationInfo]:

@@ -159,6 +159,13 @@ async def seal_observation(
 
 
 @router.delete("/{name}", status_code=204)
-async def abandon_observation(context: Shared, caller: Caller, name: str) -> None:
-    """Give up an ingest that was not sealed, and free its name."""
-    await context.planning.run(partial(context.observations.abandon, name, caller))
+def abandon_observation(
+    context: Shared,
+    caller: Caller,
+    name: str,
+    id: ObservationId = None,
+    if_empty: Annotated[bool, Query(description="Leave it if it has accepted a chunk.")] = False,
+) -> None:
+    """Give up an ingest that was not sealed, and free its name. With `id`, safe to repeat."""
+    observations = context.observations
+    (observations.abandon_if_empty if if_empty else observations.abandon)(name, id, caller)

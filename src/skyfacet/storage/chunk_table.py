@@ -5,6 +5,7 @@ The catalog names the list of pages, which names each page, which names each chu
 """
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import lru_cache
 
 import numpy as np
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import FOOTPRINT, PLACE, footprints
 from skyfacet.contents import Contents
-from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.sky import SPEED_OF_LIGHT
 from skyfacet.storage import records
 from skyfacet.storage.chunk_format import decode_chunk, head_size
@@ -121,6 +122,17 @@ class ChunkTable:
 
     def pages(self) -> Iterator[NDArray[np.void]]:
         return map(self._load, self._pages)
+
+    def object_keys(self, observation_id: str) -> Iterator[str]:
+        """Yield the key of each chunk, with each page's own key after those of its chunks.
+
+        A page that is lost or damaged yields only its own key.
+        """
+        for number, page in enumerate(self._pages):
+            with suppress(DamagedError):
+                for offset, row in enumerate(self._load(page)):
+                    yield chunk_ref(observation_id, number * PAGE_ROWS + offset, row).key
+            yield page.key
 
     def footprints(self) -> NDArray[np.void]:
         out = np.empty(self._length, FOOTPRINT)

@@ -7,16 +7,19 @@ the other, and then commit expecting that none has come since they looked, so on
 submission    `deleted/FOLDER`, for its needs  `deletions`    their `use_key`s
 deletion      a ticket that needs the folder   its `use_key`  `deletions`
 
-The deletion also writes `trash/FOLDER`, which stays until the last object has gone.
+The deletion also moves the thing's record to `trash/FOLDER`, where it stays until the last object
+has gone. Objects are deleted by the names in that record, because a listing may omit some.
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 
-from skyfacet.errors import ConflictError
+from skyfacet.errors import ConflictError, UnreadableError
 from skyfacet.storage import chunk_table
 from skyfacet.storage.catalog import ABSENT, Catalog, Change, delete_all
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
+from skyfacet.storage.records import Observation, StoredImage, decode, decode_run
 from skyfacet.storage.runs import ACTIVE, Runs, folder, inputs, use_key
 from skyfacet.storage.store import Store
 from skyfacet.storage.users import User
@@ -38,7 +41,7 @@ class Deletion:
                 raise ConflictError(f"Run {id} has not ended: cancel it first.")
             return {f"runs/{id}": version}, {}, [f"runs/{id}", f"recent/{id}", f"sweep/{id}"]
 
-        self._delete(folder(id), f"run {id}", attempt)
+        self._delete(folder(id), f"runs/{id}", f"run {id}", attempt)
 
     def delete_observation(self, name: str, id: str, by: User) -> None:
         """The id keeps a late repeat away from a new observation of the same name."""
@@ -53,17 +56,22 @@ class Deletion:
                     raise ConflictError(f"Run {run.id} predicts for {name}: delete that run first.")
             return {key: version}, {}, [key]
 
-        self._delete(place, name, attempt)
+        self._delete(place, key, name, attempt)
 
     def delete_model(self, id: str, by: User) -> None:
         models = Models(self._catalog, self._store)
-        self._delete(f"models/{id}/", f"the model {id}", lambda: models.removal(id, by))
+        key = f"models/{id}"
+        self._delete(f"{key}/", key, f"the model {id}", lambda: models.removal(id, by))
 
     def trash(self) -> list[str]:
         """The folders of deleted things that may still hold objects."""
         return [key.removeprefix("trash/") for key in self._catalog.scan("trash/")]
 
     def empty(self, place: str) -> None:
+        """Delete all that a deleted thing's record names, and then any orphans in its folder."""
+        if entry := self._catalog.get(f"trash/{place}"):
+            with suppress(UnreadableError):
+                self._delete_named(place, entry.value)
         for key in list(self._store.keys(place)):
             self._store.delete(key)
         if place.startswith("runs/"):
@@ -76,16 +84,27 @@ class Deletion:
         if self._catalog.get(f"deleted/{place}"):
             self.empty(place)
 
-    def _delete(self, place: str, what: str, attempt: Callable[[], Change]) -> None:
-        """`attempt` checks the thing itself, and gives the change that hides it."""
+    def _delete_named(self, place: str, record: bytes) -> None:
+        if place.startswith("runs/"):
+            self._runs.delete_objects(decode_run(record))
+        elif place.startswith("observations/"):
+            Observations(self._catalog, self._store).delete_objects(decode(Observation, record))
+        else:
+            for tile in filter(None, decode(StoredImage, record).tiles):
+                self._store.delete(tile.key)
+
+    def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
+        """`attempt` checks the thing, and gives the change that hides its record at `key`."""
         while self._catalog.get(f"deleted/{place}") is None:
             used = self._catalog.get(use_key(place))
             expect, put, delete = attempt()
             for id, ticket in self._runs.tickets().items():
                 if ticket.needs is None or place in ticket.needs:
                     raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
+            record = self._catalog.get(key)
+            trash = {f"trash/{place}": record.value if record else b""}
             self._catalog.commit(
                 {**expect, use_key(place): used.version if used else ABSENT},
-                put | dict.fromkeys([f"deleted/{place}", f"trash/{place}", "deletions"], b""),
+                put | trash | dict.fromkeys([f"deleted/{place}", "deletions"], b""),
                 delete,
             )

@@ -18,7 +18,7 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError, Unreada
 from skyfacet.sky import ImageGeometry, Pointing
 from skyfacet.storage.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.storage.records import Claim, StoredImage, decode, encode, readable
-from skyfacet.storage.store import Bytes, Ref, Store, checksum
+from skyfacet.storage.store import Bytes, Ref, Store, checksum, find_missing
 from skyfacet.storage.users import CLUSTER, User
 
 log = logging.getLogger(__name__)
@@ -62,9 +62,9 @@ class Models:
         if len(checksums) != wanted:
             raise BadInputError(f"List all {wanted} tiles of the model, with null for empty ones.")
         refs = tuple(_tile_ref(model, tile, dtype, each) if each else None for each in checksums)
-        key, kept = f"models/{model}", set(self._store.keys(f"models/{model}/"))
+        key, missing = f"models/{model}", set(find_missing(self._store, (r.key for r in refs if r)))
         for index, ref in enumerate(refs):
-            if ref and ref.key not in kept and self._catalog.get(key) is None:
+            if ref and ref.key in missing and self._catalog.get(key) is None:
                 self._require_no_run(model)  # which would be why
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
         image = StoredImage(geometry, pointing, tile, dtype, refs)

@@ -53,6 +53,10 @@ class _NoLongerOpenError(Exception):
     """The observation was sealed or abandoned while its rows were being read."""
 
 
+class _OtherDataError(ConflictError):
+    """The observation was found to hold another chunk at this index, or to be sealed without it."""
+
+
 class Observations:
     """Holds no state, so any number of processes may serve one observation at once."""
 
@@ -145,6 +149,7 @@ class Observations:
             return self._catalog.commit(expect, put) is not None
 
         new = self._unnamed(keys) if observation.state == "open" else []
+        written = set(new)
         for index in new:
             self._store.put(refs[index].key, chunks[index])
         if new and not commit(new):  # an earlier try may have named just some of them
@@ -154,7 +159,12 @@ class Observations:
             try:
                 self._confirm(observation, index, refs[index], chunks[index])
             except (ConflictError, NotFoundError) as error:
-                self._store.delete(refs[index].key)  # the catalog can never come to name it
+                # Deleting needs proof that the catalog can never name this object. Other errors,
+                # such as a table of an unknown edition, say nothing about that.
+                if index in written and (
+                    isinstance(error, _OtherDataError) or self._is_gone(observation)
+                ):
+                    self._store.delete(refs[index].key)
                 refusal = error
         if refusal:
             raise refusal
@@ -201,11 +211,49 @@ class Observations:
         self._clear_rows(observation.id)
         return observation
 
-    def abandon(self, name: str, by: User = CLUSTER) -> None:
-        """Discard an unfinished ingest, and free its name."""
-        observation, version = self.versioned(name, by=by)
-        if observation.state == "sealed" or not self._discard(observation, {_key(name): version}):
-            raise ConflictError(f"{name} is no longer being ingested, so it cannot be abandoned.")
+    def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
+        """Discard an unfinished ingest, and free its name.
+
+        One commit moves it to the trash, and its objects are deleted later (see `deletion`).
+        With the id, a repeated call succeeds, and cannot reach a later ingest of that name.
+        """
+        while not (observation_id and self._catalog.get(_deleted_key(observation_id))):
+            observation, version = self.versioned(name, observation_id, by)
+            if observation.state == "sealed":
+                raise ConflictError(
+                    f"{name} is no longer being ingested, so it cannot be abandoned."
+                )
+            observation_id = observation.id
+            trash = {
+                _deleted_key(observation.id): b"",
+                f"trash/{chunk_table.folder(observation.id)}": encode(observation),
+            }
+            self._catalog.commit({_key(name): version}, trash, [_key(name)])
+
+    def abandon_if_empty(
+        self, name: str, observation_id: str | None = None, by: User = CLUSTER
+    ) -> None:
+        """Free the name of an ingest that has accepted no chunk. Any other is left as it is."""
+        observation, version = self.versioned(name, observation_id, by)
+        expect = {_key(name): version, _latest_key(observation.id): ABSENT}
+        if observation.state == "sealed" or self._catalog.commit(expect, {}, [_key(name)]) is None:
+            return
+        if observation.contents:
+            self._store.delete(observation.contents.key)
+
+    def delete_objects(self, observation: Observation) -> None:
+        """Delete what an observation in the trash names, each index after what it lists."""
+        for mark in self._catalog.scan(_marks_prefix(observation.id)):
+            rows = self._catalog.scan(_page_prefix(observation.id, _last_number(mark)))
+            for key, row in zip(rows, rows_of(each.value for each in rows.values()), strict=True):
+                self._store.delete(chunk_ref(observation.id, _last_number(key), row).key)
+            delete_all(self._catalog, [*rows, _latest_key(observation.id), mark])
+        if observation.table:
+            with suppress(DamagedError, ConflictError):  # an earlier try may have deleted it
+                for key in ChunkTable(self._store, observation.table).object_keys(observation.id):
+                    self._store.delete(key)
+        for ref in filter(None, (observation.table, observation.contents)):
+            self._store.delete(ref.key)
 
     def _create(self, wanted: Observation) -> Observation:
         key, wanted = _key(wanted.name), replace(wanted, created=time.time())
@@ -261,13 +309,18 @@ class Observations:
             return None
         return chunk_ref(observation.id, index, ChunkTable(self._store, observation.table)[index])
 
+    def _is_gone(self, observation: Observation) -> bool:
+        """Whether the observation has been abandoned or deleted."""
+        entry = self._catalog.get(_key(observation.name))
+        return entry is None or decode(Observation, entry.value).id != observation.id
+
     def _confirm(self, observation: Observation, index: int, ref: Ref, data: Bytes) -> None:
         """Raise, unless the observation holds exactly this chunk at `index`. Mend it if need be."""
         found = self._accepted(observation, index)
         if found is None:
-            raise ConflictError(f"{observation.name} is sealed: add data under a new name.")
-        if found != ref:
-            raise ConflictError(
+            raise _OtherDataError(f"{observation.name} is sealed: add data under a new name.")
+        if found.key != ref.key:
+            raise _OtherDataError(
                 f"Chunk {index} of {observation.name} already holds other data: use a new name."
             )
         try:
@@ -281,25 +334,15 @@ class Observations:
         latest = self._catalog.get(latest_key)
         expect = {_key(name): version, latest_key: latest.version if latest else ABSENT}
         accepted = _tally_exactly(name, self._pages(observation, version), chunk_count)
-        if accepted.weight_sum > 0:
-            pages = (rows for _, rows in self._pages(observation, version))
-            table = chunk_table.write_table(self._store, observation.id, pages)
-            sealed = replace(observation, state="sealed", table=table, accepted=accepted)
-            self._catalog.commit(expect, {_key(name): encode(sealed)})
-        elif self._discard(observation, expect):
+        if not accepted.weight_sum > 0:
             raise BadInputError(
-                f"Every visibility of {name} is flagged or has no weight, so nothing was kept: "
-                "check the flags and weights."
+                f"Every visibility of {name} is flagged or has no weight: check the flags and "
+                f"weights, and run `skyfacet abandon {name}` before you ingest it again."
             )
-
-    def _discard(self, observation: Observation, expect: dict[str, int]) -> bool:
-        if self._catalog.commit(expect, {}, [_key(observation.name)]) is None:
-            return False
-        self._clear_rows(observation.id)
-        with suppress(UnavailableError):  # what is left costs only space
-            for key in list(self._store.keys(chunk_table.folder(observation.id))):
-                self._store.delete(key)
-        return True
+        pages = (rows for _, rows in self._pages(observation, version))
+        table = chunk_table.write_table(self._store, observation.id, pages)
+        sealed = replace(observation, state="sealed", table=table, accepted=accepted)
+        self._catalog.commit(expect, {_key(name): encode(sealed)})
 
     def _clear_rows(self, observation_id: str) -> None:
         with suppress(UnavailableError):  # what is left costs only space
@@ -342,6 +385,10 @@ def _tally_exactly(
 def _key(name: str) -> str:
     check_name(name)
     return f"observations/{name}"
+
+
+def _deleted_key(observation_id: str) -> str:
+    return f"deleted/{chunk_table.folder(observation_id)}"
 
 
 def _page_prefix(observation_id: str, page: int) -> str:

@@ -20,7 +20,8 @@ unstarted/ID            Run          a copy that earlier versions made; it goes 
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
-deleted/, trash/        (empty)      see `deletion`, also for `used/` and `deletions`
+deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
+trash/FOLDER            (a record)   that of a deleted thing, until its objects have gone
 """
 
 import logging

@@ -137,6 +137,13 @@ def _require_room_to_grow(run: Run, facets: int) -> None:
         )
 
 
+def _document_keys(run: Run) -> Iterator[str]:
+    """The keys of the plans, models, masks, manifests and tables that the run's steps name."""
+    for step in run.steps:
+        refs = step.plan, step.model, step.mask, step.solve, step.manifest, step.observation.table
+        yield from (ref.key for ref in refs if ref)
+
+
 def _no_result(run: Run) -> ConflictError:
     state = "paused" if run.paused else run.state
     return ConflictError(f"Run {run.id} has no result: its state is {state}.")
@@ -438,16 +445,25 @@ class Runs:
         if run.state in ACTIVE:
             raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
         try:
-            named = {ref.key for step in run.steps for ref in self._results(run, step)}
+            named = {*self._result_keys(run), *_document_keys(run)}
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
-            for step in run.steps:
-                refs = step.plan, step.model, step.mask, step.solve, step.manifest
-                named |= {ref.key for ref in (*refs, step.observation.table) if ref}
             for key in [key for key in self.store.keys(folder(id)) if key not in named]:
                 self.store.delete(key)
         self.catalog.commit({}, {}, [f"sweep/{id}"])
+
+    def delete_objects(self, run: Run) -> None:
+        """Delete what a run in the trash names in its own folder, the manifests last."""
+        results: list[str] = []
+        with suppress(DamagedError):  # an earlier try has got as far as the manifests
+            results = self._result_keys(run)
+        for key in (*results, *_document_keys(run)):
+            if key.startswith(folder(run.id)):
+                self.store.delete(key)
+
+    def _result_keys(self, run: Run) -> list[str]:
+        return [ref.key for step in run.steps for ref in self._results(run, step)]
 
     def _write_steps(self, id: str, drafts: Sequence[Draft]) -> tuple[Step, ...]:
         plans = {draft.plan for draft in drafts}  # steps often share one

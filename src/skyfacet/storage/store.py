@@ -40,7 +40,10 @@ class Store(Protocol):
         """The object from byte `start` on, or `length` bytes of that. Raises `NotFoundError`."""
 
     def keys(self, prefix: str) -> Iterator[str]:
-        """The keys below the folder `prefix`, which ends in a slash."""
+        """The keys below the folder `prefix`, which ends in a slash.
+
+        A listing may omit objects that can be read, so it serves only to find orphans.
+        """
 
     def delete(self, key: str) -> None:
         """Remove the object, if it is there."""
@@ -81,6 +84,14 @@ def exists(store: Store, key: str) -> bool:
     except NotFoundError:
         return False
     return True
+
+
+def find_missing(store: Store, keys: Iterable[str]) -> list[str]:
+    """Return those of the keys that have no object. Several are asked for at once."""
+    keys = list(dict.fromkeys(keys))
+    with ThreadPoolExecutor(_CHECKERS, "check") as threads:
+        found = threads.map(lambda key: exists(store, key), keys)
+        return [key for key, is_there in zip(keys, found, strict=True) if not is_there]
 
 
 def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
