@@ -100,6 +100,12 @@ def stokes_name(name: str, stokes: Stokes) -> str:
     return name if stokes == "I" else f"{name}.{stokes}"
 
 
+def stokes_family(name: str) -> list[str]:
+    """The names NAME, NAME.Q, NAME.U and NAME.V, from any one of them."""
+    stem, _, ending = name.rpartition(".")
+    return [stokes_name(stem if stem and ending in STOKES[1:] else name, each) for each in STOKES]
+
+
 @dataclass(frozen=True)
 class Beam:
     """An elliptical Gaussian, by its full widths at half maximum. All in radians."""

@@ -1,5 +1,6 @@
 import re
 import time
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from skyfacet.service import callers
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serving
+from skyfacet.storage.observations import Observations
 from skyfacet.storage.store import checksum
 from skyfacet.user_schemas import UserSettings
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
@@ -169,3 +171,24 @@ def test_a_quota_stops_an_ingest_but_keeps_it_and_deleting_makes_room(service):
     bob.cancel(first.id)
     bob.invert("obs", IMAGE)
     assert bob.users.holdings() == {"bob": image_size, "tester": size}
+
+
+@pytest.mark.parametrize(("first", "second"), [("obs", "obs.Q"), ("obs.V", "obs"), ("a.U", "a.Q")])
+@pytest.mark.parametrize("streamed", [False, True])
+def test_the_names_of_stokes_parameters_are_kept_for_one_owner(service, first, second, streamed):
+    ann, bob = service.user("ann"), service.user("bob")
+    ann.simulate("standin", first, options=SMALL)
+    with pytest.raises(ConflictError, match="kept for ann"):
+        bob.simulate("standin", second, options=SMALL, streamed=streamed)
+    ann.simulate("standin", second, options=SMALL, streamed=streamed)
+
+
+@pytest.mark.parametrize(("owner", "same_source"), [("bob", True), ("ann", False)])
+def test_stokes_q_of_another_owner_or_source_is_never_taken(service, owner, same_source):
+    """As after a race for the names, or after NAME was deleted and used again."""
+    ann = service.user("ann")
+    own = ann.simulate("standin", "obs", options=SMALL)
+    pointing, source = replace(own.pointing, stokes="Q"), own.fingerprint if same_source else "old"
+    Observations(service.catalog, service.store).open("obs.Q", owner, pointing, source)
+    with pytest.raises(ConflictError, match="another owner or source"):
+        ann.invert("obs", IMAGE, stokes="Q")

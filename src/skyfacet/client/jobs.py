@@ -11,6 +11,7 @@ from pydantic import ValidationError
 from skyfacet.client.api import Api, new_id
 from skyfacet.errors import (
     BadInputError,
+    ConflictError,
     NotFoundError,
     SkyfacetError,
     UnavailableError,
@@ -165,7 +166,11 @@ class Jobs(Api):
         names = [names] if isinstance(names, str) else names
         if stokes is None:
             return list(map(self.observation, names))
-        return [self._holder(name, each) for each in stokes_in(stokes) for name in names]
+        parameters = stokes_in(stokes)
+        holders = [self._holders(name, parameters) for name in names]
+        return [
+            each for of_one_parameter in zip(*holders, strict=True) for each in of_one_parameter
+        ]
 
     def predict(
         self,
@@ -212,6 +217,20 @@ class Jobs(Api):
                 options=options,
             )
             return self._queue(new)
+
+    def _holders(self, name: str, parameters: Sequence[Stokes]) -> list[ObservationInfo]:
+        """A name alone does not show that NAME.Q belongs with NAME: its owner and source do."""
+        holders = [self._holder(name, each) for each in parameters]
+        first = holders[0]
+        with suppress(NotFoundError):
+            first = self.observation(name)
+        for other in holders:
+            if (other.owner, other.fingerprint) != (first.owner, first.fingerprint):
+                raise ConflictError(
+                    f"{other.name} has another owner or source than {first.name}: "
+                    "ingest all the Stokes parameters together under a new name."
+                )
+        return holders
 
     def _holder(self, name: str, stokes: Stokes) -> ObservationInfo:
         for candidate in (stokes_name(name, stokes), name):

@@ -1,12 +1,13 @@
 """Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
 
+from contextlib import suppress
 from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
 
 from skyfacet.contents import Contents
-from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.schemas import (
     MOST_CHUNKS_AT_ONCE,
     Checksum,
@@ -18,7 +19,7 @@ from skyfacet.schemas import (
     Seal,
 )
 from skyfacet.service.callers import Caller
-from skyfacet.service.context import Shared
+from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
     BINARY_RESPONSE,
@@ -28,8 +29,9 @@ from skyfacet.service.transfers import (
     upload,
 )
 from skyfacet.service.views import observation_info
+from skyfacet.sky import stokes_family
 from skyfacet.storage.chunk_format import encode_chunk, split_chunks
-from skyfacet.storage.records import Recipe
+from skyfacet.storage.records import Observation, Recipe
 from skyfacet.storage.store import Bytes
 
 router = APIRouter(prefix="/observations", tags=["observations"])
@@ -56,6 +58,7 @@ def open_observation(
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
     recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
     context.holdings.require_room(caller)
+    _require_own_family(context, name, caller.owner(new.owner))
     opened = context.observations.open(
         name, caller.owner(new.owner), new.pointing, new.fingerprint, recipe, new.contents
     )
@@ -76,8 +79,29 @@ async def add_streamed_observation(
 ) -> ObservationInfo:
     """Add a simulation that is generated whenever a run wants it, and is never stored."""
     recipe = Recipe(**new.recipe.model_dump())
-    add = partial(context.observations.add_streamed, name, caller.owner(new.owner), recipe)
+    owner = caller.owner(new.owner)
+
+    def add() -> Observation:
+        _require_own_family(context, name, owner)
+        return context.observations.add_streamed(name, owner, recipe)
+
     return observation_info(await context.planning.run(add))
+
+
+def _require_own_family(context: Context, name: str, owner: str) -> None:
+    """NAME.Q, NAME.U and NAME.V are kept for the owner of NAME, and the other way round.
+
+    Two users may still pass this at the same moment, so clients compare the owners as well.
+    """
+    with suppress(NotFoundError):
+        context.observations.get(name)
+        return  # it is being resumed
+    for relative in stokes_family(name):
+        with suppress(NotFoundError):
+            if (other := context.observations.get(relative).owner) != owner:
+                raise ConflictError(
+                    f"The name {name} is kept for {other}, who owns {relative}: choose another."
+                )
 
 
 @router.put("/{name}/chunks/{index}", status_code=204, openapi_extra=BINARY_REQUEST)
