@@ -42,10 +42,9 @@ def both_ways(client: Client, folder: Path, cores: int) -> dict[str, float]:
     name, image = f"tiny-{recipe.seed}", simulation_of(recipe).image
     client.simulate(recipe.preset, name, seed=recipe.seed, options=recipe.options)
     geometry = f"--size {image.size} --scale {math.degrees(image.pixel)!r}deg"
-    seconds = {
-        "invert": timed(f"skyfacet invert {name} {geometry} -o image.fits", folder, cores),
-        "predict": timed(f"skyfacet predict {name} --model image.fits", folder, cores),
-    }
+    seconds = {"invert": timed(f"skyfacet invert {name} {geometry} -o image.fits", folder, cores)}
+    fits.setval(folder / "image.fits", "BUNIT", value="JY/PIXEL")  # any dense model will do
+    seconds["predict"] = timed(f"skyfacet predict {name} --model image.fits", folder, cores)
     pixels = fits.getdata(folder / "image.fits")[0, 0].astype("f4")
     [run] = [run.id for run in client.runs() if (run.observation, run.kind) == (name, "predict")]
     predicted = [chunk.visibilities for chunk in client.visibilities(run)]

@@ -4,13 +4,15 @@ import math
 
 import numpy as np
 import pytest
-from astropy.coordinates import SkyCoord
 from astropy.io import fits
+from astropy.table import QTable
 from astropy.wcs import WCS
 
 from skyfacet import reference
 from skyfacet.client import Cleaning, Client, ImageGeometry, RunOptions
+from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
+from skyfacet.client.results import RemoteImage
 from skyfacet.cluster.decisions.placement import MOST_RUNS
 from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
@@ -89,6 +91,28 @@ def test_each_source_is_found_once_and_the_same_when_workers_and_the_leader_die(
     assert np.abs(client.image(again) - client.image(run.id)).max() < noise
 
 
+def test_an_image_opened_during_a_run_stays_that_of_one_cycle(client):
+    run = submit(client)
+    wait_for(lambda: "model-1" in client.status(run).products, "a first model")
+    client.pause(run)
+    early = RemoteImage(client, run, "residual")
+    corner, whole = (slice(0, 20), slice(0, 20)), early.region(slice(None), slice(None))
+    client.resume(run)
+    client.wait(run)
+    assert not np.array_equal(client.image(run, "residual"), whole)
+    np.testing.assert_array_equal(early._patch(0, 0)[corner], whole[corner])
+    np.testing.assert_array_equal(early.region(slice(None), slice(None)), whole)
+
+
+def test_an_overflowing_model_fails_and_a_dirty_image_as_a_model_warns(client):
+    model = Model.from_array(np.full((SIZE, SIZE), 1e36, np.float32), IMAGE.pixel / 100)
+    with pytest.raises(RunEndedError, match="overflow"):
+        client.wait(client.predict("points", model).id)
+    dirty = client.wait(client.invert("points", IMAGE).id)
+    [warning] = client.wait(client.predict("points", dirty.id).id).warnings
+    assert "Jy/beam" in warning
+
+
 def test_nothing_is_cleaned_outside_a_mask_or_beyond_the_iterations(client):
     mask = np.zeros((SIZE, SIZE), np.float32)
     mask[:400] = 1
@@ -152,9 +176,8 @@ def test_fluxes_and_residual_agree_with_wsclean(cluster, tmp_path, multiscale):
     ours, theirs = (each[16:-16, 16:-16] for each in both("image"))
     assert ours.max() == pytest.approx(theirs.max(), rel=0.01, abs=5 * noise)
 
-    rows = [line.split(",") for line in (tmp_path / "ours-sources.txt").read_text().splitlines()]
-    points = [row for row in rows[1:] if row[1] == "POINT"]
-    listed = SkyCoord(points[0][2], points[0][3].replace(".", ":", 2), unit="hour,deg", frame="fk5")
+    catalogue = QTable.read(tmp_path / "ours-catalogue.ecsv")
+    listed = catalogue["position"][~catalogue["resolved"]][0]
     wcs = WCS(fits.getheader(tmp_path / "theirs-image.fits")).celestial
     assert listed.separation(wcs.pixel_to_world(x, y)).rad < 0.2 * pixel
 

@@ -144,6 +144,13 @@ def test_a_chunk_wholly_in_the_last_half_cell(size, facets, side):
     assert samples.sources_error((np.array([0]), np.array([0])), options=options) <= BOUND
 
 
+@pytest.mark.parametrize("flux", [np.float32(1e36), np.float64(1e300)])
+def test_a_model_whose_visibilities_overflow_is_refused(flux):
+    samples = Samples.scattered(geometry(64, 1), 50, band(2), reach=0.01, w_depth=0)
+    with pytest.raises(BadInputError, match="overflow"):
+        samples.predict(np.full((64, 64), flux))
+
+
 def test_rows_that_leave_the_grid_within_the_band():
     samples = Samples.scattered(geometry(64, 5), 300, band(300), reach=1.5)
     assert_within(samples.errors())

@@ -141,6 +141,23 @@ def test_a_solve_that_flags_everything_stops_and_keeps_the_cycle_before(client):
     assert run.cycles[-1].noise < run.cycles[1].noise
 
 
+def test_the_psf_and_the_beam_are_of_the_samples_that_the_gains_leave(cluster, client, tmp_path):
+    first = finished(client, count=1, cleaning=BRIEF)
+    assert first.steps[-1].psf == "psf"
+    least = float(client.gains(first.id).snr.quantile(0.1))
+    run = finished(client, count=1, texts=[f"1:min_snr={least}"], cleaning=BRIEF)
+    assert client.gains_info(run.id).summary.flagged and not client.verify(run.id)
+    assert sum(step.share for step in run.steps) == pytest.approx(1)
+
+    wanted = client.wait(client.invert("drifting", IMAGE, FOUR, psf=True, gains=run.id).id).id
+    Shell(cluster.home, tmp_path).run(f"export {run.id} -o sky.fits")
+    psf = fits.getdata(tmp_path / "sky-psf.fits")[0, 0]
+    assert np.abs(psf - client.image(wanted, "psf")).max() < 1e-6
+    assert np.abs(psf - client.image(run.id, "psf")).max() > 1e-3
+    ours, theirs = (client.manifest(id).image.beam for id in (run.id, wanted))
+    assert ours.major == pytest.approx(theirs.major, rel=1e-5)
+
+
 def test_an_empty_sky_is_left_uncalibrated(client):
     run = finished(client, "empty")
     assert "no source is bright enough" in run.warnings[0]
@@ -177,7 +194,7 @@ def test_the_command_writes_every_output_and_its_settings_repeat_it(cluster, def
     printed = shell.run(f"selfcal drifting {flags} -o sky.fits")
     assert "dynamic range" in printed
     images = [f"sky{end}.fits" for end in ("", "-dirty", "-psf", "-model", "-residual")]
-    others = ["sky-sources.txt", "sky-gains.zarr", "sky-gains.png"]
+    others = ["sky-sources.txt", "sky-catalogue.ecsv", "sky-gains.zarr", "sky-gains.png"]
     assert sorted(path.name for path in tmp_path.iterdir()) == sorted([*images, *others])
     assert xarray.open_zarr(tmp_path / "sky-gains.zarr").gain.shape == (16, 2, 30)
 
@@ -185,7 +202,7 @@ def test_the_command_writes_every_output_and_its_settings_repeat_it(cluster, def
     (tmp_path / "same.toml").write_text(shell.run(f"settings {printed.split()[1]}"))
     again = shell.run("selfcal drifting --settings same.toml --detach").strip()
     shell.run(f"wait {again}")
-    assert shell.run(f"export {again} -o sky.fits").count("Wrote") == 8
+    assert shell.run(f"export {again} -o sky.fits").count("Wrote") == 9
     assert np.abs(fits.getdata(tmp_path / "sky.fits") - first).max() < default.cycles[-1].noise
 
 

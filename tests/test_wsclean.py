@@ -13,6 +13,7 @@ from scipy.optimize import least_squares
 from skyfacet import __version__, reference
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
+from skyfacet.formats.output import MODEL
 from skyfacet.simulate import Simulation
 from skyfacet.sky import Beam
 from tests.support.clusters import local_cluster
@@ -34,7 +35,11 @@ def test_images_and_predictions_agree_with_wsclean(tmp_path):
     pixel, frequencies = simulation.image.pixel, simulation.frequencies
     model = simulation.model(slice(0, SIZE), slice(0, SIZE))
     write_image(
-        tmp_path / "theirs-model.fits", simulation.image, simulation.pointing, [(0, 0, model)]
+        tmp_path / "theirs-model.fits",
+        simulation.image,
+        simulation.pointing,
+        [(0, 0, model)],
+        label=MODEL,
     )
     write_simulation(simulation, tmp_path / "ours.ms")
     source = shutil.copytree(tmp_path / "ours.ms", tmp_path / "theirs.ms")

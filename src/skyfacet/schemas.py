@@ -328,6 +328,7 @@ class StepInfo(Answer):
 
     name: str
     kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
+    psf: str | None = Field(default=None, description="The step that makes its PSF.")
     discarded: bool = Field(default=False, description="It diverged, so nothing builds on it.")
     thin: bool = Field(default=False, description="It works on a part of the data.")
     expired: bool = Field(default=False, description="Its image is kept no longer.")
@@ -399,6 +400,7 @@ class RunStatus(Answer):
 
 
 class ManifestInfo(Answer):
+    product: str = Field(description="The step's own name. Read its tiles under this name.")
     accepted: Counts = Field(description="By ingest.")
     counted: list[Counts] = Field(description="Invert: by each facet. Predict: one, over all.")
     image: ImageInfo | None
@@ -409,6 +411,7 @@ class GainsInfo(Answer):
     solving: Solving
     summary: GainSummary
     tiles: int
+    direction: tuple[float, float] = Field(description="The phase centre: J2000, in radians.")
 
 
 class Verdict(Answer):

@@ -9,6 +9,7 @@ from astropy.io import fits
 
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
+from skyfacet.formats.output import MODEL
 from tests.support import measurement_sets
 from tests.support.commands import Shell
 from tests.support.service import SIMULATION, TOKEN, running_service
@@ -33,7 +34,11 @@ def place(tmp_path_factory):
     pixels = np.ones((128, 128), np.float32)
     for name, values in (("good", pixels), ("moved", pixels), ("nan", pixels * np.nan)):
         write_image(
-            folder / f"{name}.fits", SIMULATION.image, SIMULATION.pointing, [(0, 0, values)]
+            folder / f"{name}.fits",
+            SIMULATION.image,
+            SIMULATION.pointing,
+            [(0, 0, values)],
+            label=MODEL,
         )
     fits.setval(folder / "moved.fits", "CRVAL2", value=-10.0)
 
@@ -87,6 +92,11 @@ def place(tmp_path_factory):
         (f"invert obs {IMAGE} -o nowhere/image.fits", "nowhere"),
         ("predict obs --model missing.fits", "missing.fits"),
         ("predict obs --model nan.fits", "NaN"),
+        ("predict obs --model nan.fits --model good.fits", "--model takes one value"),
+        ("invert obs --size 64 --size=128 --scale 1asec", "--size takes one value"),
+        ("invert obs --size 128 --scale 1asec -o image.h5", "cannot be written as .h5"),
+        ("solve obs --model good.fits -o gains.npz", "cannot be written as .npz"),
+        ("solve obs --model good.fits --plot gains.gif", "cannot be written as .gif"),
         ("predict obs --model moved.fits", "phase centre"),
         ("predict obs --model good.fits --to-ms flagged.ms", "ingested from"),
         ("status nothing", "no run"),

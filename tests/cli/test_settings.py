@@ -6,6 +6,7 @@ import pytest
 from skyfacet.client.wording import date_text
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
+from skyfacet.formats.output import MODEL
 from tests.support.commands import Shell
 from tests.support.service import SIMULATION, TOKEN, running_service
 
@@ -19,7 +20,9 @@ def place(tmp_path_factory):
     folder = tmp_path_factory.mktemp("settings")
     write_simulation(SIMULATION, folder / "obs.ms")
     pixels = np.ones((128, 128), np.float32)
-    write_image(folder / "sky.fits", SIMULATION.image, SIMULATION.pointing, [(0, 0, pixels)])
+    write_image(
+        folder / "sky.fits", SIMULATION.image, SIMULATION.pointing, [(0, 0, pixels)], label=MODEL
+    )
     with running_service(folder) as service:
         service.add_node()
         for name in ("obs", "other"):

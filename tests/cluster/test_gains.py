@@ -174,11 +174,37 @@ def test_the_commands_solve_export_and_correct(cluster, client, tmp_path) -> Non
     assert gains.time.dt.year[0] == 2000 and gains.attrs["calibration"]["mode"] == "amplitude"
     assert imread(tmp_path / "gains.png").std() > 0.1
 
+    shell.run(f"export {id} --gains gains.h5")
+    assert_losoto_reads(tmp_path / "gains.h5", gains, client.observation("set").pointing)
+
     invert = printed.partition("To image it: skyfacet ")[2]
     shell.run(f"{invert} --gains {id} --subtract sky.fits -o residual.fits")
     noise = (8 * 8 * 435) ** -0.5
     assert fits.getdata(tmp_path / "residual.fits").std() == pytest.approx(noise, rel=0.1)
     assert "no antenna m000" in shell.refusal("solve set --model sky.fits --reference m000")
+
+
+def assert_losoto_reads(path, gains, pointing) -> None:
+    from losoto.h5parm import h5parm
+
+    file = h5parm(str(path))
+    try:
+        solutions = file.getSolset("sol000")
+        tables = [solutions.getSoltab(name) for name in ("amplitude000", "phase000")]
+        assert [each.getType() for each in tables] == ["amplitude", "phase"]
+        (amplitudes, _), (phases, axes) = (each.getValues() for each in tables)
+        assert list(axes) == ["time", "freq", "ant", "dir"]
+        np.testing.assert_allclose(
+            (amplitudes * np.exp(1j * phases))[..., 0], gains.gain, rtol=1e-7
+        )
+        weights = tables[1].getValues(retAxesVals=False, weight=True)
+        np.testing.assert_array_equal(weights[..., 0], gains.flag == 0)
+        assert list(axes["ant"]) == list(solutions.getAnt()) == list(gains.antenna)
+        np.testing.assert_array_equal(axes["freq"], gains.frequency)
+        assert 0 <= axes["time"][0] - pointing.start < np.diff(axes["time"]).min()
+        np.testing.assert_allclose(solutions.getSou()["POINTING"], pointing.direction, rtol=1e-6)
+    finally:
+        file.close()
 
 
 def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=None) -> None:

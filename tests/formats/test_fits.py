@@ -10,6 +10,7 @@ from astropy.wcs import WCS
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel, write_image
 from skyfacet.formats.fits_axes import Axes
+from skyfacet.formats.output import MODEL
 from skyfacet.sky import ImageGeometry, Pointing
 
 GEOMETRY = ImageGeometry(50, 3.1e-3)
@@ -26,7 +27,7 @@ def tiles(pixels=PIXELS):
 
 @pytest.fixture
 def path(tmp_path):
-    write_image(tmp_path / "image.fits", GEOMETRY, POINTING, tiles())
+    write_image(tmp_path / "image.fits", GEOMETRY, POINTING, tiles(), label=MODEL)
     return tmp_path / "image.fits"
 
 
@@ -69,7 +70,9 @@ def test_neither_direction_holds_the_image(tmp_path):
     pieces = ((y, x, tile * y) for y in range(0, size, 1024) for x in range(0, size, 1024))
     tracemalloc.start()
     try:
-        write_image(tmp_path / "large.fits", ImageGeometry(size, 1e-5), POINTING, pieces)
+        write_image(
+            tmp_path / "large.fits", ImageGeometry(size, 1e-5), POINTING, pieces, label=MODEL
+        )
         corner = FitsModel(tmp_path / "large.fits").read(slice(7000, 9000), slice(8000, 9000))
         peak = tracemalloc.get_traced_memory()[1]
     finally:
@@ -107,6 +110,15 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
         ({"CROTA2": 10.0}, "rotated"),
         ({"PC1_2": 0.01}, "rotated"),
         ({"LONPOLE": 170.0}, "rotated"),
+        ({"BUNIT": "JY/BEAM"}, "is in JY/BEAM"),
+        ({"BUNIT": "mJy/beam"}, "is in mJy/beam"),
+        ({"BUNIT": "MJy/sr"}, "is in MJy/sr"),
+        ({"BUNIT": "MJY/PIXEL"}, "is in MJY/PIXEL"),  # milli or mega
+        ({"BUNIT": "K"}, "is in K"),
+        ({"RADESYS": "FK4", "EQUINOX": 1950.0}, "B1950"),
+        ({"RADESYS": "", "EQUINOX": 1950.0}, "B1950"),
+        ({"EQUINOX": 2015.5}, "equinox 2015.5"),
+        ({"RADESYS": "GAPPT"}, "regrid it to J2000"),
         ({"CRVAL4": 4.0}, "Stokes I"),
         ({"CRVAL1": -17.0}, "phase centre"),
     ],
@@ -114,6 +126,21 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
 def test_unusable_models_are_refused(path, change, message):
     with pytest.raises(BadInputError, match=message):
         FitsModel(rewrite(path, **change)).check_pointing(POINTING)
+
+
+@pytest.mark.parametrize(
+    ("unit", "janskys"),
+    [("", 1), ("Jy", 1), ("Jy/pix", 1), ("Jy pixel-1", 1), ("mJy/pixel", 1e-3), ("uJy", 1e-6)],
+)
+def test_a_model_is_read_in_janskys(path, unit, janskys):
+    pixels = FitsModel(rewrite(path, BUNIT=unit, RADESYS="ICRS")).read(slice(None), slice(None))
+    np.testing.assert_allclose(pixels, PIXELS * janskys, rtol=1e-7)
+
+
+def test_a_mask_may_have_any_unit_but_not_another_frame(path):
+    FitsModel(rewrite(path, BUNIT="JY/BEAM"), "mask")
+    with pytest.raises(BadInputError, match=r"The mask .* J2000"):
+        FitsModel(rewrite(path, RADESYS="FK4"), "mask")
 
 
 def test_a_mask_may_be_of_another_stokes_parameter_but_not_of_another_place(path):

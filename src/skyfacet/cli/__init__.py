@@ -4,6 +4,7 @@ import gc
 import os
 import signal
 import sys
+from collections import Counter
 from collections.abc import Callable
 from typing import Annotated, Any
 
@@ -26,16 +27,24 @@ from skyfacet.cli import (
     users,
 )
 from skyfacet.cli.groups import expanded
-from skyfacet.errors import SkyfacetError
+from skyfacet.errors import BadInputError, SkyfacetError
 from skyfacet.schemas import explain
 
 
-class _PlainHelp(TyperCommand):
-    """A table of options cuts examples short, and takes square brackets for markup."""
+class _Command(TyperCommand):
+    """A command with plain help. A table cuts examples short, and takes brackets for markup."""
 
     def __init__(self, *arguments: Any, **settings: Any) -> None:
         super().__init__(*arguments, **settings)
         self.rich_markup_mode = None
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        """Refuse an option that takes one value and is given two: the last would win silently."""
+        _, _, given = self.make_parser(ctx).parse_args(args=list(args))
+        for option, count in Counter(given).items():
+            if count > 1 and not (option.multiple or getattr(option, "is_flag", False)):
+                raise BadInputError(f"{option.opts[0]} takes one value: give it only once.")
+        return super().parse_args(ctx, args)
 
 
 app = typer.Typer(
@@ -67,8 +76,11 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
 }
 for panel, commands in _PANELS.items():
     for command in commands:
-        app.command(cls=_PlainHelp, rich_help_panel=panel)(expanded(command))
+        app.command(cls=_Command, rich_help_panel=panel)(expanded(command))
 app.command(rich_help_panel="Users")(users.whoami)
+for group in (users.users, users.tokens):
+    for registered in group.registered_commands:
+        registered.cls = _Command
 app.add_typer(users.users, name="users", rich_help_panel="Users")
 app.add_typer(users.tokens, name="tokens", rich_help_panel="Users")
 

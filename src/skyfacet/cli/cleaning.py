@@ -69,9 +69,12 @@ def beside(image: Path, product: str, suffix: str | None = None) -> Path:
 
 
 def check_outputs(image: Path, calibrated: bool = False) -> None:
-    others = (beside(image, product) for product in PRODUCTS)
-    for path in (image, *others, beside(image, "sources", ".txt")):
+    from skyfacet.formats.output import check_destination
+
+    for path in (image, *(beside(image, product) for product in PRODUCTS)):
         outputs.check_image_output(path)
+    for path in _source_files(image):
+        check_destination(path, replace=True)
     if calibrated:
         table, plot = _gain_files(image)
         gains.check_outputs(None if _is_gain_table(table) else table, plot)
@@ -79,18 +82,25 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
 
 def write_outputs(client: Client, run: str, image: Path) -> None:
     """The restored image, and all that goes beside it."""
-    from skyfacet.formats.sources import write_sources
+    from skyfacet.formats.sources import write_catalogue
 
     outputs.write_image(client, run, image)
     for product in PRODUCTS:
         outputs.write_image(client, run, beside(image, product), product)
-    write_sources(path := beside(image, "sources", ".txt"), client.sources(run))
-    print(f"Wrote {path}.")
+    components, catalogue = _source_files(image)
+    client.export_components(run, components)
+    print(f"Wrote {components}.")
+    write_catalogue(catalogue, client.sources(run))
+    print(f"Wrote {catalogue}.")
     if client.status(run).chief_gains:
         table, plot = _gain_files(image)
         if _is_gain_table(table):  # an earlier run's, which goes the way of that run's images
             shutil.rmtree(table)
         gains.write_outputs(client, run, table, plot)
+
+
+def _source_files(image: Path) -> tuple[Path, Path]:
+    return beside(image, "sources", ".txt"), beside(image, "catalogue", ".ecsv")
 
 
 def _gain_files(image: Path) -> tuple[Path, Path]:

@@ -42,7 +42,10 @@ Balanced = Annotated[
     bool, typer.Option(help="Let no baseline count for more than the median: for extended skies.")
 ]
 Table = Annotated[
-    Path | None, typer.Option("--gains", metavar="GAINS.zarr", help="Write the gains.")
+    Path | None,
+    typer.Option(
+        "--gains", metavar="GAINS.zarr", help="Write the gains, as Zarr or as an H5parm (.h5)."
+    ),
 ]
 Plot = Annotated[Path | None, typer.Option(metavar="GAINS.png", help="Plot the gains.")]
 
@@ -67,11 +70,13 @@ Options = Annotated[Calibration, Group(_calibration)]
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:
-    from skyfacet.formats.output import check_destination
+    from skyfacet.formats.output import check_destination, gains_format, plot_format
 
-    for path, replace in ((table, False), (plot, True)):
-        if path:
-            check_destination(path, replace)
+    if table:
+        check_destination(table, replace=gains_format(table) != "zarr")
+    if plot:
+        plot_format(plot)
+        check_destination(plot, replace=True)
 
 
 def write_outputs(

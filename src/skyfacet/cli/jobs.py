@@ -176,7 +176,7 @@ def solve(
     selection: selecting.Options,
     calibration: gains.Options,
     table: Annotated[
-        Path | None, typer.Option("--output", "-o", help="Write the gains: GAINS.zarr.")
+        Path | None, typer.Option("--output", "-o", help="Write the gains: GAINS.zarr or GAINS.h5.")
     ] = None,
     plot: gains.Plot = None,
     detach: Detach = False,

@@ -138,11 +138,12 @@ def abandon(name: Annotated[str, typer.Argument(metavar="NAME")]) -> None:
 
 def _write_true_sky(simulation: Simulation, path: Path) -> None:
     from skyfacet.formats.fits import write_image
+    from skyfacet.formats.output import MODEL
 
     size = simulation.image.size
     spans = [slice(start, min(start + _MODEL_TILE, size)) for start in range(0, size, _MODEL_TILE)]
     pieces = ((y.start, x.start, simulation.model(y, x)) for y in spans for x in spans)
-    write_image(path, simulation.image, simulation.pointing, pieces)
+    write_image(path, simulation.image, simulation.pointing, pieces, label=MODEL)
 
 
 def _report(observation: ObservationInfo, seconds: float) -> None:

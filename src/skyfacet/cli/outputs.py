@@ -7,7 +7,6 @@ import typer
 
 from skyfacet.client import Client
 from skyfacet.client.display import progress_bar
-from skyfacet.errors import BadInputError
 
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
@@ -20,8 +19,6 @@ ToMs = Annotated[
     Path | None, typer.Option(help="Write MODEL_DATA in the Measurement Set that was ingested.")
 ]
 
-_OTHER_FORMATS = ".gz", ".fz", ".png", ".jpg", ".pdf"
-
 
 def split_name(path: Path) -> tuple[str, str]:
     """What the names of several images begin and end with. A bare name gives FITS files."""
@@ -30,11 +27,9 @@ def split_name(path: Path) -> tuple[str, str]:
 
 
 def check_image_output(path: Path) -> None:
-    from skyfacet.formats.output import check_destination
+    from skyfacet.formats.output import check_destination, image_format
 
-    if path.suffix.lower() in _OTHER_FORMATS:
-        raise BadInputError(f"An image cannot be written as {path.suffix}: name a .fits or .zarr.")
-    check_destination(path, replace=path.suffix != ".zarr")
+    check_destination(path, replace=image_format(path) != "zarr")
 
 
 def check_ms_output(client: Client, observation: str, path: Path) -> None:
@@ -49,6 +44,8 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
     steps = client.status(run).steps
     cleaned = steps[-1].kind == "restored"  # its many images are cycles, and not sub-bands
     names = [step.name for step in steps if step.kind == product and not cleaned]
+    if cleaned and product == "psf":  # self-calibration may have made it again
+        product = steps[-1].psf or product
     places = {product: path}
     if len(names) > 1:
         stem, suffix = split_name(path)

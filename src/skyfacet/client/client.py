@@ -207,7 +207,7 @@ class Client(Jobs):
         return all_predicted(self, run)
 
     def sources(self, run: str) -> QTable:
-        """The source list of a run that has cleaned, brightest first."""
+        """The catalogue of sources of a run that has cleaned, brightest first."""
         from skyfacet.client.results import fetch_sources
 
         return fetch_sources(self, run)
@@ -219,11 +219,12 @@ class Client(Jobs):
         from skyfacet.client.parallel import reporting
         from skyfacet.client.results import RemoteImage
         from skyfacet.formats import fits
+        from skyfacet.formats.output import image_format
 
         image = RemoteImage(self, run, product)
         info, label = image.info, image.label()
         pieces = reporting(image.pieces(), len(info.tiles), progress)
-        if Path(path).suffix == ".zarr":
+        if image_format(path) == "zarr":
             from skyfacet.formats import zarr
 
             zarr.write_image(
@@ -231,6 +232,14 @@ class Client(Jobs):
             )
         else:
             fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype, label)
+
+    def export_components(self, run: str, path: str | Path) -> None:
+        """Write the model of a run that has cleaned as a source list in WSClean's format."""
+        from skyfacet.client.results import RemoteImage
+        from skyfacet.formats.sources import write_components
+
+        model = RemoteImage(self, run, "model")
+        write_components(path, model.info.geometry, model.info.pointing, model.pieces())
 
     def export_to_ms(self, run: str, path: str | Path, progress: Progress | None = None) -> None:
         """Write a complete predict run to MODEL_DATA of the Measurement Set that was ingested."""

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import asdict
 from functools import partial
 from itertools import product
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,16 +32,19 @@ _PATCH_COST = 8  # of a pixel in a patch, against one in a whole tile
 
 
 class RemoteImage:
-    """One image that a run has made, left where it is."""
+    """One image that a run has made, left where it is.
+
+    `residual` and `model` mean those that are the latest when it is opened, and go on doing so.
+    """
 
     def __init__(self, api: Api, run: str, product: str = "image") -> None:
-        info = api.manifest(run, product).image
-        if info is None:
+        manifest = api.manifest(run, product)
+        if (info := manifest.image) is None:
             raise BadInputError(
                 f"Run {run} made no image: use --to-ms for visibilities, or --gains."
             )
         self._api = api
-        self._run, self._product = run, product
+        self._run, self.product = run, manifest.product
         self.info = info
         self.tiles_per_side = math.ceil(info.geometry.size / info.tile)
         self._dtype = np.dtype(info.dtype).newbyteorder("<")
@@ -50,7 +53,7 @@ class RemoteImage:
         provenance = self._api.status(self._run).provenance.model_dump()
         return Label(
             self.info.beam,
-            {"run": self._run, "product": self._product} | provenance,
+            {"run": self._run, "product": self.product} | provenance,
             self.info.unit,
         )
 
@@ -59,7 +62,7 @@ class RemoteImage:
         index, side = row * self.tiles_per_side + column, self.info.tile
         if self.info.tiles[index] is None:
             return np.zeros((side, side), self._dtype)
-        data = self._api.tile(self._run, index, self._product)
+        data = self._api.tile(self._run, index, self.product)
         if checksum(data) != self.info.tiles[index]:
             raise DamagedError(f"Tile {index} does not match the manifest: verify run {self._run}.")
         return np.frombuffer(data, self._dtype).reshape(side, side)
@@ -102,7 +105,7 @@ class RemoteImage:
 
     def _patch(self, row: int, column: int) -> NDArray[np.floating]:
         """Each request that is put off has done some of the work."""
-        while (data := self._api.patch(self._run, row, column, self._product)) is None:
+        while (data := self._api.patch(self._run, row, column, self.product)) is None:
             pass
         return np.frombuffer(data, "<f4").reshape(SIDE, SIDE)
 
@@ -116,8 +119,15 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
     info = api.gains_info(run, product)
     fetch = partial(api.gain_tile, run, product=info.product)
     data = bytearray().join(in_threads(fetch, range(info.tiles), _TRANSFERS_AT_ONCE))
-    attributes = {"run": run, "product": info.product, "summary": asdict(info.summary)}
-    attributes |= {"calibration": asdict(info.solving.calibration)}
+    attributes: dict[str, Any] = {
+        "run": run,
+        "product": info.product,
+        "summary": asdict(info.summary),
+    }
+    attributes |= {
+        "calibration": asdict(info.solving.calibration),
+        "direction": list(info.direction),
+    }
     attributes |= api.status(run).provenance.model_dump()
     return gain_dataset(info.solving.intervals, np.frombuffer(data, SOLUTION), attributes)
 

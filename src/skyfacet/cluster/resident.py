@@ -125,8 +125,6 @@ class ResidentFacet(Resident[FacetAccumulator]):
             raise BadInputError(NOTHING_TO_IMAGE)
         with self._changing():
             pixels = self._accumulator.finish(float(tally.gridded_weight or 1))
-        if not np.isfinite(pixels).all():
-            raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
         ref = write_facet_tile(self._store, self._job, pixels)
         del pixels
         self.tile = read_facet_tile(self._store, self._job, ref)
@@ -134,6 +132,10 @@ class ResidentFacet(Resident[FacetAccumulator]):
 
 
 def write_facet_tile(store: Store, job: Job, pixels: NDArray[np.floating]) -> Ref:
+    """Store a facet of any image that a run makes: dirty, residual, model, restored or mean."""
+    largest = np.finfo(np.float32).max
+    if not -largest <= pixels.min() <= pixels.max() <= largest:  # which NaN fails too
+        raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
     return write_tile(store, f"{folder(job.run)}tiles", pixels, job.layout.facet_size, "float32")
 
 

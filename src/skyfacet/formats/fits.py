@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import re
 import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -27,6 +28,8 @@ _MJD_ZERO = datetime(1858, 11, 17)
 _PIXELS_PER_READ = 2**22
 _CENTRE_TOLERANCE = 0.01  # pixels: enough for a header that rounds its degrees
 _SCALE_TOLERANCE = 1e-9
+_FLUX_UNIT = re.compile(r"(|m|u|k)(?:Jy|JY|jy)(?i:\s*/\s*pix(?:el)?|[ .]pix(?:el)?\^?-1)?")
+_JANSKYS = {"": 1.0, "m": 1e-3, "u": 1e-6, "k": 1e3}
 
 
 def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
@@ -105,9 +108,9 @@ def write_image(
 
 
 class FitsModel:
-    """A model image whose header and pixels have all been checked. Pixels are taken as Jy.
+    """A model image whose header and pixels have all been checked. It is read in Jy/pixel.
 
-    A mask is read in the same way, and serves for any Stokes parameter.
+    A mask is read in the same way, but may have any unit, and serves for any Stokes parameter.
     """
 
     def __init__(self, path: str | Path, role: Role = "model") -> None:
@@ -115,8 +118,10 @@ class FitsModel:
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
             size, axes = self._size(hdu.shape), Axes.read(hdu.header)
             self.geometry = ImageGeometry(size, self._pixel(axes, size))
+            self._check_frame(hdu.header)
+            self._janskys = self._unit(hdu.header) if role == "model" else 1.0
             self.dtype: Literal["float32", "float64"] = (
-                "float32" if hdu.header["BITPIX"] == -32 else "float64"
+                "float32" if hdu.header["BITPIX"] == -32 and self._janskys == 1 else "float64"
             )
             self._centre = np.radians(axes.values[:2]).tolist()
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
@@ -138,7 +143,8 @@ class FitsModel:
         """The pixels [y, x]. Each call opens the file afresh, so threads may share a model."""
         with self._open() as hdu:
             plane = (0,) * (len(hdu.shape) - 2)
-            return np.asarray(hdu.section[(*plane, y, x)], self.dtype)
+            pixels = np.asarray(hdu.section[(*plane, y, x)], self.dtype)
+        return pixels if self._janskys == 1 else pixels * self._janskys
 
     @contextmanager
     def _open(self) -> Iterator[fits.PrimaryHDU]:
@@ -186,6 +192,26 @@ class FitsModel:
                 "regrid it so that CDELT2 is positive and CDELT1 = -CDELT2",
             )
         return math.radians(north)
+
+    def _unit(self, header: fits.Header) -> float:
+        """The janskys that a pixel's value of 1 stands for. Without BUNIT, it is 1."""
+        unit = str(header.get("BUNIT") or "Jy").strip() or "Jy"
+        if match := _FLUX_UNIT.fullmatch(unit):
+            return _JANSKYS[match[1]]
+        raise self._refusal(
+            f"is in {unit}",
+            "give a model in Jy/pixel, such as the -model.fits of a cleaning, or correct BUNIT",
+        )
+
+    def _check_frame(self, header: fits.Header) -> None:
+        """Observations are in J2000. The defaults are those of paper II of the WCS standard."""
+        equinox = float(str(header.get("EQUINOX", header.get("EPOCH", 2000))).lstrip("JB"))
+        default = "FK4" if equinox < 1984 else "FK5"
+        frame = str(header.get("RADESYS", header.get("RADECSYS")) or default).strip().upper()
+        if frame != "ICRS" and (frame, equinox) != ("FK5", 2000):
+            name = f"{frame} at the equinox {equinox:g}" if frame == "FK5" else frame
+            name = f"{frame} (B1950)" if frame.startswith("FK4") else name
+            raise self._refusal(f"has coordinates in {name}", "regrid it to J2000")
 
     def _check_pixels(self) -> None:
         size = self.geometry.size

@@ -1,6 +1,7 @@
 """Results that appear whole or not at all."""
 
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -27,6 +28,47 @@ class Label:
 
 
 UNLABELLED = Label()
+MODEL = Label(unit="Jy/pixel")
+
+
+_KNOWN_ENDING = re.compile(
+    r"\.(fits?|fts|zarr|h5|hdf5?|h5parm|nc|np[yz]|ms|tab|table|im|image|txt|e?csv|json"
+    r"|gz|fz|zip|tar|png|jpe?g|gif|tiff?|webp|bmp|pdf|svg|eps)"
+)
+
+
+def format_of(path: str | Path, what: str, formats: dict[str, str]) -> str:
+    """The format that a file's name asks for, so that no format is written under another's name.
+
+    Args:
+        path: The file. An ending that names no format, as in `sky.briggs0`, is part of its stem.
+        what: What is to be written, to begin the refusal: "An image".
+        formats: The format for each ending that can be written. The first is the default.
+    """
+    suffix = Path(path).suffix.lower()
+    if _KNOWN_ENDING.fullmatch(suffix) and suffix not in formats:
+        endings = {format: ending for ending, format in reversed(formats.items())}
+        choices = " or ".join(sorted(endings.values()))
+        raise BadInputError(f"{what} cannot be written as {suffix}: name a {choices}.")
+    return formats.get(suffix) or next(iter(formats.values()))
+
+
+def image_format(path: str | Path) -> str:
+    """Either "fits" or "zarr"."""
+    formats = {".fits": "fits", ".fit": "fits", ".fts": "fits", ".zarr": "zarr"}
+    return format_of(path, "An image", formats)
+
+
+def gains_format(path: str | Path) -> str:
+    """Either "zarr" or "h5parm"."""
+    formats = {".zarr": "zarr", ".h5": "h5parm", ".h5parm": "h5parm", ".hdf5": "h5parm"}
+    return format_of(path, "Gains", formats)
+
+
+def plot_format(path: str | Path) -> str:
+    """The name that matplotlib has for it."""
+    formats = {".png": "png", ".pdf": "pdf", ".svg": "svg", ".jpg": "jpeg", ".jpeg": "jpeg"}
+    return format_of(path, "A plot", formats)
 
 
 def check_destination(path: str | Path, replace: bool) -> None:

@@ -1,6 +1,8 @@
-"""A source list as an astropy table, and as the text that WSClean writes and DP3 reads."""
+"""A catalogue of sources, and a model's components in the text format of WSClean and DP3."""
 
 import math
+from collections.abc import Iterable
+from itertools import count
 from pathlib import Path
 
 import numpy as np
@@ -11,13 +13,14 @@ from astropy.wcs import WCS
 from numpy.typing import NDArray
 
 from skyfacet.formats.fits import sky_keywords
-from skyfacet.formats.output import atomic_output
+from skyfacet.formats.output import Piece, atomic_output
 from skyfacet.sky import Beam, ImageGeometry, Pointing
 
 _COLUMNS = (
-    "Name, Type, Ra, Dec, I, SpectralIndex, LogarithmicSI, ReferenceFrequency='{:.10g}', "
-    "MajorAxis, MinorAxis, Orientation"
+    "Name, Type, Ra, Dec, {fluxes}, SpectralIndex, LogarithmicSI, "
+    "ReferenceFrequency='{frequency}', MajorAxis, MinorAxis, Orientation"
 )
+_DECIMALS = 12  # of a second: baselines across the Earth need all that double precision holds
 
 
 def source_table(
@@ -25,8 +28,7 @@ def source_table(
 ) -> QTable:
     """Brightest first. A source is resolved if its components spread over more than the beam."""
     sources = sources[np.argsort(-np.abs(sources["flux"]), kind="stable")]
-    axes = {k: v for k, v in sky_keywords(geometry, pointing).items() if k[-1] in "12"}
-    ra, dec = WCS(axes).pixel_to_world_values(sources["x"], sources["y"])
+    ra, dec = _celestial(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
     width = sources["width"] * geometry.pixel
     columns = {
         "position": SkyCoord(ra, dec, unit="deg", frame="fk5"),
@@ -40,14 +42,49 @@ def source_table(
     return QTable(columns, meta={"frequency": pointing.frequency})
 
 
-def write_sources(path: str | Path, table: QTable) -> None:
-    frequency, position = table.meta["frequency"], table["position"]
-    ras = position.ra.to_string("hour", sep=":", precision=4, pad=True)
-    decs = position.dec.to_string("deg", sep=".", precision=3, pad=True)
+def write_catalogue(path: str | Path, table: QTable) -> None:
+    """Write a `source_table` as ECSV, which astropy and TOPCAT read."""
+    with atomic_output(path, replace=True) as draft:
+        table.write(draft, format="ascii.ecsv")
+
+
+def write_components(
+    path: str | Path, geometry: ImageGeometry, pointing: Pointing, pieces: Iterable[Piece]
+) -> None:
+    """Write a point for each pixel of a model that is not 0, as WSClean's -save-source-list does.
+
+    The list therefore predicts the same visibilities as the model.
+
+    Args:
+        path: The text file.
+        geometry: The model's pixels.
+        pointing: Its centre, frequency and Stokes parameter. For Q, U or V, the column I is 0.
+        pieces: Parts of the model in Jy/pixel that cover it once. One is held at a time.
+    """
+    wcs, numbers, frequency = _celestial(geometry, pointing), count(), f"{pointing.frequency:.10g}"
+    fluxes, stokes_i = ("I", "") if pointing.stokes == "I" else (f"I, {pointing.stokes}", "0,")
     with atomic_output(path, replace=True) as draft, draft.open("w") as file:
-        print(f"Format = {_COLUMNS.format(frequency)}", file=file)
-        for number, (ra, dec, row) in enumerate(zip(ras, decs, table, strict=True)):
-            width = f"{row['width'].value:.4g}"
-            kind, shape = ("GAUSSIAN", f"{width},{width},0") if row["resolved"] else ("POINT", ",,")
-            flux = f"{row['flux'].value:.7g},[],false,{frequency:.10g}"
-            print(f"s{number},{kind},{ra},{dec},{flux},{shape}", file=file)
+        print(f"Format = {_COLUMNS.format(fluxes=fluxes, frequency=frequency)}", file=file)
+        for top, left, pixels in pieces:
+            for row in np.flatnonzero(pixels.any(axis=1)):
+                columns = np.flatnonzero(pixels[row])
+                ras, decs = wcs.pixel_to_world_values(left + columns, top + row)
+                for ra, dec, flux in zip(ras, decs, pixels[row, columns], strict=True):
+                    place = f"{_sexagesimal(ra % 360, 240, ':')},{_sexagesimal(dec, 3600, '.')}"
+                    spectrum = f"{stokes_i}{flux:.9g},[],false,{frequency}"
+                    print(f"s0c{next(numbers)},POINT,{place},{spectrum},,,", file=file)
+
+
+def _celestial(geometry: ImageGeometry, pointing: Pointing) -> WCS:
+    keywords = sky_keywords(geometry, pointing)
+    return WCS({k: v for k, v in keywords.items() if k[-1] in "12" or k == "LONPOLE"})
+
+
+def _sexagesimal(degrees: float, seconds_per_degree: int, separator: str) -> str:
+    """Hours or degrees, minutes and seconds. The arithmetic is exact, so no digit is lost."""
+    numerator, denominator = abs(degrees).as_integer_ratio()
+    ticks = numerator * seconds_per_degree * 10**_DECIMALS // denominator
+    seconds, fraction = divmod(ticks, 10**_DECIMALS)
+    parts = seconds // 3600, seconds // 60 % 60, seconds % 60
+    whole = separator.join(f"{part:02d}" for part in parts)
+    return f"{'-' if degrees < 0 else ''}{whole}.{fraction:0{_DECIMALS}d}"

@@ -30,8 +30,8 @@ class Image:
     """
 
     def __init__(self, client: Client, run: str, product: str) -> None:
-        self._client, self._run, self._product = client, run, product
         self._remote = RemoteImage(client, run, product)
+        self._client, self._run, self._product = client, run, self._remote.product
         info = self._remote.info
         self.shape: tuple[int, int] = (info.geometry.size,) * 2
         """As [y, x]."""

@@ -57,7 +57,7 @@ class Run:
         return Image(self.client, self.id, product)
 
     def sources(self) -> QTable:
-        """The source list of a run that has cleaned, brightest first."""
+        """The catalogue of sources of a run that has cleaned, brightest first."""
         return self.client.sources(self.id)
 
     def gains(self, product: str | None = None) -> xarray.Dataset:

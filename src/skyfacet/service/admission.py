@@ -49,10 +49,21 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     observation, drafts = _drafts(context, new)
     context.holdings.require_room(caller, room_for(new.kind, drafts))
     seconds, origin = new.options.checkpoint_seconds, provenance(new, observation, drafts)
+    priority, warnings = new.options.priority, _unit_warnings(drafts)
     run = context.runs.submit(
-        id, new.owner, new.kind, observation, drafts, seconds, origin, new.options.priority
+        id, new.owner, new.kind, observation, drafts, seconds, origin, priority, warnings
     )
     return _same_run(run, new)
+
+
+def _unit_warnings(drafts: list[Draft]) -> tuple[str, ...]:
+    """A run's dirty image may serve as a model, since predict is the adjoint of invert."""
+    if all(each.model is None or each.model.unit == "Jy/pixel" for each in drafts):
+        return ()
+    return (
+        "The model is a dirty image in Jy/beam, whose pixels are taken as Jy/pixel: "
+        "for the sky's visibilities, name a run that has cleaned.",
+    )
 
 
 def require_entitled(caller: User, priority: Priority) -> None:

@@ -20,9 +20,14 @@ Table = Annotated[
 @router.get("")
 def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsInfo:
     """The table's axes, and how well it fits."""
-    name, gains = gains_of(context.runs, context.runs.get(id), product)
+    run = context.runs.get(id)
+    name, gains = gains_of(context.runs, run, product)
     return GainsInfo(
-        product=name, solving=gains.solving, summary=gains.summary, tiles=len(gains.tiles)
+        product=name,
+        solving=gains.solving,
+        summary=gains.summary,
+        tiles=len(gains.tiles),
+        direction=run.observation.pointing.direction,
     )
 
 

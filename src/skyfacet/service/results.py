@@ -22,6 +22,12 @@ router = APIRouter(prefix="/runs/{id}", tags=["results"])
 Product = Annotated[str, Query(max_length=64, description="One of the run's `products`.")]
 
 
+def step_named(context: Context, id: str, product: str) -> str:
+    """The step that `product` means now. While a run cleans, `residual` and `model` move on."""
+    run = context.runs.get(id)
+    return run.step.name if run.kind in ("predict", "solve") else run.product_meant_by(product)
+
+
 def kept_manifest(context: Context, id: str, product: str) -> Manifest:
     run = context.runs.get(id)
     if any(step.expired and step.name == product for step in run.steps):
@@ -42,7 +48,8 @@ def reading(context: Context, id: str, product: str) -> Iterator[None]:
 @router.get("/manifest")
 def get_manifest(context: Shared, id: Identifier, product: Product = "image") -> ManifestInfo:
     """What a finished step counted, beside what ingest accepted, and its image's checksums."""
-    return manifest_info(kept_manifest(context, id, product))
+    name = step_named(context, id, product)
+    return manifest_info(name, kept_manifest(context, id, name))
 
 
 @router.post("/verify")

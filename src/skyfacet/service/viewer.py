@@ -9,7 +9,7 @@ from pydantic import Field
 from skyfacet.errors import NotFoundError
 from skyfacet.schemas import CHECKSUM_HEADER, Answer, Identifier, Index
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.results import Product, kept_manifest, reading
+from skyfacet.service.results import Product, kept_manifest, reading, step_named
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.sky import Beam, ImageGeometry, Pointing
 from skyfacet.storage.pyramids import SIDE, Keep, NotReadyError, coarsest_level
@@ -24,6 +24,7 @@ router = APIRouter(prefix="/runs/{id}/pyramid", tags=["results"])
 
 
 class PyramidInfo(Answer):
+    product: str = Field(description="The step's own name. Read its tiles under this name.")
     geometry: ImageGeometry
     pointing: Pointing
     beam: Beam | None = None
@@ -40,9 +41,10 @@ class Unfinished(Answer):
 
 @router.get("")
 def get_pyramid(context: Shared, id: Identifier, product: Product = "image") -> PyramidInfo:
-    image = _image(context, id, product)
-    coarsest = coarsest_level(image.geometry.size)
-    return PyramidInfo.model_validate(vars(image) | {"side": SIDE, "coarsest": coarsest})
+    name = step_named(context, id, product)
+    image = _image(context, id, name)
+    levels = {"side": SIDE, "coarsest": coarsest_level(image.geometry.size)}
+    return PyramidInfo.model_validate(vars(image) | levels | {"product": name})
 
 
 @router.get(

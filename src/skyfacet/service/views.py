@@ -27,8 +27,9 @@ def image_info(image: StoredImage) -> ImageInfo:
     return ImageInfo.model_validate(vars(image) | {"tiles": checksums})
 
 
-def manifest_info(manifest: Manifest) -> ManifestInfo:
+def manifest_info(product: str, manifest: Manifest) -> ManifestInfo:
     return ManifestInfo(
+        product=product,
         accepted=counts(manifest.accepted),
         counted=[counts(tally) for tally in manifest.counted],
         image=image_info(manifest.image) if manifest.image else None,

@@ -67,7 +67,7 @@ class Models:
             if ref and ref.key in missing and self._catalog.get(key) is None:
                 self._require_no_run(model)  # which would be why
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
-        image = StoredImage(geometry, pointing, tile, dtype, refs)
+        image = StoredImage(geometry, pointing, tile, dtype, refs, unit="Jy/pixel")
         self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})
         if made is None and (found := self.find(model)) != image:

@@ -210,6 +210,7 @@ class Runs:
         checkpoint_seconds: float,
         provenance: Provenance = Provenance(),  # noqa: B008 (frozen)
         priority: Priority = "normal",
+        warnings: tuple[str, ...] = (),
     ) -> Run:
         """Queue a run, durably. Submitting the same id again returns the run as it now stands."""
         if observation.state != "sealed":
@@ -222,7 +223,8 @@ class Runs:
             run = Run(
                 id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
             )
-            run = replace(run, priority=priority, stored_bytes=room_for(kind, drafts))
+            room = room_for(kind, drafts)
+            run = replace(run, priority=priority, stored_bytes=room, warnings=warnings)
             _require_room_to_grow(run, max(d.plan.layout.facet_count for d in drafts))
             effort = sum(draft.chance * draft.effort for draft in drafts)
             ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)

@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any
 
 from skyfacet.science.selfcal import FINAL, WANTED_SNR, pooling_for
+from skyfacet.storage.calibrated_psf import with_calibrated_psf
 from skyfacet.storage.records import Run, Step
 from skyfacet.storage.retention import pruned
 from skyfacet.storage.thinning import aligned, unthinned
@@ -25,7 +26,7 @@ STALLED = 1.1
 
 def revised(run: Run) -> Run:
     """`run` has just had its latest step committed."""
-    run = pruned(aligned(_after(run, run.steps[run.steps_done - 1])))
+    run = pruned(with_calibrated_psf(aligned(_after(run, run.steps[run.steps_done - 1]))))
     left = sum(step.result_bytes for step in run.steps)
     return replace(run, stored_bytes=min(run.stored_bytes, left)) if left else run
 

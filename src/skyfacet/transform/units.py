@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling, Tally
+from skyfacet.errors import BadInputError
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.towers import Image, Towers, Workspace
 from skyfacet.transform.tracks import ChunkTracks, no_tracks
@@ -62,7 +63,7 @@ class PredictUnit:
         """[row, channel] for each sampling in turn, each in an array that `room` gives."""
         if self._waiting:
             raise RuntimeError(f"{len(self._waiting)} subgrids have not been degridded")
-        return (part.spill(room(part.shape)) for part in self._parts)
+        return (_finite(part.spill(room(part.shape))) for part in self._parts)
 
 
 class ResidualUnit(PredictUnit):
@@ -77,6 +78,13 @@ class ResidualUnit(PredictUnit):
 
     def grid(self, index: int) -> Image:
         return self._towers.grid(index)
+
+
+def _finite(visibilities: NDArray[np.complex64]) -> NDArray[np.complex64]:
+    """Finite pixels can add up to more than single precision holds."""
+    if not np.isfinite(visibilities.view(np.float32)).all():
+        raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
+    return visibilities
 
 
 def _fill(part: ChunkTracks, chunk: Chunk) -> Tally:

@@ -148,9 +148,12 @@ class Pass(ABC, Generic[S]):
             for task in self._tasks:
                 task.cancel()
             peaks = await self._end_job()
-        ref = await persist(self._fenced.write_manifest, await persist(self._manifest))
+        manifest = await persist(self._manifest)
+        ref = await persist(self._fenced.write_manifest, manifest)
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
         statistics |= self._findings()
+        if weight := manifest.counted[0].gridded_weight:
+            statistics["gridded_weight"] = float(weight)
         await self._discard(await persist(self._fenced.complete, ref, statistics))
         self._log.info("Run %s has finished a pass", self.job.run)
 

@@ -10,8 +10,9 @@ export class Pyramid {
 
   static async open(run, product, signal) {
     const path = `runs/${run}/pyramid`;
-    const query = `product=${encodeURIComponent(product)}`;
-    return Object.assign(new Pyramid(), await get(`${path}?${query}`, signal), { path, query });
+    const info = await get(`${path}?product=${encodeURIComponent(product)}`, signal);
+    const query = `product=${encodeURIComponent(info.product)}`; // "residual" would move on
+    return Object.assign(new Pyramid(), info, { path, query });
   }
 
   async tile(level, row, column, keep, signal, onShare) {
