@@ -10,6 +10,7 @@ and what we guessed wrong.
 | **A pass** | [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md) |
 | **Imaging** | [runs of several steps](steps.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [model and residual in the workers](resident-tiles.md) |
 | **Calibration** | [solving for gains](gains.md), [the cycles of self-calibration](selfcal.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [points between pixels](between-pixels.md) |
+| **Real data** | [wrong answers that exited 0](wrong-answers.md) |
 | **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md), [status calls and fixed seconds](status-latency.md) |
 | **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md), [a new user's walk](new-user.md) |
 | **Operators** | [draining, metrics, and the recipes that were run](operators.md) |

@@ -177,6 +177,8 @@ def test_a_sub_band_that_is_all_flagged_is_blank(desk):
 
 def test_a_polarised_model_is_predicted_but_not_written_back(desk):
     run = desk.invert("linear --stokes V -o v.fits").id
+    assert "is in JY/BEAM" in desk.shell.refusal("predict linear.V --model v.fits")
+    fits.setval(desk.folder / "v.fits", "BUNIT", value="JY/PIXEL")
     for line, complaint in [
         ("linear.V --model v.fits --to-ms linear.ms", "only Stokes I can be written"),
         ("linear --model v.fits", "is not Stokes I"),

@@ -14,10 +14,11 @@ IMAGE = SIMULATION.image
 LATE = SIMULATION.contents.times[1] + 1
 
 
-def send(client, name, **changes):
+def send(client, name, fingerprint=NEW.fingerprint, **changes):
     """Without contents, as an earlier version did."""
     pointing = replace(SIMULATION.pointing, **changes)
-    observation = client.open(name, NEW.model_copy(update={"pointing": pointing}))
+    new = NEW.model_copy(update={"pointing": pointing, "fingerprint": fingerprint})
+    observation = client.open(name, new)
     client.put_chunk(observation, 0, SIMULATION.chunk(0))
     client.seal(observation, 1)
 
@@ -25,9 +26,9 @@ def send(client, name, **changes):
 def test_what_cannot_be_imaged_together_or_selected_is_refused_and_stores_nothing(service):
     client = service.client
     service.add_node()
-    service.simulate()
+    source = service.simulate().fingerprint
     send(client, "old")
-    send(client, "obs.Q", stokes="Q")
+    send(client, "obs.Q", source, stokes="Q")
     send(client, "beside", declination=SIMULATION.pointing.declination + IMAGE.pixel / 100)
     before = service.contents()
     for names, keywords, complaint in [
