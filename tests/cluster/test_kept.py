@@ -5,12 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet import runtime
 from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.kept import FacetReader, KeptTiles
 from skyfacet.cluster.messages import Incarnation, Job, UnreachableError, Worker
 from skyfacet.cluster.resident import write_facet_tile
+from skyfacet.runtime.ray import RayRuntime
 from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.identity import identity_key
 from skyfacet.storage.records import StoredImage
 from tests.support.plans import observe, plan_of
 
@@ -25,8 +26,7 @@ class Scene:
         self.store, layout = open_store(str(folder / "store")), plan_of().layout
         observation = observe(open_catalog(f"sqlite:///{folder}/catalog"), self.store)
         self.job = Job("run/1", "run", observation, layout, 1, 8, 0, 0, keeps=True)
-        self.store.put(identity_key("test"), b"test")
-        self.worker = FacetWorker(str(folder / "store"), "test")
+        self.worker = FacetWorker(self.store, 0)
         self.tile = self.load(self.job, 1.0)
 
     def load(self, job: Job, level: float):
@@ -45,9 +45,8 @@ class Scene:
 
 
 @pytest.fixture
-def scene(tmp_path, monkeypatch) -> Scene:
-    for setting in ("log_to_stderr", "threadpool_limits", "allocator.reuse_buffers", "gc.freeze"):
-        monkeypatch.setattr(f"skyfacet.cluster.actor.{setting}", lambda *_: None)  # process-wide
+def scene(tmp_path) -> Scene:
+    runtime.use(RayRuntime(str(tmp_path / "store"), ""))
     return Scene(tmp_path)
 
 
@@ -82,7 +81,7 @@ def test_a_tile_that_was_given_up_is_read_from_the_store_once(scene):
 def test_the_store_stands_in_for_a_neighbour_that_does_not_answer(scene, monkeypatch):
     asked = []
 
-    def unreachable(peer, *_, size):
+    def unreachable(peer, *_):
         asked.append(peer)
         raise UnreachableError(peer)
 

@@ -6,17 +6,13 @@ import os
 import threading
 from abc import ABC, abstractmethod
 from collections import deque
+from collections.abc import Mapping
 from typing import ClassVar, Generic, TypeVar
 
-import ray
-from threadpoolctl import threadpool_limits
-
-from skyfacet import allocator
+from skyfacet import allocator, runtime
 from skyfacet.cluster.messages import GoneError, Job
-from skyfacet.cluster.peers import forget_peers
-from skyfacet.logs import log_to_stderr
-from skyfacet.storage.backends import open_store
-from skyfacet.storage.identity import IdentifiedStore
+from skyfacet.runtime import served_by
+from skyfacet.storage.store import Store
 
 log = logging.getLogger(__name__)
 
@@ -27,29 +23,24 @@ TIDY_AFTER = 1.0
 
 
 class Actor(ABC, Generic[State]):
-    """Calls in the `control` group have threads of their own, so work never delays them."""
+    """A `Role` of the runtime. Its `control` pool answers promptly however busy the rest are."""
 
-    ROLE: ClassVar[str]  # in logs
-    THREADS: ClassVar[int]  # for calls in no group
-    GROUPS: ClassVar[tuple[tuple[str, int], ...]]
+    ROLE: ClassVar[str]
+    THREAD_POOLS: ClassVar[Mapping[str, int]]
+    CACHE_PUTS: ClassVar[bool] = True
 
-    def __init__(self, store_url: str, store_identity: str, cache_puts: bool = True) -> None:
-        log_to_stderr("INFO", self.ROLE)
-        allocator.reuse_buffers()
-        threadpool_limits(1)
-        store = open_store(store_url, create=False, cache_puts=cache_puts)
-        self._store = IdentifiedStore(store, lambda: store_identity)
+    def __init__(self, store: Store, memory: int) -> None:
+        self._store = store
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
-        gc.freeze()  # or tidying would walk all the libraries, and hold up a run's next step
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def ping(self) -> int:
         """Shows that the process runs, and can be reached. Returns its id."""
         return os.getpid()
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def end(self, job: str) -> int:
         """Free all that the job has here. Returns the process's peak memory while it ran."""
         with self._jobs_lock:
@@ -83,7 +74,7 @@ class Actor(ABC, Generic[State]):
 
     def _tidy(self) -> None:
         if not self._jobs:
-            forget_peers()
+            runtime.current().forget_peers()
         gc.collect()
         self._return_memory()
 

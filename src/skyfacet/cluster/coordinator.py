@@ -19,8 +19,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import ray
-
 from skyfacet.cluster.decisions.deaths import Deaths, Tenant
 from skyfacet.cluster.decisions.dispatch import choose
 from skyfacet.cluster.decisions.overflows import Overflows
@@ -28,6 +26,7 @@ from skyfacet.cluster.decisions.placement import Demand, Homes
 from skyfacet.cluster.decisions.schedule import Fail
 from skyfacet.cluster.decisions.sharing import Sharing
 from skyfacet.cluster.drainer import Drainer
+from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.fleet import Clock, Fleet
 from skyfacet.cluster.housekeeping import chores
 from skyfacet.cluster.messages import Released, Worker, explain
@@ -36,6 +35,7 @@ from skyfacet.cluster.passes.kinds import new_pass
 from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import MIB, SLACK
+from skyfacet.runtime import Runtime
 from skyfacet.storage.backends import open_catalog
 from skyfacet.storage.commits import (
     DeposedError,
@@ -75,8 +75,6 @@ MISSING_RETRY_SECONDS = 600.0
 """A suspended run is tried again this often even so, in case it can now do without the object."""
 
 IO_THREADS = 64
-OBJECTS_BETWEEN_COLLECTIONS = 100_000
-"""Offers live for a second or two. By default, the collector would walk them all several times."""
 
 
 @dataclass
@@ -124,20 +122,12 @@ async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
 
 class Coordinator:
     def __init__(
-        self,
-        runs: Runs,
-        store_url: str,
-        store_identity: str,
-        node: str,
-        fence: int,
-        heartbeat: Path | None,
+        self, runs: Runs, runtime: Runtime, node: str, fence: int, heartbeat: Path | None
     ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
-        self._clock = Clock()
+        self._runtime, self._clock = runtime, Clock()
         self._tasks = asyncio.TaskGroup()
-        self._fleet = Fleet(
-            store_url, store_identity, self._clock, self._spawn, self._worker_lost, self._overflowed
-        )
+        self._fleet = Fleet(runtime, self._clock, self._spawn, self._worker_lost, self._overflowed)
         self._drainer = Drainer(runs.catalog, node, fence)
         self._overflows, self._deaths = Overflows(), Deaths()
         self._sharing = Sharing(Standing(), self._clock.now())
@@ -166,7 +156,7 @@ class Coordinator:
         nodes = await persist(live_nodes, catalog)
         self._drainer.heed(await persist(all_drains, catalog), nodes)
         while True:
-            self._fleet.reconcile(await asyncio.to_thread(ray.nodes), nodes)
+            self._fleet.reconcile(await asyncio.to_thread(self._runtime.nodes), nodes)
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
                 await asyncio.to_thread(check_fence, catalog, self._fence)
@@ -181,7 +171,7 @@ class Coordinator:
             waiting = self._sharing.tickets = await persist(self._runs.tickets)
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
-                self._fleet.announce("forget", id)
+                self._fleet.announce(FacetWorker.forget, id)
                 self._overflows.forget(id)
                 self._deaths.forget(id)
             for id in waiting:
@@ -473,7 +463,13 @@ class Coordinator:
             self._suspend(id, "to try it alone")
 
 
+OBJECTS_BETWEEN_COLLECTIONS = 100_000
+"""Offers live for a second or two. By default, the collector would walk them all several times."""
+
+
 def main() -> None:
+    from skyfacet.runtime.ray import RayRuntime  # the simulation has no use for Ray
+
     parser = argparse.ArgumentParser(description="Started by the leading node's supervisor.")
     for name in ("catalog", "store", "engine", "host", "node"):
         parser.add_argument(f"--{name}", required=True)
@@ -486,10 +482,8 @@ def main() -> None:
         catalog = open_catalog(flags.catalog)
         runs = Runs(catalog, open_cluster_store(flags.store, catalog))
         identity = asyncio.run(persist(establish_store, flags.store, catalog))
-        ray.init(address=flags.engine, _node_ip_address=flags.host, log_to_driver=False)
-        coordinator = Coordinator(
-            runs, flags.store, identity, flags.node, flags.fence, flags.heartbeat
-        )
+        runtime = RayRuntime.attach(flags.engine, flags.host, flags.store, identity)
+        coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
         asyncio.new_event_loop().run_until_complete(coordinator.run())
     except* DeposedError:
         log.info("The coordinator on %s has been deposed", flags.node)

@@ -25,8 +25,7 @@ from skyfacet.cluster.machine import LOOPBACK
 from skyfacet.cluster.processes import ONE_BLAS_THREAD, python_module
 from skyfacet.cluster.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, engine_token
 from skyfacet.cluster.tether import tethered
-
-NODE_LABEL = "skyfacet/node"
+from skyfacet.runtime import NODE_LABEL
 
 _SESSION = "skyfacet"
 _NODE_ID_BYTES = 28
@@ -128,7 +127,7 @@ def head_command(node: NodeSettings, folders: Folders) -> list[str]:
 
 def raylet_command(node: NodeSettings, folders: Folders, head: str, leading: bool) -> list[str]:
     workers = node.cores + 1 if node.cores else 0
-    resources = {"CPU": workers, "gridders": node.cores, "facet_worker": min(node.cores, 1)}
+    resources = {"CPU": workers, "gridder": node.cores, "facet_worker": min(node.cores, 1)}
     resources["object_store_memory"] = _OBJECT_STORE_BYTES
     flags = {
         "gcs_address": head,

@@ -9,16 +9,15 @@ import pickle
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
-from queue import Empty, SimpleQueue
-from typing import Any, TypeVar
+from queue import Empty, Queue
+from typing import Any, ClassVar, TypeVar
 from weakref import WeakValueDictionary
 
 import numpy as np
-import ray
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Tally
@@ -46,14 +45,15 @@ from skyfacet.cluster.messages import (
     Worker,
     explain,
 )
-from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
+from skyfacet.cluster.peers import MESSAGE_BYTES, Outbox, PeerCall
 from skyfacet.cluster.resident import Resident, ResidentFacet, ResidentShard
 from skyfacet.cluster.solver import ResidentSolver
 from skyfacet.planning.memory import FOLD_THREADS
+from skyfacet.runtime import served_by
 from skyfacet.science.cleaning import Orders
 from skyfacet.storage.images import Region
 from skyfacet.storage.records import StoredImage
-from skyfacet.storage.store import Ref
+from skyfacet.storage.store import Ref, Store
 from skyfacet.transform import FacetModel, Subgrid
 
 T = TypeVar("T")
@@ -84,16 +84,22 @@ class _State:
         default_factory=lambda: ThreadPoolExecutor(FACETS_CLEANED_AT_ONCE)
     )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
-    deliveries: SimpleQueue[tuple[int, Delivery]] = field(default_factory=SimpleQueue)
+    deliveries: Queue[tuple[int, Delivery]] = field(default_factory=Queue)
 
 
 class FacetWorker(Actor[_State]):
     ROLE = "facet_worker"
-    THREADS = 8  # loading, saving and finishing
-    GROUPS = (("control", 2), ("collect", 8), ("serve", 8), ("clean", 8))
+    # The work is loading, saving and finishing.
+    THREAD_POOLS: ClassVar[Mapping[str, int]] = {
+        "work": 8,
+        "control": 2,
+        "collect": 8,
+        "serve": 8,
+        "clean": 8,
+    }
 
-    def __init__(self, store_url: str, store_identity: str) -> None:
-        super().__init__(store_url, store_identity)
+    def __init__(self, store: Store, memory: int) -> None:
+        super().__init__(store, memory)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
         self._kept = KeptTiles()
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
@@ -108,7 +114,7 @@ class FacetWorker(Actor[_State]):
             MINOR_CYCLE_PROCESSES.start()
         return state
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def drop(self, job: str, incarnation: Incarnation) -> None:
         if state := self._jobs.get(job):
             state.facets.pop(incarnation, None)
@@ -116,7 +122,7 @@ class FacetWorker(Actor[_State]):
             state.cleaners.pop(incarnation, None)
             state.outcomes.pop(incarnation, None)
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def probe(self) -> float:
         """The seconds that a fixed task takes. It is one call, which does not need the GIL."""
         start = time.monotonic()
@@ -125,7 +131,7 @@ class FacetWorker(Actor[_State]):
 
     # Tiles that are kept between steps
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def make_room(self, run: str, facets: list[int]) -> None:
         """These are to be the run's facets here. Memory is promised only to resident facets, so
         tiles that are kept for any others, of whichever run, must go."""
@@ -135,11 +141,11 @@ class FacetWorker(Actor[_State]):
             staying |= {(state.job.run, each.facet) for each in residents}
         self._kept.give_up(lambda shelf: (shelf.run, shelf.facet) not in staying)
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def forget(self, run: str) -> None:
         self._kept.forget(run)
 
-    @ray.method(concurrency_group="serve")
+    @served_by("serve")
     def margin(self, tile: Ref, part: Region) -> Pixels | None:
         return self._kept.cut(tile, part)
 
@@ -156,7 +162,7 @@ class FacetWorker(Actor[_State]):
         state.facets[incarnation] = facet
         return facet.ledger.units.copy()
 
-    @ray.method(concurrency_group="collect")
+    @served_by("collect")
     def collect(self, job: str, offers: bytes, linger: float) -> dict[int, Delivery | None]:
         """Start on these offers, and report on all, new or earlier, that have been dealt with.
 
@@ -218,7 +224,7 @@ class FacetWorker(Actor[_State]):
 
     # Cleaning
 
-    @ray.method(concurrency_group="clean")
+    @served_by("clean")
     def survey(
         self, job: Job, incarnation: Incarnation, materials: Materials, hosts: dict[int, Worker]
     ) -> Surveyed | None:
@@ -241,17 +247,17 @@ class FacetWorker(Actor[_State]):
 
         return self._begin(job.id, incarnation, work)
 
-    @ray.method(concurrency_group="clean")
+    @served_by("clean")
     def clean(self, job: str, incarnation: Incarnation, orders: Orders) -> Cleaned | None:
         cleaner = _resident(self._state(job).cleaners, incarnation)
         return self._begin(job, incarnation, lambda: cleaner.clean(orders))
 
-    @ray.method(concurrency_group="clean")
+    @served_by("clean")
     def restore_image(self, job: str, incarnation: Incarnation, noise: float) -> Restored | None:
         cleaner = _resident(self._state(job).cleaners, incarnation)
         return self._begin(job, incarnation, lambda: cleaner.restore(noise))
 
-    @ray.method(concurrency_group="clean")
+    @served_by("clean")
     def outcome(self, job: str, incarnation: Incarnation) -> Any:
         """The result of what was last begun on this facet, or None if it is not ready soon."""
         return _result_soon(_resident(self._state(job).outcomes, incarnation))
@@ -278,7 +284,7 @@ class FacetWorker(Actor[_State]):
         with lock:
             model.prepare(0)
 
-    @ray.method(concurrency_group="serve")
+    @served_by("serve")
     def extract(
         self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]:
@@ -319,7 +325,7 @@ def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
     start = 0
     while not (pieces and pieces[-1].last):
         arguments = job.id, offer.gridding, facets, start
-        pieces.append(PeerCall(offer.gridder, "cut", *arguments, size=MESSAGE_BYTES).result())
+        pieces.append(PeerCall(offer.gridder, MESSAGE_BYTES, Outbox.cut, *arguments).result())
         start += len(pieces[-1].subgrids)
     return pieces
 

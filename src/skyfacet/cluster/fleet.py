@@ -8,23 +8,18 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache
 from itertools import count
 from typing import Any
 
-import ray
-from ray.actor import ActorHandle
-from ray.exceptions import RayError, RayTaskError
-
 from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.decisions.stragglers import Speeds, Stranding
-from skyfacet.cluster.engine import NODE_LABEL
 from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.gridder import Gridder
 from skyfacet.cluster.messages import Worker
+from skyfacet.runtime import Method, P, Runtime, T, TransportError
 from skyfacet.storage.records import Node
 
 log = logging.getLogger(__name__)
@@ -36,8 +31,6 @@ PINGS_PER_PROBE = 3
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 SILENCE = {Gridder: 8.0, FacetWorker: 15.0}
 """How long a ping may go unanswered. Losing a facet worker by mistake costs far more."""
-
-_RESOURCE = {Gridder: "gridders", FacetWorker: "facet_worker"}
 
 Role = type[Gridder] | type[FacetWorker]
 
@@ -63,7 +56,6 @@ class Clock:
 
 @dataclass
 class _Member:
-    handle: ActorHandle
     calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
     heard: float = 0.0  # when it last answered
 
@@ -71,8 +63,7 @@ class _Member:
 class Fleet:
     def __init__(
         self,
-        store_url: str,
-        store_identity: str,
+        runtime: Runtime,
         clock: Clock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
         on_loss: Callable[[Worker, bool], None],  # with whether it was a facet worker
@@ -84,7 +75,7 @@ class Fleet:
         self.facet_workers: set[Worker] = set()
         self.speeds = Speeds()
         self._stranding = Stranding()
-        self._store = store_url, store_identity
+        self._runtime = runtime
         self._clock = clock
         self._spawn = spawn
         self._on_loss = on_loss
@@ -102,7 +93,7 @@ class Fleet:
         now = self._clock.now()
         return any(now < since + SETTLE_SECONDS for since in self._expected.values())
 
-    def reconcile(self, raylets: Iterable[dict[str, Any]], nodes: Iterable[Node]) -> None:
+    def reconcile(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
         """Staff each new raylet as its node's record asks, and retire the staff of dead ones."""
         working = {node.name: node for node in nodes if node.cores}
         for name in working.keys() - self._known:
@@ -114,8 +105,7 @@ class Fleet:
                 self._on_overflow(killed)
         reaches_store = {name: node.reaches_store for name, node in working.items()}
         stranded = self._stranding.update(reaches_store, self._clock.now())
-        names = ((each, each["Labels"].get(NODE_LABEL)) for each in raylets if each["Alive"])
-        alive = {each["NodeID"]: name for each, name in names if name not in stranded}
+        alive = {id: name for id, name in raylets.items() if name not in stranded}
         for raylet in self._raylets.keys() - alive.keys():
             for worker in self._raylets.pop(raylet):
                 self._retire(worker, "its node has left, or alone cannot reach the store")
@@ -127,11 +117,18 @@ class Fleet:
                 for _ in range(node.cores):
                     self._spawn(self._employ(Gridder, raylet, node.name, node.gridder_memory))
 
-    async def call(self, worker: Worker, method: str, *arguments: object, seconds: float) -> Any:
+    async def call(
+        self,
+        worker: Worker,
+        seconds: float,
+        method: Method[P, T],
+        *args: P.args,
+        **kwargs: P.kwargs,
+    ) -> T:
         """The worker's reply or its exception, or else `WorkerLostError` within `seconds`."""
         if (member := self._members.get(worker)) is None:
             raise WorkerLostError
-        reply = asyncio.wrap_future(getattr(member.handle, method).remote(*arguments).future())
+        reply = asyncio.wrap_future(self._runtime.send(worker.name, method, *args, **kwargs))
         outcome = asyncio.get_running_loop().create_future()
         reply.add_done_callback(lambda _: self._answered(worker, reply, outcome))
         member.calls[outcome] = self._clock.now() + seconds
@@ -142,12 +139,12 @@ class Fleet:
                 member.heard = self._clock.now()
             del member.calls[outcome]
 
-    def announce(self, method: str, *arguments: object) -> None:
+    def announce(self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs) -> None:
         """Call every facet worker, and wait for none."""
 
         async def tell(worker: Worker) -> None:
             with suppress(WorkerLostError):
-                await self.call(worker, method, *arguments, seconds=START_SECONDS)
+                await self.call(worker, START_SECONDS, method, *args, **kwargs)
 
         for worker in self.facet_workers:
             self._spawn(tell(worker))
@@ -160,10 +157,10 @@ class Fleet:
             return
         if error is None:
             outcome.set_result(reply.result())
-        elif isinstance(error, RayTaskError):
-            outcome.set_exception(error.cause)
-        else:
+        elif isinstance(error, TransportError):
             self._retire(worker, str(error))
+        else:
+            outcome.set_exception(error)
 
     def enforce_deadlines(self) -> None:
         now = self._clock.now()
@@ -184,7 +181,7 @@ class Fleet:
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())
-        asyncio.get_running_loop().run_in_executor(None, ray.kill, member.handle)
+        asyncio.get_running_loop().run_in_executor(None, self._runtime.kill, worker.name)
 
     async def _employ(self, role: Role, raylet: str, node: str, memory: int) -> None:
         """Keep one worker of this role on the raylet, for as long as the raylet lives."""
@@ -194,11 +191,11 @@ class Fleet:
             if role is FacetWorker:
                 self._expected.setdefault(node, self._clock.now())
             try:
-                handle = await asyncio.to_thread(self._create, role, worker, raylet)
-            except RayError:
+                await asyncio.to_thread(self._runtime.start, role, worker.name, raylet, memory)
+            except TransportError:
                 log.exception("Ray did not create %s", worker.name)
             else:
-                self._members[worker] = _Member(handle)
+                self._members[worker] = _Member()
                 staff.append(worker)
                 if self._raylets.get(raylet) is not staff:
                     self._retire(worker, "its node left while it was being made")
@@ -206,15 +203,10 @@ class Fleet:
                 staff.remove(worker)
             await asyncio.sleep(0.1)
 
-    def _create(self, role: Role, worker: Worker, raylet: str) -> ActorHandle:
-        options = {"label_selector": {"ray.io/node-id": raylet}, "resources": {_RESOURCE[role]: 1}}
-        arguments = (*self._store, worker.memory) if role is Gridder else self._store
-        return _actor_class(role).options(name=worker.name, **options).remote(*arguments)
-
     async def _watch(self, role: Role, worker: Worker) -> None:
         """Returns when the worker is lost."""
         with suppress(WorkerLostError):
-            pid = await self.call(worker, "ping", seconds=START_SECONDS)
+            pid = await self.call(worker, START_SECONDS, Actor.ping)
             if worker in self._members:
                 (self.gridders if role is Gridder else self.facet_workers).add(worker)
             if role is FacetWorker:
@@ -228,7 +220,7 @@ class Fleet:
                 if role is FacetWorker and turn % PINGS_PER_PROBE == 0:
                     await self._probe(worker)
                 else:
-                    await self.call(worker, "ping", seconds=SILENCE[role])
+                    await self.call(worker, SILENCE[role], Actor.ping)
 
     async def _quiet_for(self, seconds: float, worker: Worker) -> None:
         """A worker that keeps answering other calls needs no ping."""
@@ -239,15 +231,9 @@ class Fleet:
 
     async def _probe(self, worker: Worker) -> None:
         while True:
-            seconds = await self.call(worker, "probe", seconds=SILENCE[FacetWorker])
+            seconds = await self.call(worker, SILENCE[FacetWorker], FacetWorker.probe)
             if worker in self._members:
                 self.speeds.record(worker, seconds)
             if not self.speeds.in_doubt(worker):
                 return
             await asyncio.sleep(DOUBT_SECONDS)
-
-
-@cache
-def _actor_class(role: type[Actor[Any]]) -> Any:
-    threads: Any = {"max_concurrency": role.THREADS, "concurrency_groups": dict(role.GROUPS)}
-    return ray.remote(num_cpus=0, **threads)(role)

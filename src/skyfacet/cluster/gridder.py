@@ -8,13 +8,13 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from typing import ClassVar
 
 import numpy as np
-import ray
 from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling, Tally
@@ -43,11 +43,12 @@ from skyfacet.cluster.read_ahead import ReadAhead
 from skyfacet.cluster.reserve import Reserve
 from skyfacet.cluster.write_behind import WriteBehind
 from skyfacet.planning.memory import IO_BYTES
+from skyfacet.runtime import served_by
 from skyfacet.science.density import DensityUnit
 from skyfacet.storage.records import Receipt
 from skyfacet.storage.runs import folder
 from skyfacet.storage.sources import ChunkSource
-from skyfacet.storage.store import Ref
+from skyfacet.storage.store import Ref, Store
 from skyfacet.storage.views import open_source
 from skyfacet.transform import (
     InvertUnit,
@@ -103,17 +104,23 @@ class _Turn:
 
 class Gridder(Actor[_State]):
     ROLE = "gridder"
-    THREADS = 4  # two units, and two that were called off and are giving up
-    GROUPS = (("control", 2), ("serve", 2), ("receipts", MOST_WRITING))
+    # The work is two units, and two that were called off and are giving up.
+    THREAD_POOLS: ClassVar[Mapping[str, int]] = {
+        "work": 4,
+        "control": 2,
+        "serve": 2,
+        "receipts": MOST_WRITING,
+    }
+    CACHE_PUTS = False
 
-    def __init__(self, store_url: str, store_identity: str, cap: int) -> None:
-        super().__init__(store_url, store_identity, cache_puts=False)
+    def __init__(self, store: Store, memory: int) -> None:
+        super().__init__(store, memory)
         self._core = threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._behind = WriteBehind(self._store, writers, IO_BYTES)
-        self._reserve = Reserve(cap)
+        self._reserve = Reserve(memory)
         self._tidy_soon()
 
     def _new_state(self, job: Job) -> _State:
@@ -156,13 +163,13 @@ class Gridder(Actor[_State]):
                 state.outbox[attempt] = gridding
                 return gridding.report(turn.spent(waited))
 
-    @ray.method(concurrency_group="serve")
+    @served_by("serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
         if (gridding := self._state(job).outbox.get(attempt)) is None:
             raise GoneError
         return gridding.cut(facets, start)
 
-    @ray.method(concurrency_group="control")
+    @served_by("control")
     def release(self, job: str, attempt: int) -> None:
         """Free an attempt's images, or call it off if it is still running."""
         self._release(job, attempt)
@@ -199,7 +206,7 @@ class Gridder(Actor[_State]):
             state.writing[attempt] = _Writes(chunks, writes, tally)
             return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
 
-    @ray.method(concurrency_group="receipts")
+    @served_by("receipts")
     def receipt(self, job: str, attempt: int) -> Receipt:
         """On return the unit's chunks are durable, under keys that nothing names."""
         if (writes := self._state(job).writing.pop(attempt, None)) is None:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.cluster.messages import Job, UnreachableError, Worker
-from skyfacet.cluster.peers import MESSAGE_BYTES, PeerCall
+from skyfacet.cluster.peers import MESSAGE_BYTES, FacetHost, PeerCall
 from skyfacet.storage.images import Region, Tile, assemble, read_tile
 from skyfacet.storage.records import StepKind, StoredImage
 from skyfacet.storage.store import Ref, Store
@@ -89,7 +89,7 @@ class FacetReader:
         if (host := self._peers.get(facet)) is None:
             return self._kept.cut(ref, part)
         try:
-            return PeerCall(host, "margin", ref, part, size=MESSAGE_BYTES).result()
+            return PeerCall(host, MESSAGE_BYTES, FacetHost.margin, ref, part).result()
         except UnreachableError:  # which took a while to find, so it is not asked again
             self._peers = {other: peer for other, peer in self._peers.items() if peer != host}
             return None

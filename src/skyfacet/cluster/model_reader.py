@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.cluster.messages import Incarnation, Job, Worker
-from skyfacet.cluster.peers import COPIES, MESSAGE_BYTES, PeerCall
+from skyfacet.cluster.peers import COPIES, MESSAGE_BYTES, FacetHost, PeerCall
 from skyfacet.transform import Subgrid
 
 Contributions = list[NDArray[np.complex128]]
@@ -46,13 +46,13 @@ class ModelReader:
             self._ready.extend(map(list, zip(*in_order, strict=True)))
         return self._ready.popleft()
 
-    def _request(self) -> list[PeerCall]:
+    def _request(self) -> list[PeerCall[Contributions]]:
         batch = next(self._batches, None)
         if batch is None:
             return []
         size = sum(map(self._job.layout.contribution_bytes, batch))
         return [
-            PeerCall(host, "extract", self._job.id, facets, batch, size=size * len(facets))
+            PeerCall(host, size * len(facets), FacetHost.extract, self._job.id, facets, batch)
             for host, facets in self._hosts.items()
         ]
 

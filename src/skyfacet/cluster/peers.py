@@ -3,14 +3,17 @@
 import time
 from concurrent.futures import Future, wait
 from copy import copy
-from functools import cache
-from typing import Any
+from typing import Any, Generic, Protocol
 
-import ray
-from ray.actor import ActorHandle
-from ray.exceptions import RayError, RayTaskError
+import numpy as np
+from numpy.typing import NDArray
 
-from skyfacet.cluster.messages import UnreachableError, Worker
+from skyfacet import runtime
+from skyfacet.cluster.messages import Incarnation, Piece, UnreachableError, Worker
+from skyfacet.runtime import Method, P, T, TransportError
+from skyfacet.storage.images import Region
+from skyfacet.storage.store import Ref
+from skyfacet.transform import Subgrid
 
 MESSAGE_BYTES = 4 << 20
 """What a reply should hold: enough to hide the cost of a call, little enough to copy cheaply."""
@@ -24,23 +27,34 @@ MOST_PINGS = 60
 SLOWEST_LINK = 1e5  # bytes/s
 
 
-@cache
-def _handle(name: str) -> ActorHandle:
-    return ray.get_actor(name)
+class Outbox(Protocol):
+    """What facet workers may ask of a gridder."""
+
+    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
 
 
-def forget_peers() -> None:
-    _handle.cache_clear()
+class FacetHost(Protocol):
+    """What other workers may ask of a facet worker."""
+
+    def ping(self) -> int: ...
+
+    def margin(self, tile: Ref, part: Region) -> NDArray[np.floating[Any]] | None: ...
+
+    def extract(
+        self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
+    ) -> list[NDArray[np.complex128]]: ...
 
 
-class PeerCall:
+class PeerCall(Generic[T]):
     """A call that is under way, whose reply is expected to hold about `size` bytes."""
 
-    def __init__(self, peer: Worker, method: str, *arguments: object, size: int) -> None:
+    def __init__(
+        self, peer: Worker, size: int, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    ) -> None:
         self.peer = peer
         self.size = size
         self._times = times = [time.monotonic()]
-        self._reply = self._send(method, *arguments)
+        self._reply = runtime.current().send(peer.name, method, *args, **kwargs)
         # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
         self._reply.add_done_callback(lambda _: times.append(time.monotonic()))
 
@@ -48,26 +62,20 @@ class PeerCall:
     def seconds(self) -> float:
         return self._times[-1] - self._times[0]
 
-    def result(self) -> Any:
+    def result(self) -> T:
         """The reply, or the peer's own exception. We wait only while the peer answers pings."""
         for _ in range(MOST_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
             if _arrives(self._reply, QUIET_SECONDS):
                 error = self._reply.exception()
                 if error is None:
                     return self._reply.result()
-                if isinstance(error, RayTaskError):
-                    raise copy(error.cause)  # the original would tie our caller's frame in a cycle
+                if not isinstance(error, TransportError):
+                    raise copy(error)  # the original would tie our caller's frame in a cycle
                 break
-            ping = self._send("ping")
+            ping = runtime.current().send(self.peer.name, FacetHost.ping)
             if not (_arrives(ping, PING_SECONDS) and not ping.exception()):
                 break
         raise UnreachableError(self.peer)
-
-    def _send(self, method: str, *arguments: object) -> Future[Any]:
-        try:
-            return getattr(_handle(self.peer.name), method).remote(*arguments).future()
-        except (ValueError, RayError):  # Ray no longer knows the name
-            raise UnreachableError(self.peer) from None
 
 
 def _arrives(reply: Future[Any], seconds: int) -> bool:

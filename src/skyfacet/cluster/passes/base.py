@@ -7,8 +7,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
-from typing import Any, Generic, ParamSpec, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
+from skyfacet.cluster.actor import Actor
 from skyfacet.cluster.decisions.schedule import (
     STORE_PAUSE,
     Attempt,
@@ -18,7 +19,9 @@ from skyfacet.cluster.decisions.schedule import (
     Release,
     Schedule,
 )
+from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.fleet import Clock, Fleet, WorkerLostError
+from skyfacet.cluster.gridder import Gridder
 from skyfacet.cluster.messages import (
     GoneError,
     Incarnation,
@@ -36,6 +39,7 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
+from skyfacet.runtime import Method
 from skyfacet.storage.commits import FencedRun
 from skyfacet.storage.records import Manifest
 from skyfacet.storage.store import Ref, Store
@@ -199,7 +203,7 @@ class Pass(ABC, Generic[S]):
         match action:
             case Release(attempt):
                 if attempt.id in self.schedule.running:
-                    await self._tell(attempt.gridder, "release", attempt.id)
+                    await self._tell(attempt.gridder, Gridder.release, self.job.id, attempt.id)
                 elif attempt.gridder in self._fleet.gridders:
                     self._released.setdefault(attempt.gridder, []).append((self.job.id, attempt.id))
                 self._feed(attempt.gridder)
@@ -210,14 +214,14 @@ class Pass(ABC, Generic[S]):
                 elif not self.schedule.facets.away:
                     self._feed_all()
             case Drop(incarnation):
-                await self._tell(incarnation.host, "drop", incarnation)
+                await self._tell(incarnation.host, FacetWorker.drop, self.job.id, incarnation)
             case Fail(reason):
                 causes = (error for text, error in self._missing.items() if reason.endswith(text))
                 raise next(causes, SkyfacetError(reason))
 
     async def _move_in(self, incarnation: Incarnation) -> None:
         facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
-        await self._call_host(incarnation, "make_room", self.job.run, facets)
+        await self._call_host(incarnation, FacetWorker.make_room, self.job.run, facets)
         await self._load(incarnation)
 
     async def _attempt(self, attempt: Attempt) -> None:
@@ -253,21 +257,29 @@ class Pass(ABC, Generic[S]):
                 self.schedule.broken(incarnation, str(error))
         return None
 
-    async def _call_gridder(self, attempt: Attempt, method: str, *arguments: object) -> Any:
+    async def _call_gridder(
+        self,
+        attempt: Attempt,
+        method: Callable[Concatenate[Gridder, Job, int, Released, list[int], P], T],
+        *args: P.args,
+        **kwargs: P.kwargs,
+    ) -> T:
         self._used.add(attempt.gridder)
         chunks = self.schedule.plan.unit(attempt.unit).tolist()
         released = self._released.pop(attempt.gridder, [])
-        arguments = (self.job, attempt.id, released, chunks, *arguments)
+        arguments = self.job, attempt.id, released, chunks
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
-        return await self._fleet.call(attempt.gridder, method, *arguments, seconds=seconds)
+        return await self._fleet.call(attempt.gridder, seconds, method, *arguments, *args, **kwargs)
 
-    async def _call_host(self, incarnation: Incarnation, method: str, *arguments: object) -> Any:
+    async def _call_host(
+        self, incarnation: Incarnation, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    ) -> T:
         host = incarnation.host
         self._used.add(host)
         size = self.schedule.plan.facet_bytes * len(self.schedule.facets.on(host))
         seconds = PATIENCE + size / SLOWEST_STORE
         try:
-            return await _twice(lambda: self._fleet.call(host, method, *arguments, seconds=seconds))
+            return await _twice(lambda: self._fleet.call(host, seconds, method, *args, **kwargs))
         except (WorkerLostError, GoneError, UnavailableError, BadInputError):
             raise
         except Exception as error:
@@ -280,14 +292,19 @@ class Pass(ABC, Generic[S]):
             self._missing[str(error)] = error
         return explain(error)
 
-    async def _tell(self, worker: Worker, method: str, *arguments: object) -> Any:
+    async def _tell(
+        self, worker: Worker, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    ) -> T | None:
         with suppress(WorkerLostError):
-            call = self._fleet.call
-            return await call(worker, method, self.job.id, *arguments, seconds=CONTROL_SECONDS)
+            return await self._fleet.call(worker, CONTROL_SECONDS, method, *args, **kwargs)
+        return None
 
     async def _end_job(self) -> dict[Worker, int]:
         """Returns the peak memory of each worker that answers promptly."""
-        ends = {worker: asyncio.create_task(self._tell(worker, "end")) for worker in self._used}
+        ends = {
+            worker: asyncio.create_task(self._tell(worker, Actor.end, self.job.id))
+            for worker in self._used
+        }
         if ends:
             await asyncio.wait(ends.values(), timeout=FAREWELL_SECONDS)
         return {worker: end.result() or 0 for worker, end in ends.items() if end.done()}

@@ -11,11 +11,13 @@ from typing import Any
 
 from skyfacet.cluster.cleaner import Materials, Surveyed
 from skyfacet.cluster.decisions.placement import MOST_RUNS
+from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.base import Context
 from skyfacet.cluster.passes.mean import FacetsOnlyPass
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Plan
+from skyfacet.runtime import Method
 from skyfacet.science.cleaning import Orders, Survey, noise_of, orders_for
 from skyfacet.science.minor_cycles import damping, far_sidelobe, widest_box
 from skyfacet.storage.commits import FencedRun
@@ -78,7 +80,9 @@ class _SurveyingPass(FacetsOnlyPass):
     async def _load(self, incarnation: Incarnation) -> None:
         hosts = {facet: each.host for facet, each in self.schedule.facets.current.items()}
         arguments = self.job, incarnation, self._materials, hosts
-        self._by_facet[incarnation.facet] = await self._poll(incarnation, "survey", *arguments)
+        self._by_facet[incarnation.facet] = await self._poll(
+            incarnation, FacetWorker.survey, *arguments
+        )
         if len(self._by_facet) == self.job.layout.facet_count:
             self._surveyed.set()
         await super()._load(incarnation)
@@ -87,11 +91,15 @@ class _SurveyingPass(FacetsOnlyPass):
     def _surveys(self) -> list[Survey]:
         return [each for facet in sorted(self._by_facet) for each in self._by_facet[facet].boxes]
 
-    async def _have(self, incarnation: Incarnation, method: str, argument: object) -> None:
+    async def _have(
+        self, incarnation: Incarnation, method: Method[..., Any], argument: object
+    ) -> None:
         result = await self._poll(incarnation, method, self.job.id, incarnation, argument)
         self.schedule.finished(incarnation, result, self._imaged.counted[0])
 
-    async def _poll(self, incarnation: Incarnation, method: str, *arguments: object) -> Any:
+    async def _poll(
+        self, incarnation: Incarnation, method: Method[..., Any], *arguments: object
+    ) -> Any:
         """Have the host start on a facet, and ask until it has the result.
 
         No call lasts long. A long one would hold one of the few threads that all runs share, and
@@ -99,7 +107,9 @@ class _SurveyingPass(FacetsOnlyPass):
         """
         result = await self._call_host(incarnation, method, *arguments)
         while result is None:
-            result = await self._call_host(incarnation, "outcome", self.job.id, incarnation)
+            result = await self._call_host(
+                incarnation, FacetWorker.outcome, self.job.id, incarnation
+            )
         return result
 
     def _stored(self, results: tuple[Any, ...]) -> StoredImage:
@@ -147,7 +157,7 @@ class MinorCyclesPass(_SurveyingPass):
 
     async def _finish(self, incarnation: Incarnation) -> None:
         await self._surveyed.wait()
-        await self._have(incarnation, "clean", self._orders)
+        await self._have(incarnation, FacetWorker.clean, self._orders)
 
     def _manifest(self) -> Manifest:
         results, tallies = self._finished()
@@ -168,7 +178,7 @@ class MinorCyclesPass(_SurveyingPass):
 class RestoringPass(_SurveyingPass):
     async def _finish(self, incarnation: Incarnation) -> None:
         await self._surveyed.wait()
-        await self._have(incarnation, "restore_image", noise_of(self._surveys))
+        await self._have(incarnation, FacetWorker.restore_image, noise_of(self._surveys))
 
     def _manifest(self) -> Manifest:
         results, tallies = self._finished()

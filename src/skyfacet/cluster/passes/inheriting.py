@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.base import Context
 from skyfacet.cluster.passes.mean import FacetsOnlyPass
@@ -22,7 +23,7 @@ class InheritingPass(FacetsOnlyPass):
 
     async def _finish(self, incarnation: Incarnation) -> None:
         tiles = self._result.tiles[incarnation.facet :: self.job.layout.facet_count]
-        copies = await self._call_host(incarnation, "copy", self.job, tiles)
+        copies = await self._call_host(incarnation, FacetWorker.copy, self.job, tiles)
         self.schedule.finished(incarnation, copies, self._original.counted[0])
 
     def _manifest(self) -> Manifest:

@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from itertools import count
@@ -11,7 +12,9 @@ from skyfacet.chunks import Tally
 from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
 from skyfacet.cluster.decisions.residual import ResidualSchedule
 from skyfacet.cluster.decisions.schedule import Attempt
+from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.fleet import WorkerLostError
+from skyfacet.cluster.gridder import Gridder
 from skyfacet.cluster.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.cluster.passes.base import CONTROL_SECONDS, Context, FacetError, Pass, persist
 from skyfacet.errors import DamagedError
@@ -57,7 +60,7 @@ class SummingPass(Pass[InvertSchedule]):
 
     async def _compute(self, attempt: Attempt) -> None:
         self._gridders_idle.clear()
-        result = await self._call_gridder(attempt, "grid")
+        result = await self._call_gridder(attempt, Gridder.grid)
         self.schedule.gridded(attempt, result, self._now())
         if not self.schedule.running:
             self._gridders_idle.set()
@@ -75,7 +78,7 @@ class SummingPass(Pass[InvertSchedule]):
                 offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
                 unanswered |= offers
                 arguments = self.job.id, pickle.dumps(offers), period / 2
-                call = self._fleet.call(host, "collect", *arguments, seconds=CONTROL_SECONDS)
+                call = self._fleet.call(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
                 answers, now = await call, self._now()
                 for ticket, flawed in answers.items():
                     offer = unanswered.pop(ticket)
@@ -104,13 +107,17 @@ class SummingPass(Pass[InvertSchedule]):
         return await self._restore(incarnation, None)
 
     async def _restore(self, incarnation: Incarnation, checkpoint: Ref | None) -> None:
-        ledger = await self._call_host(incarnation, "restore", self.job, incarnation, checkpoint)
+        ledger = await self._call_host(
+            incarnation, FacetWorker.restore, self.job, incarnation, checkpoint
+        )
         self.schedule.loaded(incarnation, ledger)
 
     async def _save(self, incarnation: Incarnation) -> None:
         """Write the copies, name them, and only then delete those that they replace."""
-        copies, ledger = await self._call_host(incarnation, "save", self.job.id, incarnation)
-        garbage = copies
+        copies, ledger = await self._call_host(
+            incarnation, FacetWorker.save, self.job.id, incarnation
+        )
+        garbage: Sequence[Ref] = copies
         async with self._committing:
             if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
                 facet, facets = incarnation.facet, self.job.layout.facet_count
@@ -119,7 +126,9 @@ class SummingPass(Pass[InvertSchedule]):
         await self._discard(garbage)
 
     async def _finish(self, incarnation: Incarnation) -> None:
-        tile, tally = await self._call_host(incarnation, "finish", self.job.id, incarnation)
+        tile, tally = await self._call_host(
+            incarnation, FacetWorker.finish, self.job.id, incarnation
+        )
         self.schedule.finished(incarnation, tile, tally)
 
     def _finished(self) -> tuple[tuple[Any, ...], tuple[Tally, ...]]:
@@ -163,9 +172,9 @@ class ResidualPass(InvertPass):
     async def _compute(self, attempt: Attempt) -> None:
         if self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.abandoned(attempt)
-        result = await self._call_gridder(attempt, "grid", self.schedule.facets.by_host())
+        result = await self._call_gridder(attempt, Gridder.grid, self.schedule.facets.by_host())
         return self.schedule.gridded(attempt, result, self._now())
 
     async def _load(self, incarnation: Incarnation) -> None:
-        await self._call_host(incarnation, "load", self.job, incarnation, self._model)
+        await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
         await super()._load(incarnation)

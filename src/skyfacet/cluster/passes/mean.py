@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.cluster.decisions.invert import InvertSchedule
+from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.invert import InvertPass
 from skyfacet.planning import Plan
@@ -32,6 +33,10 @@ class FacetsOnlyPass(InvertPass):
 class MeanPass(FacetsOnlyPass):
     async def _finish(self, incarnation: Incarnation) -> None:
         run = self._fenced.run
-        arguments = self.job, incarnation.facet, list(map(run.result_of, run.step.averages))
-        tile, tally = await self._call_host(incarnation, "average", *arguments)
+        arguments = (
+            self.job,
+            incarnation.facet,
+            [ref for ref in map(run.result_of, run.step.averages) if ref],
+        )
+        tile, tally = await self._call_host(incarnation, FacetWorker.average, *arguments)
         self.schedule.finished(incarnation, tile, tally)

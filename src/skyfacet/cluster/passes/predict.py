@@ -2,6 +2,8 @@
 
 from skyfacet.cluster.decisions.predict import PredictSchedule
 from skyfacet.cluster.decisions.schedule import Attempt
+from skyfacet.cluster.facet_worker import FacetWorker
+from skyfacet.cluster.gridder import Gridder
 from skyfacet.cluster.messages import Incarnation
 from skyfacet.cluster.passes.base import PATIENCE, SLOWEST_STORE, Context, Pass, persist
 from skyfacet.planning.memory import IO_BYTES
@@ -26,11 +28,11 @@ class PredictPass(Pass[PredictSchedule]):
     async def _compute(self, attempt: Attempt) -> None:
         if self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.abandoned(attempt)
-        result = await self._call_gridder(attempt, "predict", self.schedule.facets.by_host())
+        result = await self._call_gridder(attempt, Gridder.predict, self.schedule.facets.by_host())
         self.schedule.computed(attempt)
         self._feed(attempt.gridder)
         receipt = await self._fleet.call(
-            attempt.gridder, "receipt", self.job.id, attempt.id, seconds=WRITING_SECONDS
+            attempt.gridder, WRITING_SECONDS, Gridder.receipt, self.job.id, attempt.id
         )
         self.schedule.predicted(attempt, result, receipt, self._now())
         if self.schedule.all_written:
@@ -38,7 +40,7 @@ class PredictPass(Pass[PredictSchedule]):
         return None
 
     async def _load(self, incarnation: Incarnation) -> None:
-        await self._call_host(incarnation, "load", self.job, incarnation, self._model)
+        await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
         self.schedule.loaded(incarnation)
 
     def _commit_soon(self) -> None:
