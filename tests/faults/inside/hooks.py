@@ -55,9 +55,9 @@ def install() -> None:
     store, catalog = map(_backend, os.environ[BACKENDS].split())
     for verb in ("put", "get", "delete"):
         _wrap(store, verb, control, lambda key, *_, verb=verb, **__: f"{verb} {key}")
-    _wrap(catalog, "commit", control, _describe_commit)
+    _wrap(catalog, "commit", control, describe_commit)
     if _setting(control / "chunk-delay"):
-        _plan_many_units()
+        plan_many_units()
     if node := os.environ.get(NODE):
         true_time = time.time
         time.time = lambda: true_time() + _setting(control / f"clock-{node}")
@@ -69,7 +69,7 @@ def install() -> None:
         BUGS[bug](store)
 
 
-def _plan_many_units() -> None:
+def plan_many_units() -> None:
     """As a large run has. The planner does not know that our reads are slow."""
     from skyfacet.planning import units
 
@@ -99,7 +99,7 @@ def _wrap(backend: type, method: str, control: Path, describe: Callable[..., str
     setattr(backend, method, wrapped)
 
 
-def _describe_commit(expect: object, put: Mapping[str, bytes], delete: Iterable[str] = ()) -> str:
+def describe_commit(expect: object, put: Mapping[str, bytes], delete: Iterable[str] = ()) -> str:
     def mark(value: bytes) -> str:
         return next((name for name, text in _MARKS.items() if text in value), "")
 

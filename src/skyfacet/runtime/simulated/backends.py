@@ -1,0 +1,179 @@
+"""A store and a catalog on simulated servers. They do the worst that their contracts allow."""
+
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypeVar
+
+from skyfacet.errors import UnavailableError
+from skyfacet.runtime.simulated.network import Network
+from skyfacet.runtime.simulated.world import Machine, Process, this_thread
+from skyfacet.storage.catalog import Entry, check_commit
+from skyfacet.storage.memory_catalog import MemoryCatalog
+from skyfacet.storage.memory_store import MemoryStore
+from skyfacet.storage.store import Bytes, check_key
+
+T = TypeVar("T")
+
+TIMEOUT_SECONDS = 5.0
+LATEST_ARRIVAL = 30.0
+"""Seconds after which a write that its sender has given up may still take effect."""
+
+Fate = Literal["answered", "unanswered", "late", "lost"]
+"""Unless a write is answered, its sender gets `UnavailableError`. An unanswered write has taken
+effect by then, a late one takes effect afterwards, and a lost one never does."""
+
+
+@dataclass
+class Write:
+    """A request that changes the store or the catalog. An observer may choose its fate."""
+
+    sender: Process
+    verb: Literal["put", "delete", "commit"]
+    key: str = ""  # of the object
+    put: Mapping[str, bytes] = field(default_factory=dict)  # by the commit
+    delete: Collection[str] = ()
+    fate: Fate = "answered"
+
+
+class _Server:
+    def __init__(self, network: Network, name: str) -> None:
+        self.machine = Machine(name)
+        self.on_send: list[Callable[[Write], object]] = []
+        """Called before a write leaves its sender."""
+        self.on_effect: list[Callable[[Write], object]] = []
+        """Called when a write has taken effect, before its sender can know."""
+        self._network, self._world = network, network.world
+
+    def _read(self, read: Callable[[], T], seconds: float = 0.0) -> T:
+        """The answer is true at some moment of the call: here, its start or its end."""
+        thread = this_thread()
+        self._connect(thread.process)
+        seconds += self._network.latency(thread.process.machine, self.machine)
+        if self._world.random.random() < 0.5:
+            thread.block(seconds)
+            return read()
+        answer = read()
+        thread.block(seconds)
+        return answer
+
+    def _write(self, write: Write, apply: Callable[[], Any], seconds: float = 0.0) -> Any:
+        """A write that has been sent takes effect whatever becomes of its sender."""
+        thread, answers = this_thread(), []
+
+        def arrive() -> None:
+            answers.append(apply())
+            subject = write.key or " ".join([*write.put, *(f"-{key}" for key in write.delete)])
+            self._world.record(f"{write.sender.name}: {write.verb} {subject} -> {answers[0]}")
+            if answers[0] is not None:
+                for observer in self.on_effect:
+                    observer(write)
+
+        self._connect(write.sender)
+        for observer in self.on_send:
+            observer(write)
+        if write.sender.pauses or not write.sender.alive:  # an observer has struck
+            thread.block(0)
+        there, back = (self._network.latency(write.sender.machine, self.machine) for _ in "ab")
+        if write.fate == "late":
+            there = TIMEOUT_SECONDS / 5 + LATEST_ARRIVAL * self._world.random.random() ** 3
+        if write.fate != "lost":
+            self._world.after(there, arrive)
+        if write.fate != "answered" or there + back > TIMEOUT_SECONDS:
+            thread.block(TIMEOUT_SECONDS / 5 if write.fate != "answered" else TIMEOUT_SECONDS)
+            raise self._unavailable()
+        thread.block(there + seconds + back + 1e-9)
+        return answers[0]
+
+    def _connect(self, sender: Process) -> None:
+        if not self._network.connected(sender.machine, self.machine):
+            this_thread().block(TIMEOUT_SECONDS * self._world.random.random())
+            raise self._unavailable()
+
+    def _unavailable(self) -> UnavailableError:
+        return UnavailableError(f"The {self.machine.name} does not answer.")
+
+
+class SimulatedCatalog(_Server):
+    """A `Catalog` for every simulated process. Looking at `contents` takes no time."""
+
+    def __init__(self, network: Network) -> None:
+        super().__init__(network, "catalog")
+        self.contents = MemoryCatalog()
+
+    def get(self, key: str) -> Entry | None:
+        return self._read(lambda: self.contents.get(key))
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        return self._read(lambda: self.contents.get_many(keys))
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._read(lambda: self.contents.scan(prefix))
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return self._read(lambda: self.contents.versions(prefix))
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
+    ) -> int | None:
+        expect, put, delete = dict(expect), dict(put), sorted(delete)
+        check_commit(expect, put, delete)
+        write = Write(this_thread().process, "commit", put=put, delete=delete)
+        return self._write(write, lambda: self.contents.commit(expect, put, delete))
+
+
+class SimulatedStore(_Server):
+    """A `Store` whose objects can be read before they are synced, and lost until they are.
+
+    A put returns once it is synced. A delete returns sooner, so a power cut may undo it.
+    """
+
+    remote = True
+
+    def __init__(self, network: Network, seconds: Callable[[str], float]) -> None:
+        """`seconds` gives the mean time that the disk takes to read or write a key's object."""
+        super().__init__(network, "store")
+        self.contents = MemoryStore()
+        self.synced = MemoryStore()
+        """What a power cut would leave."""
+        self._seconds = seconds
+        self._power_cuts = 0
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        data, seconds, power_cuts = b"".join(parts), self._disk_time(key), self._power_cuts
+
+        def apply() -> int:
+            self.contents.put(key, data)
+            self._world.after(seconds, self._sync, key)
+            return len(data)
+
+        self._write(Write(this_thread().process, "put", check_key(key)), apply, seconds)
+        if power_cuts != self._power_cuts:
+            raise self._unavailable()
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        return self._read(lambda: self.contents.get(key, length, start), self._disk_time(key))
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        return iter(self._read(lambda: list(self.contents.keys(prefix))))
+
+    def delete(self, key: str) -> None:
+        def apply() -> bool:
+            self.contents.delete(key)
+            self._world.after(1.0, self._sync, key)
+            return True
+
+        self._write(Write(this_thread().process, "delete", check_key(key)), apply)
+
+    def cut_power(self) -> None:
+        """Lose every change that is not synced yet."""
+        self._power_cuts += 1
+        self.contents.objects = dict(self.synced.objects)
+
+    def _sync(self, key: str) -> None:
+        if key in self.contents.objects:
+            self.synced.objects[key] = self.contents.objects[key]
+        else:
+            self.synced.delete(key)
+
+    def _disk_time(self, key: str) -> float:
+        return 2 * self._seconds(key) * self._world.random.random()

@@ -1,0 +1,57 @@
+"""Simulate a cluster under faults, and check the five promises. The last line is a digest."""
+
+import argparse
+import hashlib
+import multiprocessing
+import os
+import sys
+from collections import Counter
+
+FAULTS_PER_EPISODE = 250
+
+
+def main() -> int:
+    from tests.faults.inside.bugs import BUGS
+    from tests.simulation.episode import Episode, play
+
+    parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--faults", type=int, default=1000)
+    parser.add_argument("--jobs", type=int, default=1, help="cores; the digest is the same for any")
+    parser.add_argument("--nodes", type=int, help="in each episode; by default from 2 to 5")
+    parser.add_argument("--bug", choices=BUGS, help="plant this bug, which must be caught")
+    parser.add_argument("--episode", type=int, help="play only this one")
+    parser.add_argument("--trace", action="store_true", help="print every event and log line")
+    parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
+    flags = parser.parse_args()
+    starts = range(0, flags.faults, FAULTS_PER_EPISODE)
+    sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
+    episodes = [
+        Episode(flags.seed, number, size, flags.nodes, flags.bug, flags.trace)
+        for number, size in enumerate(sizes)
+        if flags.episode in (None, number)
+    ]
+    history, counts, failures = hashlib.sha256(), Counter[str](), 0
+    with multiprocessing.get_context("fork").Pool(flags.jobs, maxtasksperchild=1) as pool:
+        for episode, outcome in zip(episodes, pool.imap(play, episodes), strict=True):
+            history.update(outcome.digest.encode())
+            counts.update(outcome.counts)
+            if outcome.failure:
+                failures += 1
+                print(outcome.failure)
+                print(f"To replay it, add --episode {episode.number} --trace", flush=True)
+                if not flags.keep_going:
+                    break
+    for name, number in sorted(counts.items()):
+        print(f"{number:>12,} {name}")
+    print(f"{failures:>12,} violations")
+    print(history.hexdigest())
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    # The order of a set of strings depends on the hash seed, which is fixed when Python starts.
+    fixed = {"PYTHONHASHSEED": "0", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+    if not fixed.items() <= os.environ.items():
+        os.execve(sys.executable, sys.orig_argv, os.environ | fixed)
+    sys.exit(main())

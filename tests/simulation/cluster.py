@@ -1,0 +1,231 @@
+"""Simulated nodes that run the real supervisor, election, coordinator, workers and API logic."""
+
+import logging
+import os
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from types import SimpleNamespace
+from typing import TypeVar
+from unittest.mock import patch
+
+from skyfacet import allocator, runtime
+from skyfacet.cluster import engine, membership, processes, supervisor
+from skyfacet.cluster.coordinator import Coordinator
+from skyfacet.cluster.facet_worker import FacetWorker
+from skyfacet.cluster.settings import API_TOKEN, NodeSettings, Ports
+from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.runtime.simulated.actors import Head, SimulatedRuntime
+from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
+from skyfacet.runtime.simulated.library import EventLoop, simulated_library
+from skyfacet.runtime.simulated.network import Network
+from skyfacet.runtime.simulated.world import Machine, Process, World, this_thread
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
+from skyfacet.storage.commits import DeposedError
+from skyfacet.storage.runs import Runs
+from tests.faults.inside.hooks import plan_many_units
+
+T = TypeVar("T")
+
+MIB = 2**20
+REQUEST_SECONDS = 30.0
+"""How long a user waits for an answer from the API."""
+
+
+@dataclass
+class Node:
+    machine: Machine
+    settings: NodeSettings
+    supervisor: Process | None = None
+    processes: dict[str, Process] = field(default_factory=dict)  # the latest, by keeper's name
+    api: Context | None = None
+
+
+class Cluster:
+    """Use it within `running()`."""
+
+    def __init__(self, world: World, nodes: int, cores: int, chunk_seconds: float) -> None:
+        """Reading a chunk takes `chunk_seconds`, which stands in for the time of gridding."""
+        self.world, self.network = world, Network(world)
+        self.catalog = SimulatedCatalog(self.network)
+        self.store = SimulatedStore(
+            self.network, lambda key: chunk_seconds if key.startswith("observations/") else 0.03
+        )
+        self.runtime = SimulatedRuntime(self.network, self.store)
+        self.nodes = {f"node{index}": _node(f"node{index}", cores) for index in range(nodes)}
+        self._heads: dict[int, Head] = {}  # by epoch
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """Replace what would reach outside the simulation, and start every node."""
+        memory = SimpleNamespace(total=2**34, available=2**33)
+        replacements = [
+            patch.dict(os.environ, {API_TOKEN: "simulated"}),
+            patch.object(supervisor, "Keeper", self._keeper_class()),
+            patch.object(supervisor, "kill_strays", _nothing),
+            patch.object(supervisor.MemoryCaps, "enforce", _nothing),
+            patch.object(membership, "establish_store", _nothing),
+            patch.object(FacetWorker, "probe", runtime.served_by("control")(_named_probe())),
+            patch.multiple(allocator, **dict.fromkeys(_ALLOCATOR, _nothing)),
+            patch("psutil.virtual_memory", lambda: memory),
+            patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
+            patch("gc.collect", _nothing),
+        ]
+        plan_many_units()
+        runtime.use(self.runtime)
+        with simulated_library(self.world), ExitStack() as stack:
+            for replacement in replacements:
+                stack.enter_context(replacement)
+            for node in self.nodes.values():
+                self.start(node)
+            yield
+
+    def start(self, node: Node) -> None:
+        """Start the node's supervisor. If that is killed, it is restarted a little later."""
+        node.supervisor = process = self.world.process(node.machine, f"{node.machine.name}")
+        delay = self.world.random.choice([0.5, 3, 20]) * self.world.random.random()
+        process.on_exit.append(lambda: self.world.after(delay, self.start, node))
+        process.spawn(self._supervise, node)
+
+    def processes(self) -> list[Process]:
+        """Return every living process of every node."""
+        supervisors = (node.supervisor for node in self.nodes.values() if node.supervisor.alive)
+        return [process for each in supervisors for process in each.family()]
+
+    def request(self, work: Callable[[Context], T]) -> T:
+        """Have the API of a random node do some work, or raise `UnavailableError`."""
+        node, answer = self.world.random.choice(list(self.nodes.values())), Future()
+        process, context = node.processes.get("api"), node.api
+
+        def serve() -> None:
+            try:
+                answer.set_result(work(context))
+            except SkyfacetError as error:
+                answer.set_exception(error)
+
+        def hang_up() -> None:
+            if not answer.done():
+                answer.set_exception(UnavailableError("The connection was closed."))
+
+        if not (process and process.alive and context):
+            raise UnavailableError("The connection was refused.")
+        user = this_thread().process
+        process.on_exit.append(on_exit := lambda: user.spawn(hang_up))
+        process.spawn(serve)
+        try:
+            return answer.result(REQUEST_SECONDS)
+        except TimeoutError:
+            raise UnavailableError("The request timed out.") from None
+        finally:
+            process.on_exit.remove(on_exit)
+
+    def _supervise(self, node: Node) -> None:
+        nowhere = Path("/nonexistent")
+        real = supervisor.Supervisor(node.settings, engine.Folders(nowhere, nowhere, nowhere))
+        member = membership.Membership(node.settings, self.catalog, self.store).__enter__()
+        while True:
+            member.condition = real.tend(member.term)
+            time.sleep(0.25)
+
+    def _keeper_class(self) -> type:
+        cluster = self
+
+        class Keeper(processes.Keeper):
+            """The real rules for restarting, over simulated processes."""
+
+            def _start(self, launch: processes.Launch) -> None:
+                process, self._pulse = cluster._launch(self.name, launch.term)
+                self._process = SimpleNamespace(
+                    pid=process.pid,
+                    kill=process.kill,
+                    wait=_nothing,
+                    poll=lambda: None if process.alive else -9,
+                )
+                self._launch = launch
+                self._checked, self._age, self._silence = time.monotonic(), 0.0, 0.0
+
+        return Keeper
+
+    def _launch(self, name: str, term: int) -> tuple[Process, Callable[[], bool]]:
+        """Start one of the calling supervisor's children. Return it and its health check."""
+        parent = this_thread().process
+        node = self.nodes[parent.machine.name]
+        node.processes[name] = process = self.world.process(node.machine, name, parent)
+        if name == "api":
+            node.api = Context(self.catalog, self.store, Limits())
+        elif name == "head":
+            self._heads[term] = Head(process)
+        elif name == "raylet":
+            process.spawn(self._be_raylet, term)
+        else:
+            beats: list[None] = []
+            process.spawn(self._coordinate, node, term, lambda: beats.append(None))
+            return process, lambda: bool(beats) and not beats.clear()
+        return process, lambda: process.running
+
+    def _be_raylet(self, epoch: int) -> None:
+        while epoch not in self._heads:
+            time.sleep(0.1)
+        self.runtime.run_raylet(self._heads[epoch])
+
+    def _coordinate(self, node: Node, fence: int, beat: Callable[[], None]) -> None:
+        """Any exception but `DeposedError` is a bug, and ends the simulation."""
+        time.sleep(self.world.random.random())
+        own = node.processes["head"]
+        self.runtime.attach(next(head for head in self._heads.values() if head.process is own))
+        runs, heartbeat = Runs(self.catalog, self.store), SimpleNamespace(touch=beat)
+
+        async def coordinate() -> None:
+            try:
+                with suppress(DeposedError):
+                    await Coordinator(runs, self.runtime, node.machine.name, fence, heartbeat).run()
+            except* DeposedError:
+                pass
+            except* Exception as errors:
+                if process.alive:
+                    self.world.after(0, _raise, errors)
+
+        process = this_thread().process
+        EventLoop().run_to_the_end(coordinate())
+
+
+_ALLOCATOR = "reuse_buffers", "return_memory", "reset_peak_memory", "peak_memory", "drop_pages"
+
+
+def _node(name: str, cores: int) -> Node:
+    # A gridder with a larger cap would fault in a reserve of real memory.
+    caps = {"gridder_memory": 1000 * MIB, "facet_memory": 2000 * MIB}
+    settings = NodeSettings(name, "catalog", "store", "", name, 80, Ports(1, 2), cores, **caps)
+    return Node(Machine(name), settings)
+
+
+def _named_probe() -> Callable[[FacetWorker], float]:
+    def probe(_: FacetWorker) -> float:
+        """The real one spends 20 ms of real time."""
+        return 0.02
+
+    return probe
+
+
+def _nothing(*_: object) -> int:
+    return 0
+
+
+def _raise(error: BaseException) -> None:
+    raise error
+
+
+class LogToTrace(logging.Handler):
+    """Puts the product's log lines in the trace, without making them part of the history."""
+
+    def __init__(self, world: World) -> None:
+        super().__init__()
+        self._world = world
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if self._world.trace:
+            self._world.trace(f"{self._world.now:12.6f} LOG {self.format(record)}")

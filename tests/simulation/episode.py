@@ -1,0 +1,82 @@
+"""One episode: a new cluster is used while faults strike, and must then finish all its work."""
+
+import faulthandler
+import logging
+import traceback
+import warnings
+from collections import Counter
+from dataclasses import dataclass
+
+from skyfacet.runtime.simulated.backends import SimulatedStore
+from skyfacet.runtime.simulated.world import Machine, World
+from tests.faults.inside.bugs import BUGS
+from tests.simulation.cluster import Cluster, LogToTrace
+from tests.simulation.faults import Faults
+from tests.simulation.judge import Judge, require
+from tests.simulation.users import User
+
+STALL_SECONDS = 1500.0
+"""Virtual seconds in which all runs must end, once faults have stopped. A call that is never
+answered takes 600 of them to be noticed."""
+
+REAL_SECONDS = 600
+"""After so long, a simulated thread must be blocked on something real. Its stack is printed."""
+
+
+@dataclass(frozen=True)
+class Episode:
+    seed: int
+    number: int
+    faults: int
+    nodes: int | None = None  # by default from 2 to 5
+    bug: str | None = None  # one of `BUGS`, to show that the simulation catches it
+    trace: bool = False
+
+
+@dataclass(frozen=True)
+class Outcome:
+    digest: str
+    counts: Counter[str]
+    failure: str | None
+
+
+def play(episode: Episode) -> Outcome:
+    """Play an episode. Call this in a process of its own, since it leaves threads behind."""
+    faulthandler.dump_traceback_later(REAL_SECONDS, exit=True)
+    warnings.filterwarnings("ignore", "coroutine .* was never awaited")
+    world = World(f"{episode.seed}/{episode.number}", print if episode.trace else None)
+    logging.basicConfig(handlers=[LogToTrace(world)], level="INFO", format="%(message)s")
+    logging.disable(logging.NOTSET if episode.trace else logging.CRITICAL)
+    if episode.bug:
+        BUGS[episode.bug](SimulatedStore)
+    random, counts, failure = world.random, Counter[str](), None
+    nodes = episode.nodes or random.randint(2, 5)
+    cluster = Cluster(world, nodes, random.randint(1, 2), random.choice([0.1, 0.5, 1.5]))
+    with cluster.running():
+        try:
+            _use(cluster, episode.faults, counts)
+        except Exception:
+            failure = f"At {world.now:.3f} s:\n{traceback.format_exc()}"
+    counts["virtual seconds"] = round(world.now)
+    return Outcome(world.digest, counts, failure)
+
+
+def _use(cluster: Cluster, wanted: int, counts: Counter[str]) -> None:
+    world, judge = cluster.world, Judge(cluster, counts)
+    users = [User(f"user{i}", cluster, judge, counts) for i in range(world.random.randint(1, 3))]
+    for user in users:
+        world.process(Machine("desk"), "user").spawn(user.work)
+    faults, last_fault = Faults(cluster, judge, counts, wanted), world.now
+    while not all(user.gone for user in users):
+        left = faults.left
+        world.run(1.0)
+        last_fault = world.now if faults.left < left else last_fault
+        for user in users:
+            user.leaving = faults.left <= 0
+        waiting = [id for id, run in judge.latest.items() if not run.finished]
+        require(world.now < last_fault + STALL_SECONDS, 0, f"These runs never end: {waiting}.")
+    deadline = world.now + STALL_SECONDS
+    while cluster.catalog.contents.scan("trash/"):
+        require(world.now < deadline, 0, "What was deleted is never collected.")
+        world.run(1.0)
+    counts["objects left behind"] = len(cluster.store.contents.objects)

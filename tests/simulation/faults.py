@@ -1,0 +1,211 @@
+"""The faults of a simulation. Each is counted when it takes effect, and only while a run is going.
+
+Every episode uses its own random subset of the kinds, because some bugs show only when other
+faults leave the cluster alone for long enough.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Callable
+
+from skyfacet.runtime.simulated.actors import Loss
+from skyfacet.runtime.simulated.backends import Write
+from skyfacet.runtime.simulated.world import Machine, Process
+from tests.faults.inside.hooks import STEPS, describe_commit
+from tests.simulation.cluster import Cluster
+from tests.simulation.judge import Judge
+
+LONGEST_FAULT = 45.0
+"""Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""
+
+
+class Faults:
+    """Two streams of faults: disruptive ones with time to recover between them, and small ones."""
+
+    def __init__(self, cluster: Cluster, judge: Judge, counts: Counter[str], wanted: int) -> None:
+        self.left = wanted
+        self._cluster, self._judge, self._counts = cluster, judge, counts
+        self._world, self._random = cluster.world, cluster.world.random
+        self._trap: tuple[str, str] | None = None  # a moment and a step of a commit
+        self._doubts = self._losses = 0  # writes and calls that are to go wrong
+        disruptive = [
+            self.kill_process,
+            self.kill_node,
+            self.pause_process,
+            self.pause_node,
+            self.isolate_node,
+            self.cut_link,
+            self.cut_off_backend,
+            self.strike_at_commit_step,
+            self.strike_at_commit_step,
+            self.lose_message,
+        ]
+        rare = [self.cut_all_power] if self._random.random() < 0.2 else []
+        small = [
+            self.lose_answer_to_write,
+            self.cut_store_power,
+            self.jump_clock,
+            self.slow_machine,
+            self.stall_process,
+            self.drop_link_briefly,
+        ]
+        for kinds, gap in ((disruptive + rare, self._random.uniform(4, 20)), (small, 0.5)):
+            self._strike_now_and_then(self._random.sample(kinds, len(kinds) * 2 // 3), gap)
+        cluster.runtime.loss_of = self._loss_of
+        for server in (cluster.store, cluster.catalog):
+            server.on_send.append(self._before_write)
+            server.on_effect.append(lambda write: self._spring("after", write))
+
+    # Crashes and pauses
+
+    def kill_process(self) -> None:
+        if process := self._any_process():
+            self._count(f"kill {process.name}")
+            process.kill()
+
+    def kill_node(self) -> None:
+        node = self._random.choice(list(self._cluster.nodes.values()))
+        if node.supervisor.alive:
+            self._count(f"kill node {node.machine.name}")
+            node.supervisor.kill()
+
+    def cut_all_power(self) -> None:
+        self._count("cut all power")
+        self._cluster.store.cut_power()
+        for node in self._cluster.nodes.values():
+            node.supervisor.kill()
+
+    def pause_process(self, longest: float = LONGEST_FAULT) -> None:
+        if process := self._any_process():
+            seconds = self._duration(longest)
+            self._count(f"pause {process.name} for {seconds:.1f} s")
+            process.pause(seconds)
+
+    def stall_process(self) -> None:
+        self.pause_process(longest=1.0)
+
+    def pause_node(self) -> None:
+        self._pause_node(self._any_machine())
+
+    # The network
+
+    def isolate_node(self) -> None:
+        backends = [self._cluster.store.machine, self._cluster.catalog.machine]
+        others = [*self._machines(), *self._random.sample(backends, self._random.randint(0, 2))]
+        self._cut([self._any_machine()], others, LONGEST_FAULT)
+
+    def cut_link(self, longest: float = LONGEST_FAULT) -> None:
+        one, other = self._random.sample(self._machines(), 2)
+        self._cut([one], [other], longest)
+
+    def drop_link_briefly(self) -> None:
+        self.cut_link(longest=1.0)
+
+    def cut_off_backend(self) -> None:
+        backend = self._random.choice([self._cluster.store, self._cluster.catalog])
+        side = self._random.choice([self._machines(), [self._any_machine()]])
+        self._cut([backend.machine], side, LONGEST_FAULT)
+
+    def slow_machine(self) -> None:
+        backends = [self._cluster.store.machine, self._cluster.catalog.machine]
+        machine, delay = self._random.choice(self._machines() + backends), self._duration(0.5)
+        self._count(f"slow {machine.name} by {delay:.2f} s")
+        self._cluster.network.slow(machine, delay, self._duration(4))
+
+    def lose_message(self) -> None:
+        self._losses += 1
+
+    # Writes and clocks
+
+    def lose_answer_to_write(self) -> None:
+        self._doubts += 1
+
+    def cut_store_power(self) -> None:
+        self._count("cut the store's power")
+        self._cluster.store.cut_power()
+
+    def strike_at_commit_step(self) -> None:
+        """Kill, pause or depose whoever next reaches some step of a commit."""
+        self._trap = self._random.choice(["before", "after"]), self._random.choice(list(STEPS))
+
+    def jump_clock(self) -> None:
+        """A wall clock may go either way. A monotonic one goes only forwards, as after a sleep."""
+        machine = self._any_machine()
+        self._count(f"jump the clocks of {machine.name}")
+        machine.wall_offset = self._random.choice([0, 60, 3600, 1e6]) * self._random.uniform(-1, 1)
+        machine.monotonic_offset += self._random.choice([0, 0, 0, 0, 2, 60]) * self._random.random()
+
+    # How faults strike
+
+    def _strike_now_and_then(self, kinds: list[Callable[[], None]], gap: float) -> None:
+        if self._may_strike:
+            self._random.choice(kinds)()
+        if self.left > 0:
+            delay = self._random.expovariate(1 / gap)
+            self._world.after(delay, self._strike_now_and_then, kinds, gap)
+
+    @property
+    def _may_strike(self) -> bool:
+        return self.left > 0 and self._judge.runs_in_flight
+
+    def _loss_of(self, method: str) -> Loss | None:
+        if not (self._losses and self._may_strike and self._random.random() < 0.1):
+            return None
+        self._losses -= 1
+        [loss] = self._random.choices(["request", "reply", "silence"], [10, 10, 1])
+        self._count(f"lose a message: the {loss} of {method}")
+        return loss
+
+    def _before_write(self, write: Write) -> None:
+        routine = all(key.startswith(("nodes/", "live/", "lease")) for key in write.put)
+        chance = 0.02 if write.put and routine else 0.5 if write.put else 0.1
+        if self._doubts and self._may_strike and self._random.random() < chance:
+            self._doubts -= 1
+            write.fate = self._random.choice(["unanswered", "late", "lost"])
+            self._count(f"leave a {write.verb} in doubt: {write.fate}")
+        self._spring("before", write)
+
+    def _spring(self, moment: str, write: Write) -> None:
+        if not (self._trap and self._trap[0] == moment and self._may_strike):
+            return
+        step, line = self._trap[1], f"{write.verb} {write.key}"
+        if write.verb == "commit":
+            line = describe_commit({}, write.put, write.delete)
+        if re.match(STEPS[step], line):
+            self._trap = None
+            self._counts[f"commit step {moment} {step}"] += 1
+            if self._random.random() < 0.5:
+                self._count(f"kill {write.sender.name} {moment} {step}")
+                write.sender.kill()
+            else:
+                self._pause_node(write.sender.machine)
+
+    def _pause_node(self, machine: Machine) -> None:
+        seconds = self._duration(LONGEST_FAULT)
+        self._count(f"pause node {machine.name} for {seconds:.1f} s")
+        for process in self._cluster.nodes[machine.name].supervisor.family():
+            process.pause(seconds)
+
+    def _cut(self, side: list[Machine], other_side: list[Machine], longest: float) -> None:
+        seconds, names = self._duration(longest), ", ".join(each.name for each in other_side)
+        self._count(f"cut {side[0].name} from {names} for {seconds:.1f} s")
+        self._cluster.network.cut(side, other_side, seconds)
+
+    def _count(self, description: str) -> None:
+        self.left -= 1
+        self._counts["faults"] += 1
+        self._counts[f"faults: {description.split()[0]}"] += 1
+        self._world.record(f"FAULT {description}")
+
+    def _duration(self, longest: float) -> float:
+        return longest * self._random.random() ** 2
+
+    def _machines(self) -> list[Machine]:
+        return [node.machine for node in self._cluster.nodes.values()]
+
+    def _any_machine(self) -> Machine:
+        return self._random.choice(self._machines())
+
+    def _any_process(self) -> Process | None:
+        processes = self._cluster.processes()
+        return self._random.choice(processes) if processes else None

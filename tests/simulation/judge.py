@@ -1,0 +1,136 @@
+"""The judge sees every write as it takes effect, and so checks the promises at every moment.
+
+It reads only what is synced, which is what a power cut would leave. Users check the answers.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import fields, is_dataclass
+
+import numpy as np
+
+from skyfacet.errors import DamagedError
+from skyfacet.runtime.simulated.backends import Write
+from skyfacet.storage.checkpoints import read_checkpoint
+from skyfacet.storage.records import Run
+from skyfacet.storage.runs import Runs
+from skyfacet.storage.store import Ref, read
+from tests.simulation.cluster import Cluster
+
+ROUNDING = 1e-9
+
+
+class ViolationError(Exception):
+    """A promise was broken. 0 stands for the promise that every run ends."""
+
+    def __init__(self, promise: int, evidence: str) -> None:
+        super().__init__(f"Promise {promise} is broken. {evidence}")
+
+
+def require(holds: object, promise: int, evidence: str) -> None:
+    if not holds:
+        raise ViolationError(promise, evidence)
+
+
+class Judge:
+    def __init__(self, cluster: Cluster, counts: Counter[str]) -> None:
+        self.runs = Runs(cluster.catalog.contents, cluster.store.synced)
+        self.latest: dict[str, Run] = {}
+        """The record of each run that has not been deleted."""
+        self._saved: dict[str, float] = {}  # the progress that each run's objects have justified
+        self._named: dict[str, dict[Ref, int]] = {}  # by run: objects, with the promise at stake
+        self._ledgers: dict[Ref, float] = {}  # the share of the pass in each checkpoint
+        self._counts = counts
+        cluster.catalog.on_effect.append(self._after_commit)
+        cluster.store.on_effect.append(self._after_store_write)
+
+    @property
+    def runs_in_flight(self) -> bool:
+        return any(run.state == "running" for run in self.latest.values())
+
+    def require_durable(self, ref: Ref, promise: int) -> None:
+        try:
+            read(self.runs.store, ref)
+        except DamagedError:
+            raise ViolationError(promise, f"{ref.key} is named, but is not durable.") from None
+
+    def require_stored(self, data: bytes) -> None:
+        """Check a chunk that has just been acknowledged."""
+        stored = self.runs.store.objects.items()
+        found = any(data in each for key, each in stored if key.startswith("observations/"))
+        require(found, 4, "A chunk was acknowledged before it was durable.")
+
+    def require_saved(self, id: str, progress: float) -> None:
+        saved = self._saved[id]
+        require(progress <= saved + ROUNDING, 5, f"Run {id} shows {progress}, with {saved} saved.")
+
+    def _after_store_write(self, write: Write) -> None:
+        for id, named in self._named.items() if write.verb == "delete" else ():
+            for ref, promise in named.items():
+                require(ref.key != write.key, promise, f"{ref.key} was deleted, but {id} needs it.")
+
+    def _after_commit(self, write: Write) -> None:
+        for key in write.delete:
+            if key.startswith("runs/"):
+                id = key.removeprefix("runs/")
+                require(self.latest.pop(id).finished, 4, f"Run {id} was deleted before it ended.")
+                del self._named[id]
+        for key in write.put:
+            if key.startswith("runs/"):
+                self._check(self.runs.get(key.removeprefix("runs/")))
+
+    def _check(self, run: Run) -> None:
+        id, before = run.id, self.latest.get(run.id)
+        self.latest[id] = run
+        if before:
+            require(not before.finished, 2, f"Run {id} changed after it had ended.")
+            require(run.progress >= before.progress, 5, f"The progress of run {id} fell.")
+            self._counts["steps completed"] += run.steps_done - before.steps_done
+        require((run.progress == 1) == (run.state == "complete"), 5, f"Run {id} shows 1 wrongly.")
+        named, known = dict(self._objects_of(run)), self._named.get(id, {})
+        for ref in [ref for ref in named if ref not in known]:
+            self.require_durable(ref, named[ref])
+        self._named[id] = named
+        if run.finished:
+            self._counts[f"runs {run.state}"] += 1
+            self._saved[id] = 1.0 if run.state == "complete" else self._saved[id]
+        else:
+            self._saved[id] = run.worth(self._share_saved(run))
+        self.require_saved(id, run.progress)
+
+    def _objects_of(self, run: Run) -> Iterator[tuple[Ref, int]]:
+        """List what the run needs, each with the promise that its loss would break."""
+        if not run.finished:
+            yield from ((ref, 4) for step in run.steps for ref in _refs_in(step))
+        yield from ((ref, 5) for ref in _refs_in(run.checkpoints))
+        for _, receipt in self.runs.receipts(run):
+            yield from ((ref, 3) for ref in receipt.refs)
+        for step in run.steps[: run.steps_done]:
+            self.require_durable(step.manifest, 2)
+            manifest = self.runs.manifest(run, step.name)
+            yield from ((ref, 2) for ref in (step.manifest, *_refs_in(manifest)))
+
+    def _share_saved(self, run: Run) -> float:
+        """Work out the share of the present pass from the ledgers and receipts themselves."""
+        receipts = [unit for unit, _ in self.runs.receipts(run)]
+        if not (receipts or run.checkpoints):
+            return 0.0
+        plan = self.runs.plan(run)
+        shares = plan.costs / plan.costs.sum()
+        copies = [checkpoint.copies[0] for checkpoint in run.checkpoints.values()]
+        for copy in copies:
+            if copy not in self._ledgers:
+                self._ledgers[copy] = shares[read_checkpoint(self.runs.store, copy)[0].units].sum()
+        in_facets = sum(self._ledgers[copy] for copy in copies) / plan.layout.facet_count
+        return float(in_facets + shares[np.array(receipts, int)].sum())
+
+
+def _refs_in(value: object) -> Iterator[Ref]:
+    if isinstance(value, Ref):
+        yield value
+    elif is_dataclass(value):
+        for field in fields(value):
+            yield from _refs_in(getattr(value, field.name))
+    elif isinstance(value, tuple | list | dict):
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from _refs_in(each)
