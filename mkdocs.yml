@@ -70,6 +70,7 @@ nav:
       - docs/transform.md
       - docs/architecture.md
       - docs/promises.md
+      - docs/simulation.md
       - docs/performance.md
       - docs/scaling.md
       - docs/benchmarks.md

@@ -2,10 +2,13 @@
 
 import logging
 import os
+import pickle
+import random
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import SimpleNamespace
@@ -18,6 +21,7 @@ from skyfacet.cluster.coordinator import Coordinator
 from skyfacet.cluster.facet_worker import FacetWorker
 from skyfacet.cluster.settings import API_TOKEN, NodeSettings, Ports
 from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.killable import ForkServer, StoppedError
 from skyfacet.runtime.simulated.actors import Head, SimulatedRuntime
 from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
 from skyfacet.runtime.simulated.library import EventLoop, simulated_library
@@ -26,12 +30,14 @@ from skyfacet.runtime.simulated.world import Machine, Process, World, this_threa
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.storage.commits import DeposedError
+from skyfacet.storage.identity import IdentifiedStore, identity_key
 from skyfacet.storage.runs import Runs
 from tests.faults.inside.hooks import plan_many_units
 
 T = TypeVar("T")
 
 MIB = 2**20
+STORE_IDENTITY = "simulated"
 REQUEST_SECONDS = 30.0
 """How long a user waits for an answer from the API."""
 
@@ -55,7 +61,9 @@ class Cluster:
         self.store = SimulatedStore(
             self.network, lambda key: chunk_seconds if key.startswith("observations/") else 0.03
         )
-        self.runtime = SimulatedRuntime(self.network, self.store)
+        for objects in (self.store.contents, self.store.synced):
+            objects.put(identity_key(STORE_IDENTITY), b"")
+        self.runtime = SimulatedRuntime(self.network, self._open_store)
         self.nodes = {f"node{index}": _node(f"node{index}", cores) for index in range(nodes)}
         self._heads: dict[int, Head] = {}  # by epoch
 
@@ -68,7 +76,7 @@ class Cluster:
             patch.object(supervisor, "Keeper", self._keeper_class()),
             patch.object(supervisor, "kill_strays", _nothing),
             patch.object(supervisor.MemoryCaps, "enforce", _nothing),
-            patch.object(membership, "establish_store", _nothing),
+            patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
             patch.object(FacetWorker, "probe", runtime.served_by("control")(_named_probe())),
             patch.multiple(allocator, **dict.fromkeys(_ALLOCATOR, _nothing)),
             patch("psutil.virtual_memory", lambda: memory),
@@ -123,10 +131,13 @@ class Cluster:
         finally:
             process.on_exit.remove(on_exit)
 
+    def _open_store(self) -> IdentifiedStore:
+        return IdentifiedStore(self.store, lambda: STORE_IDENTITY)
+
     def _supervise(self, node: Node) -> None:
         nowhere = Path("/nonexistent")
         real = supervisor.Supervisor(node.settings, engine.Folders(nowhere, nowhere, nowhere))
-        member = membership.Membership(node.settings, self.catalog, self.store).__enter__()
+        member = membership.Membership(node.settings, self.catalog, self._open_store()).__enter__()
         while True:
             member.condition = real.tend(member.term)
             time.sleep(0.25)
@@ -156,7 +167,7 @@ class Cluster:
         node = self.nodes[parent.machine.name]
         node.processes[name] = process = self.world.process(node.machine, name, parent)
         if name == "api":
-            node.api = Context(self.catalog, self.store, Limits())
+            node.api = Context(self.catalog, self._open_store(), Limits())
         elif name == "head":
             self._heads[term] = Head(process)
         elif name == "raylet":
@@ -177,12 +188,11 @@ class Cluster:
         time.sleep(self.world.random.random())
         own = node.processes["head"]
         self.runtime.attach(next(head for head in self._heads.values() if head.process is own))
-        runs, heartbeat = Runs(self.catalog, self.store), SimpleNamespace(touch=beat)
+        runs, heartbeat = Runs(self.catalog, self._open_store()), SimpleNamespace(touch=beat)
 
         async def coordinate() -> None:
             try:
-                with suppress(DeposedError):
-                    await Coordinator(runs, self.runtime, node.machine.name, fence, heartbeat).run()
+                await Coordinator(runs, self.runtime, node.machine.name, fence, heartbeat).run()
             except* DeposedError:
                 pass
             except* Exception as errors:
@@ -191,6 +201,20 @@ class Cluster:
 
         process = this_thread().process
         EventLoop().run_to_the_end(coordinate())
+
+
+class _Child:
+    """Stands in for a killable child process. Its work takes about a second."""
+
+    def call(self, work: Callable[[], T], seconds: float, wanted: Callable[[], bool]) -> T:
+        time.sleep(2 * random.random())
+        if not wanted():
+            raise StoppedError
+        scratch = tempfile.tempdir
+        try:
+            return pickle.loads(pickle.dumps(work))()
+        finally:
+            tempfile.tempdir = scratch
 
 
 _ALLOCATOR = "reuse_buffers", "return_memory", "reset_peak_memory", "peak_memory", "drop_pages"

@@ -2,6 +2,8 @@
 
 import faulthandler
 import logging
+import os
+import sys
 import traceback
 import warnings
 from collections import Counter
@@ -47,6 +49,8 @@ def play(episode: Episode) -> Outcome:
     world = World(f"{episode.seed}/{episode.number}", print if episode.trace else None)
     logging.basicConfig(handlers=[LogToTrace(world)], level="INFO", format="%(message)s")
     logging.disable(logging.NOTSET if episode.trace else logging.CRITICAL)
+    if not episode.trace:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # radler prints from native code
     if episode.bug:
         BUGS[episode.bug](SimulatedStore)
     random, counts, failure = world.random, Counter[str](), None
@@ -58,6 +62,7 @@ def play(episode: Episode) -> Outcome:
         except Exception:
             failure = f"At {world.now:.3f} s:\n{traceback.format_exc()}"
     counts["virtual seconds"] = round(world.now)
+    sys.stdout.flush()
     return Outcome(world.digest, counts, failure)
 
 
@@ -79,4 +84,6 @@ def _use(cluster: Cluster, wanted: int, counts: Counter[str]) -> None:
     while cluster.catalog.contents.scan("trash/"):
         require(world.now < deadline, 0, "What was deleted is never collected.")
         world.run(1.0)
-    counts["objects left behind"] = len(cluster.store.contents.objects)
+    left_behind = [key for key in cluster.store.contents.objects if "identity/" not in key]
+    world.record(f"Objects left behind: {sorted(left_behind)}")
+    counts["objects left behind"] = len(left_behind)

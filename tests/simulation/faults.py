@@ -49,7 +49,7 @@ class Faults:
             self.stall_process,
             self.drop_link_briefly,
         ]
-        for kinds, gap in ((disruptive + rare, self._random.uniform(4, 20)), (small, 0.5)):
+        for kinds, gap in ((disruptive + rare, self._random.uniform(2, 12)), (small, 1.0)):
             self._strike_now_and_then(self._random.sample(kinds, len(kinds) * 2 // 3), gap)
         cluster.runtime.loss_of = self._loss_of
         for server in (cluster.store, cluster.catalog):

@@ -29,7 +29,7 @@ from skyfacet.storage.identity import IdentifiedStore
 
 
 class RayRuntime:
-    """A `Runtime` for a process that is attached to Ray. It gives its workers the cluster's store."""
+    """A `Runtime` for a process that is attached to Ray. Its workers open the given store."""
 
     def __init__(self, store_url: str, identity: str) -> None:
         self._store = store_url, identity

@@ -468,7 +468,7 @@ class Runs:
         return [ref.key for step in run.steps for ref in self._results(run, step)]
 
     def _write_steps(self, id: str, drafts: Sequence[Draft]) -> tuple[Step, ...]:
-        plans = {draft.plan for draft in drafts}  # steps often share one
+        plans = dict.fromkeys(draft.plan for draft in drafts)  # steps often share one
         refs = {plan: self.write_document(id, "plan", plan.encode()) for plan in plans}
         steps, document = [], cache(partial(self.write_document, id))
         for draft, share in zip(drafts, shares(drafts), strict=True):

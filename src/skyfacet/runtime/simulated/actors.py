@@ -57,10 +57,10 @@ class _Actor:
 class SimulatedRuntime:
     """One `Runtime` for all simulated processes. It sees for itself which of them is calling."""
 
-    def __init__(self, network: Network, store: Store) -> None:
+    def __init__(self, network: Network, open_store: Callable[[], Store]) -> None:
         self.loss_of: Callable[[str], Loss | None] = lambda method: None
         """Asked about each call, by the name of its method."""
-        self._network, self._world, self._store = network, network.world, store
+        self._network, self._world, self._open_store = network, network.world, open_store
         self._actors: dict[str, _Actor] = {}
         self._heads: dict[Process, Head] = {}  # by coordinator
 
@@ -98,7 +98,7 @@ class SimulatedRuntime:
 
         def set_up() -> None:
             time.sleep(START_SECONDS * self._world.random.random())
-            actor.instance = role(self._store, memory)
+            actor.instance = role(self._open_store(), memory)
 
         def fail_calls() -> None:
             del self._actors[name]

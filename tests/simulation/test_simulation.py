@@ -1,0 +1,45 @@
+"""The simulation finds no violation, replays exactly, and catches bugs that are planted."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.faults.inside.bugs import BUGS
+
+PROMISE_BROKEN_BY = {
+    "no-ledger-check": 1,
+    "publish-before-durable": 2,
+    "non-atomic-chunk": 3,
+    "acknowledge-before-durable": 4,
+    "progress-from-memory": 5,
+}
+
+
+def simulate(*options: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "tests.simulation", *map(str, options)]
+    return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_thousand_faults_break_no_promise(seed: int) -> None:
+    outcome = simulate("--seed", seed, "--faults", 1000)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert " 1,000 faults\n" in outcome.stdout
+    assert "runs complete" in outcome.stdout
+
+
+def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:
+    first, again, other = (
+        simulate("--seed", seed, "--faults", 500, "--jobs", jobs).stdout.splitlines()[-1]
+        for seed, jobs in ((10, 1), (10, 2), (11, 2))
+    )
+    assert first == again != other
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(bug: str) -> None:
+    outcome = simulate("--faults", 1000, "--bug", bug, "--keep-going")
+    assert f"Promise {PROMISE_BROKEN_BY[bug]} is broken" in outcome.stdout
+    assert outcome.returncode == 1
