@@ -42,6 +42,7 @@ catalogue in another format, which no calibration program will mistake for a mod
 The old list rounded right ascensions to 1.5 milliarcseconds, which is 7 of M87's pixels. Positions now carry all
 that double precision holds. codex-africanus reads and sums the list to within 1e-6 of our predict on a field of
 20 degrees, and within 2e-6 on M87, where the last bit of a right ascension is 6e-7 radians of phase.
+Tried once by hand on a simulation, DP3 6.6 predicted from the list to within 6e-8 of ours.
 A model of Stokes Q had been listed as Stokes I, and now has its own column.
 
 The cost is that a multiscale model gives a long list. WSClean writes a Gaussian for each multiscale component,
@@ -76,8 +77,11 @@ can be read.
   names for one owner. Since two users can race, and an owner can delete `NAME` and use it again, clients also
   compare the owners and the fingerprints of the sources.
 - **Formats.** `--gains g.h5` wrote Zarr, `-o x.h5` wrote FITS, and `--plot x.gif` wrote PNG. One function now
-  finds the format for a name, or refuses it. The H5parm is tested with losoto's reader.
-- **An option given twice.** The last value won, for every option and not only `--model`. All are now refused.
+  finds the format for a name, or refuses it. The H5parm is tested with losoto's reader. Tried once by hand,
+  DP3 6.6's `applycal` with it took a simulation's misfit from 3.0 Jy to 0.73.
+- **An option given twice.** The last value won, for every option and not only `--model`. All are now refused,
+  except by `up` and `node`. Refusing them there too was a mistake, which the audit found at once: whatever starts
+  a cluster gives its defaults first, and the operator's options after them.
 - **Cut-outs.** `residual` and `model` were looked up again for every tile, so an image could change cycle while it
   was read. The manifest now gives the step's own name, which the client and the page's viewer use from then on.
 - **Overspending `--niter`.** Clamping what is left at 0 would only have stopped the failure. The cause was that

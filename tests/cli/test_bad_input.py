@@ -6,7 +6,9 @@ import shutil
 import numpy as np
 import pytest
 from astropy.io import fits
+from typer.main import get_command
 
+from skyfacet.cli import app
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
@@ -141,3 +143,9 @@ def test_a_wrong_token(place):
     service, shell = place
     stranger = Shell(shell.folder, shell.folder, SKYFACET_URL=service.url, SKYFACET_TOKEN="wrong")
     assert "SKYFACET_TOKEN" in stranger.refusal("runs")
+
+
+def test_a_launchers_last_option_overrules_its_first():
+    command = get_command(app).commands["up"]
+    context = command.make_context("up", ["--cores-per-node", "2", "--cores-per-node=1"])
+    assert context.params["cores_per_node"] == 1

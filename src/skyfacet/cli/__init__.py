@@ -39,7 +39,12 @@ class _Command(TyperCommand):
         self.rich_markup_mode = None
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
-        """Refuse an option that takes one value and is given two: the last would win silently."""
+        """Refuse an option that takes one value and is given two: the last would win silently.
+
+        Where a node is started the last does win, so that launchers can append an operator's own.
+        """
+        if self.name in ("up", "node"):
+            return super().parse_args(ctx, args)
         _, _, given = self.make_parser(ctx).parse_args(args=list(args))
         for option, count in Counter(given).items():
             if count > 1 and not (option.multiple or getattr(option, "is_flag", False)):
