@@ -72,7 +72,9 @@ def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
     cause = fault.get("ctx", {}).get("error")
     if isinstance(cause, errors.BadInputError):
         return cause
-    field = next((part for part in reversed(fault["loc"]) if isinstance(part, str)), "the request")
+    field = next((part for part in reversed(fault["loc"]) if isinstance(part, str)), "the request")[
+        :100
+    ]
     return errors.BadInputError(f"Correct {field}: {fault['msg'][0].lower()}{fault['msg'][1:]}.")
 
 
@@ -125,7 +127,7 @@ class SimulationRecipe(Question):
 
     preset: str
     seed: int = Field(ge=0, lt=2**63)
-    options: dict[str, float] = {}
+    options: dict[Annotated[str, Field(max_length=64)], float] = Field(default={}, max_length=64)
 
 
 class NewObservation(Question):

@@ -12,8 +12,10 @@ HALF_POWER = 4 * math.log(2)
 
 SPEED_OF_LIGHT = 299_792_458.0
 SMALLEST_IMAGE = 32
+LARGEST_IMAGE = 2**31  # far beyond any cluster's memory, and safe in any arithmetic
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
 SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be somewhat wider
+_LATEST_START = 5e10  # seconds, either side of MJD 0: further dates cannot be written in FITS
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
 Stokes = Literal["I", "Q", "U", "V"]
@@ -33,6 +35,8 @@ class ImageGeometry:
     pixel: float
 
     def __post_init__(self) -> None:
+        if abs(self.size) > LARGEST_IMAGE:
+            raise BadInputError(f"Give an image size from {SMALLEST_IMAGE} to {LARGEST_IMAGE:,}.")
         if self.size < SMALLEST_IMAGE or self.size % 2:
             nearest = max(SMALLEST_IMAGE, self.size + self.size % 2)
             raise BadInputError(
@@ -80,6 +84,14 @@ class Pointing:
     start: float = 0.0  # seconds since MJD 0, as in a Measurement Set
     telescope: str = ""
     stokes: Stokes = "I"
+
+    def __post_init__(self) -> None:
+        figures = self.right_ascension, self.declination, self.frequency, self.bandwidth
+        if not (all(map(math.isfinite, figures)) and abs(self.start) < _LATEST_START):
+            raise BadInputError(
+                "The phase centre, frequency, bandwidth or start time is not a usable number: "
+                "repair the observation's metadata."
+            )
 
     @property
     def direction(self) -> tuple[float, float]:

@@ -1,10 +1,8 @@
 import shutil
 from contextlib import ExitStack
 
-import numpy as np
 import pytest
 
-from skyfacet.chunks import Chunk, Sampling
 from skyfacet.schemas import CHECKSUM_HEADER
 from skyfacet.service.limits import MIB, Limits
 from tests.support.service import NEW, running_service
@@ -52,13 +50,8 @@ def test_a_stalled_sender_loses_its_room(tmp_path):
     ],
 )
 def test_a_stalled_reader_holds_room_for_a_while_only(tmp_path, limits, status):
-    rows, channels = 2**14, 2**8  # more than sockets can buffer
-    sampling = Sampling(np.ones((rows, 3)), np.full(channels, 1e9), np.arange(rows))
-    chunk = Chunk(sampling, np.ones((rows, channels), np.complex64), np.ones((rows, 1), np.float32))
     with running_service(tmp_path, limits) as service:
-        observation = service.client.open("obs", NEW)
-        service.client.put_chunk(observation, 0, chunk)
-        service.client.seal(observation, 1)
+        service.add_large_chunk("obs")
         with service.begin_request("GET /observations/obs/chunks/0") as peer:
             assert peer.recv(100).split()[1] == b"200"
             assert service.http.get("/observations/obs/chunks/0").status_code == status

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -28,12 +29,22 @@ def api(tmp_path):
         with subprocess.Popen(command, env=os.environ | variables) as parent:
             processes = [psutil.Process(parent.pid)]
             try:
-                wait_for(lambda: len(tree(processes[0])) == 3, "the forks")
-                processes = tree(processes[0])
-                wait_for(lambda: all(map(_polls, processes)), "all to serve")
+                wait_for(lambda: len(_servers(processes[0])) == 3, "all to serve")
+                processes = _servers(processes[0])
                 yield f"http://127.0.0.1:{port}", processes
             finally:
                 signal_all(processes, signal.SIGKILL)
+
+
+def _servers(parent):
+    """Without the fork servers, from which their planning processes come."""
+    found = []
+    for process in tree(parent):
+        with suppress(psutil.Error):
+            # A child that is about to become a fork server looks like its parent, but has no loop.
+            if process.cmdline() == parent.cmdline() and _polls(process):
+                found.append(process)
+    return found
 
 
 def _polls(process):

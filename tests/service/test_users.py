@@ -164,13 +164,17 @@ def test_a_quota_stops_an_ingest_but_keeps_it_and_deleting_makes_room(service):
     ann.abandon("obs")
 
     service.simulate()
-    bob = service.user("bob", most_bytes=image_size)
+    bob = service.user("bob", most_bytes=3 * image_size // 2)
     first = bob.invert("obs", IMAGE)
     with pytest.raises(ForbiddenError):
         bob.invert("obs", IMAGE)
     bob.cancel(first.id)
     bob.invert("obs", IMAGE)
-    assert bob.users.holdings() == {"bob": image_size, "tester": size}
+    held = bob.users.holdings()
+    assert image_size < held["bob"] < 3 * image_size // 2  # its records count too
+    keys = service.store.keys(f"observations/{bob.observation('obs').id}/")
+    stored = sum(len(service.store.get(key)) for key in keys)
+    assert held["tester"] == pytest.approx(stored, rel=0.01)
 
 
 @pytest.mark.parametrize(("first", "second"), [("obs", "obs.Q"), ("obs.V", "obs"), ("a.U", "a.Q")])

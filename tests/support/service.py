@@ -7,7 +7,9 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import httpx
+import numpy as np
 
+from skyfacet.chunks import Chunk, Sampling
 from skyfacet.client import Client
 from skyfacet.schemas import CHECKSUM_HEADER, NewObservation
 from skyfacet.service.app import create_app
@@ -54,10 +56,19 @@ class Service:
         headers = {CHECKSUM_HEADER: digest or checksum(body)}
         return self.http.put(f"/observations/{name}/chunks/{index}", content=body, headers=headers)
 
-    def begin_request(self, line, *headers):
+    def add_large_chunk(self, name):
+        """An observation of one chunk, which is more than sockets can buffer."""
+        rows, channels = 2**14, 2**8
+        sampling = Sampling(np.ones((rows, 3)), np.full(channels, 1e9), np.arange(rows))
+        data, weights = np.ones((rows, channels), np.complex64), np.ones((rows, 1), np.float32)
+        observation = self.client.open(name, NEW)
+        self.client.put_chunk(observation, 0, Chunk(sampling, data, weights))
+        self.client.seal(observation, 1)
+
+    def begin_request(self, line, *headers, token=TOKEN):
         """A socket on which a request's head has been sent, and nothing else."""
         peer = socket.create_connection(("127.0.0.1", urlsplit(self.url).port), timeout=60)
-        lines = [f"{line} HTTP/1.1", "Host: test", f"Authorization: Bearer {TOKEN}", *headers]
+        lines = [f"{line} HTTP/1.1", "Host: test", f"Authorization: Bearer {token}", *headers]
         peer.sendall("\r\n".join([*lines, "", ""]).encode())
         return peer
 
@@ -68,12 +79,13 @@ class Service:
 
 
 @contextmanager
-def running_service(folder: Path, limits=None, wrap_store=lambda store: store):
-    catalog = open_catalog(f"sqlite://{folder / 'catalog.sqlite'}")
-    store = wrap_store(open_store(str(folder / "store")))
+def running_service(folder: Path, limits=None, wrap_store=lambda store: store, killable=False):
+    """If `killable`, it plans in child processes as a node's API does, which is slower to start."""
+    urls = f"sqlite://{folder / 'catalog.sqlite'}", str(folder / "store")
+    catalog, store = open_catalog(urls[0]), wrap_store(open_store(urls[1]))
     headers = {"Authorization": f"Bearer {TOKEN}"}
     with (
-        serving(create_app(catalog, store, TOKEN, limits)) as url,
+        serving(create_app(catalog, store, TOKEN, limits, urls if killable else None)) as url,
         httpx.Client(base_url=url, headers=headers, timeout=60, trust_env=False) as http,
         Client(url, TOKEN, owner="tester") as client,
     ):

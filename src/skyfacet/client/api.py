@@ -39,6 +39,7 @@ if TYPE_CHECKING:
 
 _SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
 _WHOLE_RESULT = Manner(timeout=60, patience=120)
+_PATIENT = Manner(timeout=10, patience=120)  # the service drops work whose client has given up
 _RUNS = TypeAdapter(list[RunStatus], config=ConfigDict(defer_build=True))
 _PLANNING_SECONDS = 6e-5  # for each chunk, on a slow machine
 
@@ -95,9 +96,7 @@ class Api:
 
     def add_streamed(self, name: str, new: NewStreamedObservation) -> ObservationInfo:
         path = f"{_observation(name)}/streamed"
-        return ObservationInfo(
-            **self._request("PUT", path, LABORIOUS, json=new.model_dump()).json()
-        )
+        return ObservationInfo(**self._request("PUT", path, _PATIENT, json=new.model_dump()).json())
 
     def put_chunk(self, observation: ObservationInfo, index: int, chunk: "Chunk") -> None:
         """Returns once the chunk is durable."""

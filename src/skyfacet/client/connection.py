@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+import re
 import ssl
 import threading
 import time
@@ -25,6 +26,11 @@ CONNECT_SECONDS = 2.0
 SHUN_SECONDS = 30.0
 _PIECE = 2**20
 _TRIES_AT_A_FAULT = 8
+_CONTROL = re.compile(
+    rb"(\\\\)|\\u00[01][0-9a-fA-F]|\\[bfnrt]|\x7f|\xc2[\x80-\x9f]|\xe2\x80[\xa8-\xae]|\xe2\x81[\xa6-\xa9]"
+)
+"""In JSON: an escaped backslash, or a character that moves a terminal's cursor or reverses text."""
+
 _MALFORMED = (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolError, UnicodeError)
 
 
@@ -105,7 +111,7 @@ class Connection:
                     content=_pieces(parts) if parts else None,  # type: ignore[arg-type]
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                 )
-                return _checked(response, trusted=url in address.urls)
+                return _checked(_printable(response), trusted=url in address.urls)
             except _MALFORMED:
                 raise BadInputError(f"Check SKYFACET_URL ({url}) and SKYFACET_TOKEN.") from None
             except httpx.RequestError as error:
@@ -194,6 +200,17 @@ def _pieces(parts: list[memoryview]) -> Iterator[memoryview]:
     for part in parts:
         for start in range(0, len(part), _PIECE):
             yield part[start : start + _PIECE]
+
+
+def _printable(response: httpx.Response) -> httpx.Response:
+    """The answer with spaces for control characters, since its text may be another user's."""
+    is_json = response.headers.get("Content-Type") == "application/json"
+    if not (is_json and _CONTROL.search(response.content)):
+        return response
+    text = _CONTROL.sub(lambda match: match[1] or b" ", response.content)
+    return httpx.Response(
+        response.status_code, headers=response.headers, content=text, request=response.request
+    )
 
 
 def _checked(response: httpx.Response, trusted: bool) -> httpx.Response:

@@ -35,7 +35,8 @@ def main() -> None:
     def make_app() -> FastAPI:
         catalog = open_catalog(arguments.catalog)
         store = open_cluster_store(arguments.store, catalog)
-        return create_app(catalog, store, token, Limits().shared_by(arguments.processes))
+        limits = Limits().shared_by(arguments.processes)
+        return create_app(catalog, store, token, limits, (arguments.catalog, arguments.store))
 
     tls = arguments.certificate, arguments.key
     serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes, *tls)

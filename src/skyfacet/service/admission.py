@@ -24,7 +24,7 @@ from skyfacet.service.cleaning import Cleaner
 from skyfacet.service.context import Context
 from skyfacet.service.cubes import invert_steps
 from skyfacet.service.inputs import Inputs, same_centre
-from skyfacet.service.quotas import require_place
+from skyfacet.service.quotas import Usage, record_bytes, require_place
 from skyfacet.service.selfcal import finest, selfcal_steps
 from skyfacet.service.steps import duties_of, provenance
 from skyfacet.service.thinning import thin_cleaner
@@ -46,8 +46,9 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     with suppress(NotFoundError):
         return _same_run(context.runs.get(id), new)
     require_place(context.runs.tickets().values(), context.limits.queued_runs, caller)
-    observation, drafts = _drafts(context, new)
-    context.holdings.require_room(caller, room_for(new.kind, drafts))
+    observation, drafts = context.killable(partial(_drafts, context, new))
+    record = record_bytes([new.model_dump(mode="json"), *(each.observation for each in drafts)])
+    context.holdings.require_room(caller, Usage(room_for(new.kind, drafts), record))
     seconds, origin = new.options.checkpoint_seconds, provenance(new, observation, drafts)
     priority, warnings = new.options.priority, _unit_warnings(drafts)
     run = context.runs.submit(

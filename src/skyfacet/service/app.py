@@ -20,7 +20,7 @@ from skyfacet.service import (
     viewer,
 )
 from skyfacet.service.callers import Callers
-from skyfacet.service.context import Context, Shared
+from skyfacet.service.context import BackendUrls, Context, Shared
 from skyfacet.service.gatekeeper import Gatekeeper
 from skyfacet.service.limits import Limits
 from skyfacet.service.problems import answer_errors_with_problems
@@ -59,7 +59,14 @@ def list_nodes(context: Shared, silent: bool = False) -> list[NodeInfo]:
     ]
 
 
-def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None = None) -> FastAPI:
+def create_app(
+    catalog: Catalog,
+    store: Store,
+    token: str,
+    limits: Limits | None = None,
+    urls: BackendUrls | None = None,
+) -> FastAPI:
+    """The API. Give the backends' `urls` too, so that it plans in processes that it can kill."""
     limits = limits or Limits()
     app = FastAPI(
         title="Skyfacet",
@@ -70,7 +77,7 @@ def create_app(catalog: Catalog, store: Store, token: str, limits: Limits | None
         responses={"4XX": _PROBLEM, "5XX": _PROBLEM},
         generate_unique_id_function=lambda route: route.name,
     )
-    app.state.context = Context(catalog, store, limits)
+    app.state.context = Context(catalog, store, limits, urls)
     for router in (cluster, observations.router, models.router, runs.router, results.router):
         app.include_router(router)
     for router in (users.router, deletion.router, drains.router, metrics.router, gains.router):

@@ -2,6 +2,7 @@
 
 import hmac
 import time
+from collections import defaultdict
 from typing import Annotated
 
 import anyio
@@ -16,7 +17,7 @@ TRUST_SECONDS = 2.0
 Any other request asks afresh: a token that has just been revoked must not make itself an heir.
 """
 
-_LOOKUPS = 4  # at once, which is all that strangers can ask of the catalog
+_LOOKUPS = 4  # at once, for each user; all tokens that are not yet known share as many
 
 
 class Callers:
@@ -26,7 +27,9 @@ class Callers:
         self._users = users
         self._cluster_token = cluster_token.encode()
         self._known: dict[str, tuple[User, float]] = {}  # with when it was asked for
-        self._threads = anyio.CapacityLimiter(_LOOKUPS)
+        self._threads = defaultdict[str, anyio.CapacityLimiter](
+            lambda: anyio.CapacityLimiter(_LOOKUPS)
+        )
 
     async def identify(self, authorization: str, afresh: bool) -> User:
         scheme, _, token = authorization.partition(" ")
@@ -40,9 +43,11 @@ class Callers:
     async def _holder(self, name: str, token: str, afresh: bool) -> User | None:
         now = time.monotonic()
         user, asked = self._known.get(name, (None, now))
-        if user and not afresh and now - asked < TRUST_SECONDS and user.holds(token):
+        known = user is not None and user.holds(token)
+        if known and not afresh and now - asked < TRUST_SECONDS:
             return user
-        user = await anyio.to_thread.run_sync(self._users.find, name, limiter=self._threads)
+        threads = self._threads[name if known else ""]
+        user = await anyio.to_thread.run_sync(self._users.find, name, limiter=threads)
         if user is None:
             return None
         self._known[name] = user, now

@@ -1,14 +1,19 @@
 """What the routes of one API process share: the backends, the budgets, and no state."""
 
-from typing import Annotated
+from collections.abc import Callable
+from functools import lru_cache
+from typing import Annotated, Any, TypeVar
 
 from fastapi import Depends, Request
 
+from skyfacet.service.children import Children
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.service.listing import Listing
 from skyfacet.service.quotas import Holdings
+from skyfacet.storage.backends import open_catalog
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.deletion import Deletion
+from skyfacet.storage.identity import open_cluster_store
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
 from skyfacet.storage.pyramids import Pyramids
@@ -18,11 +23,26 @@ from skyfacet.storage.sources import WholeSource, whole_source
 from skyfacet.storage.store import Store
 from skyfacet.storage.users import Users
 
+T = TypeVar("T")
+
 KEPT_SOURCES = 4
+BYTE_SHARES = 2
+"""All users' uploads together may hold this many times one user's; and so may downloads."""
+
+SLOT_SHARES = 4
+"""The same, for plans, verifications and the viewer's tiles."""
+
+BackendUrls = tuple[str, str]
+"""Of the catalog and the store."""
 
 
 class Context:
-    def __init__(self, catalog: Catalog, store: Store, limits: Limits) -> None:
+    def __init__(
+        self, catalog: Catalog, store: Store, limits: Limits, urls: BackendUrls | None = None
+    ) -> None:
+        """Without `urls`, no other process can open the backends, so no work can be killed."""
+        self._urls = urls
+        self._children = Children(limits) if urls else None
         self.catalog = catalog
         self.store = store
         self.limits = limits
@@ -31,15 +51,31 @@ class Context:
         self.runs = Runs(catalog, store)
         self.listing = Listing(self.runs)
         self.users = Users(catalog)
-        self.holdings = Holdings(catalog, store)
+        self.holdings = Holdings(catalog, store, limits.catalog_bytes)
         self.deletion = Deletion(catalog, store)
-        self.uploads = Budget("uploads", limits.upload_bytes, limits.wait_seconds)
-        self.downloads = Budget("downloads", limits.download_bytes, limits.wait_seconds)
-        self.planning = Budget("planning", limits.plans, limits.wait_seconds)
-        self.verifying = Budget("verifying", limits.verifications, limits.wait_seconds)
-        self.viewing = Budget("viewing", limits.views, limits.wait_seconds)
+        self.uploads = Budget("uploads", limits.upload_bytes, BYTE_SHARES, limits.wait_seconds)
+        self.downloads = Budget(
+            "downloads", limits.download_bytes, BYTE_SHARES, limits.wait_seconds
+        )
+        self.planning = Budget("planning", limits.plans, SLOT_SHARES, limits.wait_seconds)
+        self.verifying = Budget("verifying", limits.verifications, SLOT_SHARES, limits.wait_seconds)
+        self.viewing = Budget("viewing", limits.views, SLOT_SHARES, limits.wait_seconds)
+        self.writers: set[tuple[str, str]] = set()
+        """Pairs of a user and an observation that they were lately found to own."""
         self.pyramids = Pyramids(store)
         self._sources: dict[str, WholeSource] = {}
+
+    def killable(self, work: Callable[[], T], deadline: bool = True) -> T:
+        """Do work whose cost the user chooses in a child process, and wait for its result.
+
+        Call it from a budget's thread. The child is killed when the client disconnects, and at
+        the `deadline`, so it must be safe to stop anywhere. `work` is pickled, and may refer to
+        this context.
+        """
+        return self._children.call(work, deadline) if self._children else work()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _context_in_child, (self._urls, self.limits)
 
     def source(self, observation: Observation) -> WholeSource:
         """The last few are kept: a sealed observation never changes, and its table is large."""
@@ -48,6 +84,12 @@ class Context:
             source = whole_source(self.store, observation)
             self._sources = dict([*self._sources.items(), (observation.id, source)][-KEPT_SOURCES:])
         return source
+
+
+@lru_cache(maxsize=1)
+def _context_in_child(urls: BackendUrls, limits: Limits) -> Context:
+    catalog = open_catalog(urls[0])
+    return Context(catalog, open_cluster_store(urls[1], catalog), limits)
 
 
 async def _context(request: Request) -> Context:

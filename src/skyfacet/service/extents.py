@@ -1,12 +1,14 @@
 """What an observation can resolve and see, from which a client suggests a size and a scale."""
 
+from functools import partial
+
 import numpy as np
 from fastapi import APIRouter
 
 from skyfacet.chunks import Chunk
 from skyfacet.errors import ConflictError
 from skyfacet.science.suggestion import Extent
-from skyfacet.service.context import Shared
+from skyfacet.service.context import Context, Shared
 from skyfacet.sky import SPEED_OF_LIGHT
 from skyfacet.storage.sources import WholeSource
 
@@ -18,19 +20,19 @@ router = APIRouter(prefix="/observations", tags=["observations"])
 @router.get("/{name}/extent")
 async def get_extent(context: Shared, name: str) -> Extent:
     """The longest baseline, the widest channel and the smallest dish of a sealed observation."""
+    return await context.planning.run(partial(context.killable, partial(_measure, context, name)))
 
-    def measure() -> Extent:
-        observation = context.observations.get(name)
-        source = context.source(observation)
-        try:
-            contents = source.contents
-        except ConflictError:  # it was stored without them
-            return Extent(_reach(source), 0.0, 0.0, 0.0)
-        channels = [channel for window in contents.windows for channel in window.channels]
-        widest = max(width / frequency for frequency, width in channels)
-        return Extent(_reach(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish)
 
-    return await context.planning.run(measure)
+def _measure(context: Context, name: str) -> Extent:
+    observation = context.observations.get(name)
+    source = context.source(observation)
+    try:
+        contents = source.contents
+    except ConflictError:  # it was stored without them
+        return Extent(_reach(source), 0.0, 0.0, 0.0)
+    channels = [channel for window in contents.windows for channel in window.channels]
+    widest = max(width / frequency for frequency, width in channels)
+    return Extent(_reach(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish)
 
 
 def _reach(source: WholeSource) -> float:

@@ -42,7 +42,6 @@ def get_gain_tile(context: Shared, id: Identifier, index: Index, product: Table 
         raise NotFoundError(f"These gains have tiles 0 to {len(gains.tiles) - 1}, not {index}.")
     return Download(
         context.downloads,
-        context.limits,
         3 * gains.tiles[index].size,
         lambda: [read_gain_tile(context.store, gains, index).tobytes()],
     )

@@ -2,48 +2,84 @@
 
 import asyncio
 import re
+import threading
+from contextlib import suppress
 
+import anyio
 from starlette.datastructures import Headers
 from starlette.exceptions import HTTPException
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from skyfacet.errors import BadInputError, SkyfacetError
+from skyfacet.schemas import BusyError
 from skyfacet.service.callers import Callers
-from skyfacet.service.limits import MIB, Limits
+from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.page import is_public
 from skyfacet.service.problems import problem
 from skyfacet.storage.chunk_format import LARGEST_ENCODED
+from skyfacet.storage.users import CLUSTER
 
 LARGEST_JSON = MIB // 4
 LARGEST_OPENING = 8 * MIB  # it lists an observation's channels and times
 
+REQUEST_SHARES = 8
+"""All users together may have this many times one user's requests under way."""
+
+_SPARE_THREADS = 40  # for the cluster's own token, which takes no share
 _UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
 _OPENING_PATH = re.compile(r"/observations/[^/]+")
 
 
+class _SlowReaderError(Exception):
+    """The client does not read its answer."""
+
+
 class Gatekeeper:
-    """Middleware, so that no route can forget it: the token, the body's size, the sender's pace."""
+    """Middleware, so that no route can forget it.
+
+    It checks the token, the body's size, the user's share of requests, and the pace at which the
+    client sends and reads.
+    """
 
     def __init__(self, app: ASGIApp, callers: Callers, limits: Limits) -> None:
         self._app = app
         self._callers = callers
         self._limits = limits
+        self._requests = Budget("requests", limits.requests, REQUEST_SHARES, limits.wait_seconds)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        answer = self._app if is_public(scope) else await self._refusal(scope) or self._app
-        await answer(scope, self._paced(receive), send)
+        with suppress(_SlowReaderError):  # leaving an answer unfinished closes its connection
+            await self._answer(scope, self._paced(receive), self._paced_sending(send))
+
+    async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if not is_public(scope) and (refusal := await self._refusal(scope)):
+            return await refusal(scope, receive, send)
+        user = scope.get("user")
+        disconnected = scope.get("state", {}).get("disconnected") or threading.Event()
+        REQUESTER.set(Requester(user.name if user else "", disconnected))
+        if user is CLUSTER or _is_upload(scope):  # uploads have a budget of their own
+            return await self._app(scope, receive, send)
+        # With a thread for every request that is let in, none waits for another user's.
+        threads = self._limits.requests * REQUEST_SHARES + _SPARE_THREADS
+        anyio.to_thread.current_default_thread_limiter().total_tokens = threads
+        size = int(Headers(scope=scope).get("content-length", 0)) if user else 0
+        try:
+            async with self._requests.room(1 + size * self._limits.requests // LARGEST_OPENING):
+                await self._app(scope, receive, send)
+        except BusyError as error:
+            await problem(error)(scope, receive, send)
 
     async def _refusal(self, scope: Scope) -> Response | None:
         headers = Headers(scope=scope)
-        afresh = scope["method"] != "GET" and not _UPLOAD_PATH.fullmatch(scope["path"])
+        afresh = scope["method"] != "GET" and not _is_upload(scope)
         try:
             scope["user"] = await self._callers.identify(headers.get("authorization", ""), afresh)
         except SkyfacetError as error:
             return problem(error)
         if "transfer-encoding" in headers:
             return problem(BadInputError("Give the body's size in Content-Length."), 411)
-        most = _largest_body(scope["path"])
+        most = _largest_body(scope)
         if int(headers.get("content-length", 0)) > most:
             return problem(BadInputError(f"The body is too large: send at most {most} bytes."), 413)
         return None
@@ -69,8 +105,39 @@ class Gatekeeper:
 
         return paced
 
+    def _paced_sending(self, send: Send) -> Send:
+        """The same for a reader. Bodies go in pieces, or the server would buffer them whole."""
+        clock = asyncio.get_running_loop().time
+        waited, sent = 0.0, 0
 
-def _largest_body(path: str) -> int:
-    if _UPLOAD_PATH.fullmatch(path):
+        async def send_in_time(message: Message) -> None:
+            nonlocal waited, sent
+            began = clock()
+            allowed = min(self._limits.stall_seconds, self._limits.seconds_for(sent) - waited)
+            try:
+                async with asyncio.timeout(allowed):
+                    await send(message)
+            except TimeoutError:
+                raise _SlowReaderError from None
+            waited += clock() - began
+            sent += len(message.get("body", b""))
+
+        async def paced(message: Message) -> None:
+            body = message.get("body", b"")
+            last = max(len(body) - 1, 0) // MIB * MIB
+            for start in range(0, last, MIB):
+                piece = bytes(body[start : start + MIB])
+                await send_in_time({**message, "body": piece, "more_body": True})
+            await send_in_time({**message, "body": bytes(body[last:])} if body else message)
+
+        return paced
+
+
+def _is_upload(scope: Scope) -> bool:
+    return scope["method"] in ("PUT", "POST") and bool(_UPLOAD_PATH.fullmatch(scope["path"]))
+
+
+def _largest_body(scope: Scope) -> int:
+    if _is_upload(scope):
         return LARGEST_ENCODED
-    return LARGEST_OPENING if _OPENING_PATH.fullmatch(path) else LARGEST_JSON
+    return LARGEST_OPENING if _OPENING_PATH.fullmatch(scope["path"]) else LARGEST_JSON

@@ -1,10 +1,16 @@
-"""What one API process may hold at once. Work beyond that waits a moment, then is refused."""
+"""What one API process may hold at once. Work beyond that waits a moment, then is refused.
+
+Every budget is shared out by user, so that a user who takes all they can leaves room for others.
+"""
 
 import asyncio
 import math
+import threading
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, replace
+from contextvars import ContextVar
+from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
 import anyio
@@ -16,12 +22,30 @@ MIB = 2**20
 
 
 @dataclass(frozen=True)
+class Requester:
+    """Whom a request is served for."""
+
+    user: str = ""  # empty for a stranger, who may only load the page
+    disconnected: threading.Event = field(default_factory=threading.Event)
+
+
+REQUESTER = ContextVar("requester", default=Requester())  # noqa: B039 (frozen)
+"""Set by the gatekeeper, so that no route can take room without being charged for it."""
+
+
+@dataclass(frozen=True)
 class Limits:
+    """Sizes and counts are what one user may hold, except for `queued_runs`."""
+
+    requests: int = 16  # being answered at once, other than uploads; a large body counts as several
     upload_bytes: int = 256 * MIB
     download_bytes: int = 512 * MIB
     plans: int = 2  # being made at once; sealing, which also reads a whole chunk table, counts too
     verifications: int = 2
     views: int = 6  # tiles being made for the viewer: as many as a browser asks for at once
+    plan_seconds: float = 3600.0  # for one plan or the like; the largest known takes 12 minutes
+    plan_bytes: int = 16 * 1024 * MIB  # of memory, likewise
+    catalog_bytes: int = 100 * MIB  # of records: 40 users then fill half of etcd's 8 GiB
     queued_runs: int = 200  # in the whole cluster, running ones included
     wait_seconds: float = 1.0  # for room, before a refusal
     stall_seconds: float = 15.0  # that a peer may take, on top of what `slowest_rate` allows
@@ -43,32 +67,42 @@ class Limits:
 
 
 class Budget:
-    """Room for one kind of heavy work. Used only from the event loop, so it needs no lock."""
+    """Room for one kind of heavy work. Used only from the event loop, so it needs no lock.
 
-    def __init__(self, work: str, capacity: int, wait_seconds: float) -> None:
+    A user may hold up to `share`, and never more than is still free. So the more users are busy,
+    the less each gets, and some room is left for a newcomer. (Network switches share their buffers
+    in this way, under the name of dynamic thresholds.)
+    """
+
+    def __init__(self, work: str, share: int, shares: int, wait_seconds: float) -> None:
+        """All users together may hold `shares` times `share`. `work` names it in a refusal."""
         self._work = work
-        self._capacity = capacity
+        self._share = share
         self._wait_seconds = wait_seconds
-        self._used = 0
+        self._free = shares * share
+        self._held = Counter[str]()
         self._freed = asyncio.Event()
         # Threads of its own: heavy work must never use up those that answer status calls.
         self._threads = anyio.CapacityLimiter(math.inf)
 
     @asynccontextmanager
     async def room(self, cost: int = 1) -> AsyncIterator[None]:
-        """Hold `cost` for the block. What is larger than the whole budget goes through alone."""
-        cost = min(max(cost, self._capacity // 64), self._capacity)  # the floor bounds threads
+        """Hold `cost` for the block. What is larger than a share takes the whole share."""
+        cost = min(max(cost, self._share // 64), self._share)  # the floor bounds threads
+        user = REQUESTER.get().user
         try:
             async with asyncio.timeout(self._wait_seconds):
-                while self._used + cost > self._capacity:
+                while self._held[user] + cost > min(self._share, self._free):
                     await self._freed.wait()
         except TimeoutError:
             raise BusyError(f"The service is busy with {self._work}: try again shortly.") from None
-        self._used += cost
+        self._held[user] += cost
+        self._free -= cost
         try:
             yield
         finally:
-            self._used -= cost
+            self._held[user] -= cost
+            self._free += cost
             self._freed.set()
             self._freed.clear()
 

@@ -37,7 +37,7 @@ class Activity(Answer):
 @router.get("/outline")
 async def get_outline(context: Shared, id: Identifier) -> Outline:
     """What the pass has to cover. This reads the whole chunk table, so ask only once."""
-    return await context.planning.run(partial(_outline, context, id))
+    return await context.planning.run(partial(context.killable, partial(_outline, context, id)))
 
 
 @router.get("/activity")

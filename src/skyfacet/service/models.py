@@ -1,6 +1,5 @@
 """Models: put the tiles that are not empty, then commit the list of them."""
 
-from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request
@@ -8,8 +7,12 @@ from fastapi import APIRouter, Query, Request
 from skyfacet.schemas import LARGEST_TILE, Identifier, ImageInfo, ModelInfo, NewModel, PixelType
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Shared
+from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
 from skyfacet.service.views import image_info
+from skyfacet.storage.records import StoredImage
+
+_TILE_RECORD_BYTES = 200  # a tile's key, size and checksum in the model's record
 
 router = APIRouter(prefix="/models", tags=["models"])
 
@@ -31,11 +34,14 @@ async def add_tile(
 ) -> None:
     """A bare little-endian [y, x] array in Jy/pixel, padded with zeros to `tile` pixels a side."""
 
+    def authorise(size: int) -> None:
+        claim = 0 if context.models.is_claimed(model, caller) else record_bytes(None)
+        context.holdings.require_room(caller, Usage(size, claim), afresh=False)
+
     def keep(body: memoryview) -> None:
-        context.holdings.require_room_for_upload(caller, len(body))
         context.models.accept(model, tile, dtype, body, caller)
 
-    await upload(request, context.uploads, checksum, keep)
+    await upload(request, context.uploads, checksum, authorise, keep)
 
 
 @router.put("/{model}")
@@ -44,5 +50,11 @@ async def commit_model(
 ) -> ImageInfo:
     """Make the model exist, under an id of the client's choice. It can never change."""
     parts = new.geometry, new.pointing, new.tile, new.dtype, new.tiles
-    commit = partial(context.models.commit, model, *parts, caller)
+
+    def commit() -> StoredImage:
+        if context.models.find(model) is None:
+            record = record_bytes(parts) + _TILE_RECORD_BYTES * sum(map(bool, new.tiles))
+            context.holdings.require_room(caller, Usage(catalog=record))
+        return context.models.commit(model, *parts, caller)
+
     return image_info(await context.planning.run(commit))

@@ -1,10 +1,12 @@
 """Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
+from fastapi.concurrency import run_in_threadpool
 
 from skyfacet.contents import Contents
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
@@ -20,6 +22,7 @@ from skyfacet.schemas import (
 )
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
     BINARY_RESPONSE,
@@ -31,8 +34,13 @@ from skyfacet.service.transfers import (
 from skyfacet.service.views import observation_info
 from skyfacet.sky import stokes_family
 from skyfacet.storage.chunk_format import encode_chunk, split_chunks
-from skyfacet.storage.records import Observation, Recipe
+from skyfacet.storage.records import Observation, Recipe, encode
+from skyfacet.storage.sources import require_cheap_to_add
 from skyfacet.storage.store import Bytes
+from skyfacet.storage.users import User
+
+_REMEMBERED_WRITERS = 1000
+_OBSERVATION_BYTES = 500  # of a record, beyond what the request gives
 
 router = APIRouter(prefix="/observations", tags=["observations"])
 ObservationId = Annotated[
@@ -57,20 +65,54 @@ def open_observation(
 ) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
     recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
-    context.holdings.require_room(caller)
     _require_own_family(context, name, caller.owner(new.owner))
+    record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
+    _require_room_if_new(context, caller, name, Usage(len(encode(new.contents)), record))
     opened = context.observations.open(
         name, caller.owner(new.owner), new.pointing, new.fingerprint, recipe, new.contents
     )
+    _remember_writer(context, caller, name)
     return observation_info(opened)
+
+
+def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> None:
+    """A request that is repeated, or an ingest that is resumed, stores nothing more."""
+    with suppress(NotFoundError):
+        context.observations.get(name)
+        return
+    context.holdings.require_room(caller, wanted)
+
+
+def _remember_writer(context: Context, caller: User, name: str) -> None:
+    if len(context.writers) >= _REMEMBERED_WRITERS:
+        context.writers.clear()
+    context.writers.add((caller.name, name))
+
+
+def _authorisation(context: Context, caller: User, name: str) -> Callable[[int], None] | None:
+    """The check that comes before a chunk's body is read, or None if it would find nothing.
+
+    Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
+    """
+    known = caller.admin or (caller.name, name) in context.writers
+
+    def authorise(size: int) -> None:
+        if not known:
+            context.observations.versioned(name, by=caller)
+            _remember_writer(context, caller, name)
+        context.holdings.require_room(caller, Usage(size), afresh=False)
+
+    return None if known and caller.most_bytes is None else authorise
 
 
 @router.get("/{name}/contents")
 async def get_contents(context: Shared, name: str) -> Contents:
     """The spectral windows, times and antennas of a sealed observation."""
-    return await context.planning.run(
-        lambda: context.source(context.observations.get(name)).contents
-    )
+    return await context.planning.run(partial(context.killable, partial(_contents, context, name)))
+
+
+def _contents(context: Context, name: str) -> Contents:
+    return context.source(context.observations.get(name)).contents
 
 
 @router.put("/{name}/streamed")
@@ -82,8 +124,11 @@ async def add_streamed_observation(
     owner = caller.owner(new.owner)
 
     def add() -> Observation:
+        require_cheap_to_add(recipe)
         _require_own_family(context, name, owner)
-        return context.observations.add_streamed(name, owner, recipe)
+        record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
+        _require_room_if_new(context, caller, name, Usage(catalog=record))
+        return context.killable(partial(_add_streamed, context, name, owner, recipe))
 
     return observation_info(await context.planning.run(add))
 
@@ -104,6 +149,10 @@ def _require_own_family(context: Context, name: str, owner: str) -> None:
                 )
 
 
+def _add_streamed(context: Context, name: str, owner: str, recipe: Recipe) -> Observation:
+    return context.observations.add_streamed(name, owner, recipe)
+
+
 @router.put("/{name}/chunks/{index}", status_code=204, openapi_extra=BINARY_REQUEST)
 async def put_chunk(
     context: Shared,
@@ -117,10 +166,9 @@ async def put_chunk(
     """Acknowledged only once durable. Sending the same chunk again is harmless."""
 
     def keep(body: memoryview) -> None:
-        context.holdings.require_room_for_upload(caller, len(body))
         context.observations.accept(name, index, body, id, caller)
 
-    await upload(request, context.uploads, checksum, keep)
+    await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
 
 
 @router.put("/{name}/chunks", status_code=204, openapi_extra=BINARY_REQUEST)
@@ -139,24 +187,31 @@ async def put_chunks(
         chunks = dict(zip(index, split_chunks(body, len(index)), strict=True))
         if len(chunks) < len(index):
             raise BadInputError("Give each chunk an index of its own.")
-        context.holdings.require_room_for_upload(caller, len(body))
         context.observations.accept_several(name, chunks, id, caller)
 
-    await upload(request, context.uploads, checksum, keep)
+    await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
 
 
 @router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)
 async def get_chunk(context: Shared, name: str, index: Index) -> Response:
     """A chunk of a sealed observation, as it was accepted."""
+    observation = await run_in_threadpool(context.observations.get, name)
+    if observation.streamed:  # what generating it costs is up to whoever wrote the recipe
+        generate = partial(_generated_chunk, context, observation, index)
+        body = await context.planning.run(partial(context.killable, generate))
+        return Download(context.downloads, len(body), lambda: [body])
+    return Download(context.downloads, CHUNK_COST, partial(_chunk, context, observation, index))
 
-    def fetch() -> list[Bytes]:
-        observation = context.observations.get(name)
-        source = context.source(observation)
-        if index >= observation.accepted.chunks:
-            raise NotFoundError(f"{name} has only {observation.accepted.chunks} chunks.")
-        return encode_chunk(source.chunk(index))
 
-    return Download(context.downloads, context.limits, CHUNK_COST, fetch)
+def _chunk(context: Context, observation: Observation, index: int) -> list[Bytes]:
+    source = context.source(observation)
+    if index >= observation.accepted.chunks:
+        raise NotFoundError(f"{observation.name} has only {observation.accepted.chunks} chunks.")
+    return encode_chunk(source.chunk(index))
+
+
+def _generated_chunk(context: Context, observation: Observation, index: int) -> bytes:
+    return b"".join(_chunk(context, observation, index))
 
 
 @router.get("/{name}/chunks/{index}/checksum")

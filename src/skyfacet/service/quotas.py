@@ -1,15 +1,17 @@
 """How much a user may queue and store. Several nodes may check at once, so a quota is not exact."""
 
+import threading
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection
+from dataclasses import dataclass, field
 
 from skyfacet.errors import ForbiddenError
 from skyfacet.schemas import BusyError
 from skyfacet.storage.catalog import Catalog
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
-from skyfacet.storage.records import VISIBILITY_BYTES, Ticket
+from skyfacet.storage.records import Ticket, encode
 from skyfacet.storage.runs import Runs
 from skyfacet.storage.store import Store
 from skyfacet.storage.users import CLUSTER, User
@@ -17,7 +19,10 @@ from skyfacet.storage.users import CLUSTER, User
 QUEUE_RETRY_SECONDS = 5.0
 RECOUNT_SECONDS = 2.0
 RECOUNT_REST = 20.0
-"""Uploads wait this many times as long as the last count took before they cause another."""
+"""A count is trusted for this many times as long as it took, or for `RECOUNT_SECONDS`."""
+
+RECORD_OVERHEAD = 500
+"""Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
 
 
 def require_place(queue: Collection[Ticket], most: int, user: User) -> None:
@@ -30,45 +35,97 @@ def require_place(queue: Collection[Ticket], most: int, user: User) -> None:
         raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
 
 
+def record_bytes(record: object) -> int:
+    """What a record of the catalog counts for."""
+    return len(encode(record)) + RECORD_OVERHEAD
+
+
+@dataclass(frozen=True)
+class Usage:
+    """Bytes that an owner holds, or asks for."""
+
+    store: int = 0
+    catalog: int = 0
+
+    @property
+    def total(self) -> int:
+        return self.store + self.catalog
+
+    def __add__(self, other: "Usage") -> "Usage":
+        return Usage(self.store + other.store, self.catalog + other.catalog)
+
+
+@dataclass
+class _Account:
+    """One user's last count, and what this process has let in since."""
+
+    usage: Usage = Usage()
+    expires: float = 0.0
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+
 class Holdings:
     """What each owner stores, counted from the records, so that no tally can drift from them."""
 
-    def __init__(self, catalog: Catalog, store: Store) -> None:
+    def __init__(self, catalog: Catalog, store: Store, catalog_share: int) -> None:
+        """`catalog_share` is how many bytes of records each user may have, unless an admin."""
         self._observations = Observations(catalog, store)
         self._models = Models(catalog, store)
         self._runs = Runs(catalog, store)
-        self._counted, self._recount = Counter[str](), 0.0
+        self._catalog_share = catalog_share
+        self._accounts: dict[str, _Account] = {}
 
-    def count(self) -> Counter[str]:
-        began, counted = time.monotonic(), Counter[str]()
-        for observation in self._observations.all():
-            if not observation.streamed:
-                visibilities = self._observations.visibilities(observation)
-                counted[observation.owner] += VISIBILITY_BYTES * visibilities
-        for claim, image in self._models.all().values():
-            counted[claim.owner] += sum(tile.size for tile in image.tiles if tile)
+    def count(self, only: str | None = None, stored: bool = True) -> dict[str, Usage]:
+        """The usage of each owner, or of `only` one. Without `stored`, just records are counted."""
+        usage = defaultdict[str, Usage](Usage)
+        for each in self._observations.all():
+            if only in (None, each.owner):
+                size = self._observations.stored_bytes(each) if stored else 0
+                usage[each.owner] += Usage(size, record_bytes(each))
+        models, uploads = self._models.all(), self._models.uploads()
+        for model, claim in self._models.claims().items():
+            if only in (None, claim.owner):
+                _, image = models.get(model, (claim, None))
+                size = sum(tile.size for tile in image.tiles if tile) if image else 0
+                if stored and model in uploads:
+                    size = max(size, self._models.uploaded_bytes(model))
+                usage[claim.owner] += Usage(size, record_bytes(image))
         for run in self._runs.all():
-            counted[run.owner] += run.stored_bytes
-        now = time.monotonic()
-        self._counted = counted
-        self._recount = now + max(RECOUNT_SECONDS, RECOUNT_REST * (now - began))
-        return counted
+            if only in (None, run.owner):
+                usage[run.owner] += Usage(run.stored_bytes, record_bytes(run))
+        return dict(usage)
 
-    def require_room(self, user: User, size: int = 0) -> None:
-        """For `size` more bytes. A user with no quota costs no read."""
-        if (
-            user.most_bytes is not None
-            and (held := self.count()[user.name]) + size > user.most_bytes
-        ):
-            raise ForbiddenError(
-                f"You store {held:,} bytes of the {user.most_bytes:,} that you may, which leaves "
-                "no room for this: use `skyfacet delete`, or ask an admin for more."
-            )
+    def require_room(self, user: User, wanted: Usage, afresh: bool = True) -> None:
+        """Raise `ForbiddenError`, unless the user may store this much more.
 
-    def require_room_for_upload(self, user: User, size: int) -> None:
-        """The same, but by a recent count and what has passed here since, until that says no."""
-        if user.most_bytes is None:
+        A recent count is used for the catalog's share, and unless `afresh` also for the user's
+        quota. Nothing is refused without a new count. Data of a user with no quota cost no read.
+        """
+        has_quota = user.most_bytes is not None
+        if not has_quota and (user.admin or not wanted.catalog):
             return
-        if time.monotonic() > self._recount or self._counted[user.name] + size > user.most_bytes:
-            self.require_room(user, size)
-        self._counted[user.name] += size
+        account = self._accounts.setdefault(user.name, _Account())
+        with account.lock:  # so that a user's many requests cause one count at a time
+            began = time.monotonic()
+            stale = began > account.expires or (afresh and has_quota)
+            if stale or self._refusal(user, account.usage, wanted):
+                account.usage = self.count(user.name, has_quota).get(user.name, Usage())
+                now = time.monotonic()
+                account.expires = now + max(RECOUNT_SECONDS, RECOUNT_REST * (now - began))
+            if sentence := self._refusal(user, account.usage, wanted):
+                raise ForbiddenError(sentence)
+            account.usage += wanted
+
+    def _refusal(self, user: User, held: Usage, wanted: Usage) -> str | None:
+        if user.most_bytes is not None and held.total + wanted.total > user.most_bytes:
+            return (
+                f"You store {held.total:,} bytes of the {user.most_bytes:,} that you may, which "
+                "leaves no room for this: use `skyfacet delete`, or ask an admin for more."
+            )
+        over = held.catalog + wanted.catalog > self._catalog_share
+        if over and wanted.catalog and not user.admin:
+            return (
+                f"The records of your runs, observations and models take {held.catalog:,} bytes, "
+                "which is your share of the catalog: remove old ones with `skyfacet delete`."
+            )
+        return None

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Annotated
 
 import numpy as np
@@ -55,8 +56,13 @@ def get_manifest(context: Shared, id: Identifier, product: Product = "image") ->
 @router.post("/verify")
 async def verify_run(context: Shared, id: Identifier) -> Verdict:
     """Read every result of a complete run back, and check its checksums and counts."""
-    problems = await context.verifying.run(lambda: context.runs.verify(context.runs.get(id)))
-    return Verdict(problems=problems)
+    verify = partial(context.killable, partial(_verify, context, id), deadline=False)
+    return Verdict(problems=await context.verifying.run(verify))
+
+
+def _verify(context: Context, id: str) -> list[str]:
+    """It takes as long as the results are large, which their owner's quota bounds."""
+    return context.runs.verify(context.runs.get(id))
 
 
 @router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
@@ -71,7 +77,7 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
         with reading(context, id, product):
             return [read(context.store, ref)]
 
-    return Download(context.downloads, context.limits, ref.size, fetch)
+    return Download(context.downloads, ref.size, fetch)
 
 
 @router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)
@@ -82,7 +88,7 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
     if facet >= len(lists):
         raise NotFoundError(f"Run {id} has no such list of sources: clean with --niter.")
     ref = lists[facet]
-    return Download(context.downloads, context.limits, ref.size, lambda: [read(context.store, ref)])
+    return Download(context.downloads, ref.size, lambda: [read(context.store, ref)])
 
 
 @router.get("/predicted")
@@ -105,7 +111,7 @@ async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> 
         weights = np.ones((sampling.shape[0], 1), np.float32)
         return encode_chunk(Chunk(sampling, visibilities, weights))
 
-    return Download(context.downloads, context.limits, CHUNK_COST, fetch)
+    return Download(context.downloads, CHUNK_COST, fetch)
 
 
 def _prediction(context: Context, id: str) -> Run:

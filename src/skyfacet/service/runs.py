@@ -19,7 +19,8 @@ router = APIRouter(tags=["runs"])
 @router.post("/plans")
 async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
     """What a run would need, with nothing stored. Refused as the run itself would be."""
-    return await context.planning.run(partial(admission.forecast, context, request))
+    forecast = partial(admission.forecast, context, request)
+    return await context.planning.run(partial(context.killable, forecast))
 
 
 @router.put("/runs/{id}")

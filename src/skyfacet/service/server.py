@@ -15,8 +15,7 @@ from multiprocessing.connection import wait
 import uvicorn
 from fastapi import FastAPI
 
-MOST_CONNECTIONS = 2000
-"""Each may buffer some hundred kilobytes before any budget has seen it."""
+from skyfacet.service.connections import MAX_CONNECTIONS, Server
 
 SWITCH_SECONDS = 0.0005
 """How long a thread that plans may keep the GIL from a status call, each time that it asks."""
@@ -27,7 +26,7 @@ _PR_SET_PDEATHSIG = 1
 def _make_server(
     app: FastAPI, certificate: str | None = None, key: str | None = None
 ) -> uvicorn.Server:
-    return uvicorn.Server(
+    return Server(
         uvicorn.Config(
             app,
             ssl_certfile=certificate,
@@ -36,7 +35,6 @@ def _make_server(
             lifespan="off",
             log_config=None,
             access_log=False,
-            limit_concurrency=MOST_CONNECTIONS,
             timeout_keep_alive=30,  # longer than a client keeps an idle connection
             timeout_graceful_shutdown=2,
         )
@@ -44,9 +42,7 @@ def _make_server(
 
 
 def _listen(host: str, port: int) -> socket.socket:
-    listener = socket.create_server((host, port))
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return listener
+    return socket.create_server((host, port), backlog=MAX_CONNECTIONS)
 
 
 def serve_in_processes(

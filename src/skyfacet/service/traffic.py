@@ -25,6 +25,7 @@ _BUCKETS = (0.005, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0, 10.0, 60.0)
 _INGEST_ROUTES = "/observations/{name}/chunks"
 _NO_ROUTE = "other"  # a stranger's paths and methods must not each become a time series
 _BUSY = 429
+_LOGGED_PATH = 200  # characters, which is more than any valid path has
 
 
 def reset_shared_counts() -> None:
@@ -78,9 +79,10 @@ class Traffic:
             if user := scope.get("user"):
                 about["user"] = user.name
             if path.startswith("/runs/"):
-                about["run"] = scope["path_params"]["id"]
+                about["run"] = scope["path_params"]["id"][:_LOGGED_PATH]
             level = logging.WARNING if status >= 500 else logging.INFO
-            log.log(level, "%s %a answered %d", method, scope["path"], status, extra=about)
+            asked, who = scope["path"][:_LOGGED_PATH], about.get("user", "a stranger")
+            log.log(level, "%s %a by %s answered %d", method, asked, who, status, extra=about)
 
 
 class Meter:

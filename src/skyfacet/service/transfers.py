@@ -1,6 +1,5 @@
 """Binary bodies, in and out: checksummed, and held in memory only against a budget."""
 
-import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Annotated, Any
@@ -12,7 +11,7 @@ from starlette.types import Receive, Scope, Send
 
 from skyfacet.chunks import LARGEST_CHUNK
 from skyfacet.schemas import CHECKSUM_HEADER, Checksum, GarbledError
-from skyfacet.service.limits import MIB, Budget, Limits
+from skyfacet.service.limits import Budget
 from skyfacet.storage.store import Bytes, checksum
 
 CHUNK_COST = 8 * LARGEST_CHUNK
@@ -30,10 +29,20 @@ ChecksumHeader = Annotated[
 
 
 async def upload(
-    request: Request, budget: Budget, expected: str, keep: Callable[[memoryview], object]
+    request: Request,
+    budget: Budget,
+    expected: str,
+    authorise: Callable[[int], object] | None,
+    keep: Callable[[memoryview], object],
 ) -> None:
-    """Read the body once there is room for it, and hand it to `keep` if its checksum is right."""
+    """Read the body once there is room for it, and hand it to `keep` if its checksum is right.
+
+    No memory is reserved until `authorise`, which is given the body's size in bytes, has returned.
+    It may block. None means that the caller is already known to be allowed.
+    """
     size = int(request.headers.get("content-length", 0))
+    if authorise:
+        await budget.run(lambda: authorise(size))
     async with budget.room(size):
         body, filled = np.empty(size, np.uint8).data, 0
         with suppress(ClientDisconnect):
@@ -52,12 +61,9 @@ async def upload(
 class Download(Response):
     """A body that is fetched once there is room for it, and holds that room until it is sent."""
 
-    def __init__(
-        self, budget: Budget, limits: Limits, cost: int, fetch: Callable[[], list[Bytes]]
-    ) -> None:
+    def __init__(self, budget: Budget, cost: int, fetch: Callable[[], list[Bytes]]) -> None:
         super().__init__(media_type=_MEDIA_TYPE)
         self._budget = budget
-        self._limits = limits
         self._cost = cost
         self._fetch = fetch
 
@@ -65,22 +71,12 @@ class Download(Response):
         async with self._budget.room(self._cost):
             parts = await self._budget.in_thread(self._fetch_and_describe)
             await send({"type": "http.response.start", "status": 200, "headers": self.raw_headers})
-            # Leaving a response unfinished closes its connection.
-            with suppress(TimeoutError):
-                await self._send_body(parts, send)
+            for part in parts:  # the gatekeeper cuts them up, and drops a reader that stalls
+                await send({"type": "http.response.body", "body": part, "more_body": True})
+            await send({"type": "http.response.body"})
 
     def _fetch_and_describe(self) -> list[memoryview]:
         parts = [memoryview(part).cast("B") for part in self._fetch()]
         self.headers["Content-Length"] = str(sum(len(part) for part in parts))
         self.headers[CHECKSUM_HEADER] = checksum(*parts)
         return parts
-
-    async def _send_body(self, parts: list[memoryview], send: Send) -> None:
-        """In pieces, because the server would buffer a whole body outside any budget."""
-        async with asyncio.timeout(self._limits.seconds_for(sum(map(len, parts)))):
-            for part in parts:
-                for start in range(0, len(part), MIB):
-                    piece = bytes(part[start : start + MIB])
-                    async with asyncio.timeout(self._limits.stall_seconds):
-                        await send({"type": "http.response.body", "body": piece, "more_body": True})
-            await send({"type": "http.response.body"})

@@ -1,12 +1,13 @@
 """Users and tokens. Admins manage users; everyone manages their own tokens."""
 
 from dataclasses import replace
+from functools import partial
 
 from fastapi import APIRouter
 
 from skyfacet.schemas import Identifier
 from skyfacet.service.callers import Caller
-from skyfacet.service.context import Shared
+from skyfacet.service.context import Context, Shared
 from skyfacet.storage.users import User
 from skyfacet.user_schemas import IssuedToken, NewToken, TokenInfo, UserInfo, UserSettings
 
@@ -26,7 +27,11 @@ def list_users(context: Shared) -> list[UserInfo]:
 @router.get("/holdings")
 async def count_holdings(context: Shared) -> dict[str, int]:
     """The bytes that count against each owner's quota."""
-    return await context.planning.run(context.holdings.count)
+    return await context.planning.run(partial(context.killable, partial(_holdings, context)))
+
+
+def _holdings(context: Context) -> dict[str, int]:
+    return {owner: usage.total for owner, usage in context.holdings.count().items()}
 
 
 @router.put("/users/{name}")

@@ -89,6 +89,22 @@ class Models:
             found[model] = claims.get(f"claims/{model}", _UNCLAIMED), image
         return found
 
+    def claims(self) -> dict[str, Claim]:
+        """Whose each id is, including those of unfinished uploads and of deleted models."""
+        claims = readable(self._catalog.scan("claims/"), partial(decode, Claim))
+        return {key.removeprefix("claims/"): claim for key, claim in claims.items()}
+
+    def is_claimed(self, model: str, by: User) -> bool:
+        """Whether the id is in use already. Raises `ForbiddenError` if it is another user's."""
+        if entry := self._catalog.get(f"claims/{model}"):
+            by.require(decode(Claim, entry.value).owner, f"The model {model}")
+        return entry is not None
+
+    def uploaded_bytes(self, model: str) -> int:
+        """The size of all the tiles under this id, whether or not a commit has named them."""
+        names = (key.rpartition("/")[2].split("-") for key in self._store.keys(f"models/{model}/"))
+        return sum(int(tile) ** 2 * np.dtype(dtype).itemsize for tile, dtype, _ in names)
+
     def removal(self, model: str, by: User) -> Change:
         """The change that hides a model, and keeps its id from being used again."""
         entry = self._catalog.get(f"models/{model}")

@@ -84,9 +84,6 @@ class Observations:
         contents: Contents | None = None,
     ) -> Observation:
         """Begin an ingest, or find one of the same source, which may already be sealed."""
-        angles = pointing.right_ascension, pointing.declination
-        if not np.isfinite([*angles, pointing.frequency, pointing.bandwidth, pointing.start]).all():
-            raise BadInputError("Give a finite phase centre, frequency, bandwidth and start time.")
         wanted = Observation(name, uuid.uuid4().hex, owner, pointing, fingerprint, recipe=recipe)
         if contents and self._catalog.get(_key(name)) is None:
             key = f"{chunk_table.folder(wanted.id)}contents"
@@ -178,6 +175,8 @@ class Observations:
     def received(self, name: str) -> list[int]:
         """The indices of the chunks accepted so far, in order."""
         observation, version = self.versioned(name)
+        if observation.streamed:  # and may have billions, which cost its owner nothing
+            raise ConflictError(f"{name} is generated as it streams, so it has received no chunks.")
         if observation.state == "sealed":
             return list(range(observation.accepted.chunks))
         try:
@@ -185,13 +184,14 @@ class Observations:
         except _NoLongerOpenError:
             return self.received(name)
 
-    def visibilities(self, observation: Observation) -> int:
-        """How many have been accepted so far."""
+    def stored_bytes(self, observation: Observation) -> int:
+        """The size of its contents, and of the chunks that have been accepted so far."""
+        size = observation.chunk_bytes
         if observation.state == "open":
             with suppress(_NoLongerOpenError, ConflictError, NotFoundError):
                 pages = self._pages(*self.versioned(observation.name, observation.id))
-                return sum(tally_of(rows).visibilities for _, rows in pages)
-        return observation.accepted.visibilities
+                size = sum(_size_of(rows) for _, rows in pages)
+        return size + (observation.contents.size if observation.contents else 0)
 
     def seal(
         self, name: str, chunk_count: int, observation_id: str | None = None, by: User = CLUSTER
@@ -339,8 +339,15 @@ class Observations:
                 f"Every visibility of {name} is flagged or has no weight: check the flags and "
                 f"weights, and run `skyfacet abandon {name}` before you ingest it again."
             )
-        pages = (rows for _, rows in self._pages(observation, version))
-        table = chunk_table.write_table(self._store, observation.id, pages)
+        sizes = []
+
+        def pages() -> Iterator[NDArray[np.void]]:
+            for _, rows in self._pages(observation, version):
+                sizes.append(_size_of(rows))
+                yield rows
+
+        table = chunk_table.write_table(self._store, observation.id, pages())
+        observation = replace(observation, chunk_bytes=sum(sizes))
         sealed = replace(observation, state="sealed", table=table, accepted=accepted)
         self._catalog.commit(expect, {_key(name): encode(sealed)})
 
@@ -358,6 +365,11 @@ def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]
         _mark_key(observation_id, index): b"",
         _latest_key(observation_id): b"",
     }
+
+
+def _size_of(rows: NDArray[np.void]) -> int:
+    """The bytes of these chunks, and of their rows."""
+    return int(rows["size"].sum(dtype=np.int64)) + rows.nbytes
 
 
 def _tally_exactly(

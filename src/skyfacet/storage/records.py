@@ -56,7 +56,7 @@ MOST_FLAGGED = 0.5
 """The share of its gains that a solve may flag, if self-calibration is to apply the rest."""
 
 VISIBILITY_BYTES = 8
-"""What a stored visibility counts for against a quota."""
+"""What a predicted visibility counts for against a quota."""
 
 
 @dataclass(frozen=True)
@@ -131,6 +131,7 @@ class Observation:
     members: tuple["Observation", ...] = ()  # if it is a run's view of these: see `views`
     selection: Selection = EVERYTHING  # of a view, whose `table` says which chunks it touches
     created: float | None = field(default=None, compare=False)  # Unix time
+    chunk_bytes: int = 0  # in the store, for a quota; set by sealing
 
 
 @dataclass(frozen=True)

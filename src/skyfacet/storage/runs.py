@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import cache, lru_cache, partial
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import numpy as np
@@ -144,6 +144,36 @@ def _document_keys(run: Run) -> Iterator[str]:
         yield from (ref.key for ref in refs if ref)
 
 
+def _document_ref(id: str, name: str, data: bytes) -> Ref:
+    digest = checksum(data)
+    return Ref(f"{folder(id)}{name}-{digest}", len(data), digest)
+
+
+def _steps_of(id: str, drafts: Sequence[Draft]) -> tuple[tuple[Step, ...], dict[Ref, bytes]]:
+    """A new run's steps, and the plans and models that must be stored before they are named."""
+    documents: dict[Ref, bytes] = {}
+
+    def document(name: str, data: bytes) -> Ref:
+        documents[ref := _document_ref(id, name, data)] = data
+        return ref
+
+    plans = dict.fromkeys(draft.plan for draft in drafts)  # steps often share one
+    refs = {plan: document("plan", plan.encode()) for plan in plans}
+    steps = []
+    for draft, share in zip(drafts, shares(drafts), strict=True):
+        stored: dict[str, Any] = {"plan": refs[draft.plan], "share": share}
+        for name in ("model", "mask", "solve"):
+            if value := getattr(draft, name):
+                stored[name] = document(name, encode(value))
+        fields = vars(draft) | stored
+        del fields["chance"]
+        if picks := fields.pop("picks"):
+            table = document("picks", picks)
+            fields["observation"] = replace(draft.observation, table=table)
+        steps.append(Step(**fields, result_bytes=draft.result_bytes))
+    return tuple(steps), documents
+
+
 def _no_result(run: Run) -> ConflictError:
     state = "paused" if run.paused else run.state
     return ConflictError(f"Run {run.id} has no result: its state is {state}.")
@@ -219,13 +249,15 @@ class Runs:
             needs = {place for d in drafts for place in inputs(d.observation, d.model, d.gains)}
             needs |= {place for d in drafts for place in inputs(d.observation, d.mask, d.inherits)}
             expect = self._vacancy(id, needs)
-            steps = self._write_steps(id, drafts)
+            steps, documents = _steps_of(id, drafts)
             run = Run(
                 id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
             )
             room = room_for(kind, drafts)
             run = replace(run, priority=priority, stored_bytes=room, warnings=warnings)
             _require_room_to_grow(run, max(d.plan.layout.facet_count for d in drafts))
+            for ref, document in documents.items():  # only now, so that a refusal leaves nothing
+                self.store.put(ref.key, document)
             effort = sum(draft.chance * draft.effort for draft in drafts)
             ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)
             put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
@@ -427,7 +459,7 @@ class Runs:
 
     def write_document(self, id: str, name: str, data: bytes) -> Ref:
         """Store a plan, model or manifest, under a key that depends on its content."""
-        return write(self.store, f"{folder(id)}{name}-{checksum(data)}", data)
+        return write(self.store, _document_ref(id, name, data).key, data)
 
     def expired_tiles(self, before: Run, after: Run) -> set[Ref]:
         """Those that one record of a run names, and a later one does not."""
@@ -466,23 +498,6 @@ class Runs:
 
     def _result_keys(self, run: Run) -> list[str]:
         return [ref.key for step in run.steps for ref in self._results(run, step)]
-
-    def _write_steps(self, id: str, drafts: Sequence[Draft]) -> tuple[Step, ...]:
-        plans = dict.fromkeys(draft.plan for draft in drafts)  # steps often share one
-        refs = {plan: self.write_document(id, "plan", plan.encode()) for plan in plans}
-        steps, document = [], cache(partial(self.write_document, id))
-        for draft, share in zip(drafts, shares(drafts), strict=True):
-            stored: dict[str, Any] = {"plan": refs[draft.plan], "share": share}
-            for name in ("model", "mask", "solve"):
-                if value := getattr(draft, name):
-                    stored[name] = document(name, encode(value))
-            fields = vars(draft) | stored
-            del fields["chance"]
-            if picks := fields.pop("picks"):
-                table = document("picks", picks)
-                fields["observation"] = replace(draft.observation, table=table)
-            steps.append(Step(**fields, result_bytes=draft.result_bytes))
-        return tuple(steps)
 
     def _results(self, run: Run, step: Step) -> Iterator[Ref]:
         if step.kind == "predict":

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.chunks import Chunk, Sampling
 from skyfacet.contents import Contents
-from skyfacet.errors import ConflictError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.storage.chunk_format import decode_chunk, decode_sampling
 from skyfacet.storage.chunk_table import CACHED_PAGES, ChunkTable, chunk_ref, head_ref
 from skyfacet.storage.records import Observation, Recipe, decode
@@ -18,6 +18,9 @@ from skyfacet.storage.store import Store, read
 
 if TYPE_CHECKING:
     from skyfacet.simulate import Simulation
+
+MAX_WEIGHTS_TO_SUM = 2 * 10**10
+"""Of a streamed simulation with uneven weights or flags, all of which are summed on adding it."""
 
 
 class ChunkSource(ABC):
@@ -64,6 +67,20 @@ def simulation_of(recipe: Recipe) -> "Simulation":
     from skyfacet.simulate import Simulation  # slow to import, and only streaming needs it
 
     return Simulation(recipe.preset, recipe.seed, **recipe.options)
+
+
+def require_cheap_to_add(recipe: Recipe) -> None:
+    """Refuse at once a streamed simulation whose weights would take hours to add up."""
+    from skyfacet.simulate.presets import configure
+
+    preset = configure(recipe.preset, recipe.options)
+    count = preset.antennas * (preset.antennas - 1) // 2 * preset.dumps * preset.channels
+    uneven = preset.uneven_weights or preset.flagged
+    if uneven and not preset.streams and count > MAX_WEIGHTS_TO_SUM:
+        raise BadInputError(
+            f"A streamed `{recipe.preset}` with flags or uneven weights may have "
+            f"{MAX_WEIGHTS_TO_SUM:.0e} visibilities, not {count:.0e}: shrink it, or use `karoo`."
+        )
 
 
 class _Stored(WholeSource):

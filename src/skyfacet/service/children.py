@@ -1,0 +1,63 @@
+"""The child processes in which an API plans, verifies, and reads whole chunk tables."""
+
+import math
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from skyfacet.errors import BadInputError, UnavailableError
+from skyfacet.killable import Child, ChildDiedError, DeadlineError, ForkServer, StoppedError
+from skyfacet.service.limits import MIB, REQUESTER, Limits
+
+T = TypeVar("T")
+
+IDLE_CHILDREN = 2
+"""Kept for the next call, with their connections to the backends and their cached tables."""
+
+REUSE_SECONDS = 10.0
+"""A child whose call took longer may hold much memory, so it is not kept."""
+
+_FORK_SERVER = ForkServer("skyfacet.service.app", "skyfacet.simulate")
+
+
+class Children:
+    """Safe to share between threads. How many are busy is up to the callers' budgets."""
+
+    def __init__(self, limits: Limits) -> None:
+        self._limits = limits
+        self._idle = deque[Child](maxlen=IDLE_CHILDREN)  # one that drops out is closed, and dies
+        _FORK_SERVER.start()
+
+    def call(self, work: Callable[[], T], deadline: bool) -> T:
+        """See `Context.killable`."""
+        child, began, disconnected = self._child(), time.monotonic(), REQUESTER.get().disconnected
+        seconds = self._limits.plan_seconds if deadline else math.inf
+        try:
+            return child.call(work, seconds, lambda: not disconnected.is_set())
+        except DeadlineError:
+            raise _too_large(f"{seconds:,.0f} seconds") from None
+        except MemoryError:
+            child.close()
+            raise _too_large(f"{self._limits.plan_bytes // MIB:,} MiB of memory") from None
+        except (StoppedError, ChildDiedError):
+            raise UnavailableError("The work was interrupted: ask again.") from None
+        finally:
+            if child.usable and time.monotonic() - began < REUSE_SECONDS:
+                self._idle.append(child)
+            else:
+                child.close()
+
+    def _child(self) -> Child:
+        with suppress(IndexError):
+            while not (child := self._idle.pop()).usable:
+                child.close()
+            return child
+        return _FORK_SERVER.fork(self._limits.plan_bytes)
+
+
+def _too_large(limit: str) -> BadInputError:
+    return BadInputError(
+        f"Preparing this took more than {limit}: ask for less data or a smaller image."
+    )

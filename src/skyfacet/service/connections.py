@@ -1,0 +1,143 @@
+"""The connections of one API process. When there are too many, whoever has the most loses some.
+
+Refusing new connections would let anyone shut the API by opening idle ones, with no token.
+"""
+
+import asyncio
+import resource
+import socket
+import sys
+import threading
+from collections import defaultdict
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import uvicorn
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+MAX_CONNECTIONS = 2000
+"""Each may buffer some hundred kilobytes before any budget has seen it."""
+
+MAX_HEAD_BYTES = 2**17
+"""Of a request's line and headers, which the HTTP parser would otherwise collect without end."""
+
+MAX_PIPELINED = 16
+"""Requests that wait behind another on one connection."""
+
+_MAX_ACCEPTED_AT_ONCE = 64
+
+
+class _Connection(HttpToolsProtocol):
+    """HTTP on one socket. Each request finds `state["disconnected"]`, a `threading.Event`."""
+
+    def __init__(self, server: uvicorn.Server) -> None:
+        self._disconnected = threading.Event()
+        super().__init__(server.config, server.server_state, {"disconnected": self._disconnected})
+        self.closed = asyncio.Event()
+        self._user: str | None = None
+        self._head_bytes: int | None = 0  # None while a body arrives
+
+    def user(self) -> str | None:
+        """The last user whose token the gatekeeper accepted here, or None for a stranger."""
+        if self.scope and (user := self.scope.get("user")):
+            self._user = user.name  # type: ignore[attr-defined]
+        return self._user
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        if self._head_bytes is not None:
+            self._head_bytes += len(data)
+        super().data_received(data)
+        if (self._head_bytes or 0) > MAX_HEAD_BYTES or len(self.pipeline) > MAX_PIPELINED:
+            self.transport.abort()
+
+    def on_message_begin(self) -> None:
+        self.user()  # before the last request's scope is replaced
+        super().on_message_begin()
+
+    def on_headers_complete(self) -> None:
+        # Chunked bodies are refused, but their trailers would be collected like headers.
+        chunked = any(name == b"transfer-encoding" for name, _ in self.headers)
+        self._head_bytes = 0 if chunked else None
+        super().on_headers_complete()
+
+    def on_message_complete(self) -> None:
+        self._head_bytes = 0
+        super().on_message_complete()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._disconnected.set()
+        self.closed.set()
+
+
+class Server(uvicorn.Server):
+    """Accepts connections itself, so that it also counts those that never finish a TLS greeting."""
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup([])
+        assert sockets
+        self._listener = sockets[0]
+        self._listener.setblocking(False)
+        self._open: dict[asyncio.Task[None], _Connection] = {}  # oldest first
+        self._limit = min(MAX_CONNECTIONS, _raise_file_limit() // 2)
+        self._batch = 1
+        asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept)
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        asyncio.get_running_loop().remove_reader(self._listener.fileno())
+        await super().shutdown(sockets)
+
+    def _accept(self) -> None:
+        """Take one, so that sibling processes get their turns, or more while a backlog lasts."""
+        for _ in range(self._batch):
+            try:
+                peer, _ = self._listener.accept()
+            except OSError:
+                self._batch = 1
+                return
+            if len(self._open) >= self._limit:
+                self._make_room()
+            connection = _Connection(self)
+            task = asyncio.create_task(self._attend(peer, connection))
+            self._open[task] = connection
+            task.add_done_callback(partial(self._forget, peer))
+        self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._backlog() else 1
+
+    def _backlog(self) -> bool:
+        """Whether more connections wait than a few clients open at once. Linux only."""
+        info = self._listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+        return int.from_bytes(info[24:28], sys.byteorder) > _MAX_ACCEPTED_AT_ONCE  # tcpi_unacked
+
+    async def _attend(self, peer: socket.socket, connection: _Connection) -> None:
+        loop = asyncio.get_running_loop()
+        with suppress(OSError):  # the peer left, or failed at TLS
+            peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            transport, _ = await loop.connect_accepted_socket(
+                lambda: connection, peer, ssl=self.config.ssl
+            )
+            try:
+                await connection.closed.wait()
+            finally:
+                transport.abort()
+
+    def _forget(self, peer: socket.socket, task: asyncio.Task[Any]) -> None:
+        self._open.pop(task, None)
+        peer.close()
+
+    def _make_room(self) -> None:
+        """Close a tenth, always the oldest of the user who has most. Strangers count as one."""
+        by_user = defaultdict[str | None, list[asyncio.Task[None]]](list)
+        for task, connection in reversed(self._open.items()):
+            by_user[connection.user()].append(task)
+        for _ in range(self._limit // 10):
+            oldest = max(by_user.values(), key=len).pop()
+            del self._open[oldest]
+            oldest.cancel()
+
+
+def _raise_file_limit() -> int:
+    """Allow as many open files as the site does, and return that number."""
+    _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    return limit
