@@ -7,6 +7,7 @@ import argparse
 import time
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from benchmarks import setting
@@ -15,7 +16,8 @@ from skyfacet.simulate import Simulation
 from skyfacet.storage.backends import open_catalog, open_store
 from skyfacet.storage.catalog import MOST_KEYS, Catalog
 from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.chunk_table import describe
+from skyfacet.storage.chunk_objects import locate
+from skyfacet.storage.chunk_table import ROW, summarise
 from skyfacet.storage.observations import Observations, entries_for
 
 
@@ -26,7 +28,8 @@ def main(arguments: argparse.Namespace) -> None:
         catalog = open_catalog(arguments.catalog or f"sqlite://{folder}/catalog.sqlite")
         observations = Observations(catalog, open_store(str(folder / "store")))
         opened = observations.open(folder.name, "benchmark", simulation.pointing, "copies")
-        fill(catalog, opened.id, describe(b"".join(encode_chunk(chunk))).tobytes(), count)
+        row = np.array([(summarise(chunk), locate({0: b"".join(encode_chunk(chunk))})[0])], ROW)
+        fill(catalog, opened.id, row.tobytes(), count)
         allocator.reset_peak_memory()
         before, began = psutil.Process().memory_info().rss, time.monotonic()
         accepted = observations.seal(opened.name, count).accepted

@@ -37,6 +37,7 @@ class Sampling:
     window: int = 0  # its number
     times: NDArray[np.float64] | None = None  # [row], seconds since MJD 0
     antennas: NDArray[np.integer] | None = None  # [row, 2]; given if and only if times are
+    weighted_rows: NDArray[np.bool_] | None = None  # [row], False only if all its weights are 0
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -92,6 +93,11 @@ class Chunk:
     def tally(self) -> "Tally":
         """What ingest accepted of it, and so what it counts as in the proof of exactly-once."""
         return self.whole or Tally(1, self.visibilities.size, Fraction(self.weight_sum))
+
+    @property
+    def weighted_rows(self) -> NDArray[np.bool_]:
+        """[row]: whether it has any weight above 0."""
+        return self.weights.max(axis=1, initial=0) > 0
 
     @cached_property
     def weight_sum(self) -> float:

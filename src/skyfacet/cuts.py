@@ -56,14 +56,17 @@ class Cut:
         return out
 
     def sampling(self, sampling: Sampling) -> Sampling:
-        return _narrowed(sampling, _ends(self._wanted(sampling)))
+        """Give the sampling of what `chunk` leaves, with its rows at other times unweighted."""
+        in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows
+        if not in_time.all():
+            weighted = in_time if weighted is None else in_time & weighted
+        narrowed = _narrowed(sampling, _ends(self._wanted(sampling)))
+        return replace(narrowed, weighted_rows=weighted)
 
     def chunk(self, chunk: Chunk) -> Chunk:
         """It still counts as the whole chunk, since that is what ingest accepted."""
         sampling, weights = chunk.sampling, chunk.weights
-        assert sampling.times is not None, "ingest checks every chunk against the contents"
-        wanted = self._wanted(sampling)
-        in_time = (self._first <= sampling.times) & (sampling.times <= self._last)
+        wanted, in_time = self._wanted(sampling), self._rows_in_time(sampling)
         if wanted.all() and in_time.all():
             return chunk
         kept = _ends(wanted)
@@ -72,13 +75,17 @@ class Cut:
             weights = weights * wanted[kept]
         if not in_time.all():
             weights = weights * in_time[:, None]
-        return Chunk(_narrowed(sampling, kept), chunk.visibilities[:, kept], weights, chunk.tally)
+        return Chunk(self.sampling(sampling), chunk.visibilities[:, kept], weights, chunk.tally)
 
     def _wanted(self, sampling: Sampling) -> NDArray[np.bool_]:
         frequencies = sampling.frequencies.tolist()
         return np.array(
             self._selection.wanted(sampling.window, sampling.first_channel, frequencies)
         )
+
+    def _rows_in_time(self, sampling: Sampling) -> NDArray[np.bool_]:
+        assert sampling.times is not None, "ingest checks every chunk against the contents"
+        return (self._first <= sampling.times) & (sampling.times <= self._last)
 
     def _in_time(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
         earliest, latest = summaries["times"].T

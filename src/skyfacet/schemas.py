@@ -17,7 +17,7 @@ from skyfacet.sky import Beam, ImageGeometry, Pointing, Stokes
 CHECKSUM_HEADER = "Skyfacet-Checksum"
 """XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
 
-MOST_CHUNKS_AT_ONCE = 16  # in one request, and so in one commit
+MOST_CHUNKS_AT_ONCE = 48  # in one request, and so in one stored object and one commit
 
 LARGEST_TILE = 2048
 """Pixels along the side of a model's tile."""

@@ -67,21 +67,16 @@ def night(seed: int) -> list[Samples]:
 
 def encode(chunk: Samples) -> bytes:
     (rows, channels), first = chunk.shape, chunk[:, 0]
-    dumps, places = np.unique(first["dump"], return_inverse=True)
     place = first["channel"][0], first["window"][0]
-    header = b"SKYCHNK2", rows, channels, channels, len(dumps), *place
-    arrays = (
-        (first["metres"], "<f8"),
+    header = struct.pack("<8sIIIIii", b"SKYCHUNK", rows, channels, channels, 1, *place)
+    coordinates = (
         (chunk[0]["frequency"], "<f8"),
+        (first["metres"], "<f8"),
         (np.arange(rows), "<i8"),
-        (chunk["value"], "<c8"),
-        (chunk["weight"], "<f4"),
-        (DUMPS[dumps], "<f8"),
+        (DUMPS[first["dump"]], "<f8"),
         (np.stack([first["p"], first["q"]], 1), "<u2"),
-        (places, "<u2"),
-        (np.zeros(rows % 2), "<u2"),
     )
-    return struct.pack("<8sIIIIii", *header) + b"".join(a.astype(k).tobytes() for a, k in arrays)
+    return sky.chunk_bytes(header, coordinates, chunk["weight"], chunk["value"])
 
 
 def selected(samples: Samples, selection: dict[str, Any]) -> Samples:

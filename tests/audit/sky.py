@@ -22,10 +22,9 @@ class Samples:
 
     def encode(self) -> bytes:
         rows, channels = self.values.shape
-        header = struct.pack("<8sIIQq", b"SKYCHNK1", rows, channels, self.weights.shape[1], 0)
-        arrays = self.uvw, self.frequencies, np.arange(rows), self.values, self.weights
-        kinds = "<f8", "<f8", "<i8", "<c8", "<f4"
-        return header + b"".join(a.astype(k).tobytes() for a, k in zip(arrays, kinds, strict=True))
+        header = struct.pack("<8sIIQq", b"SKYCHUNK", rows, channels, self.weights.shape[1], 0)
+        coordinates = (self.frequencies, "<f8"), (self.uvw, "<f8"), (np.arange(rows), "<i8")
+        return chunk_bytes(header, coordinates, self.weights, self.values)
 
     def wavelengths(self) -> np.ndarray:
         """[row, channel, 3]"""
@@ -35,9 +34,23 @@ class Samples:
         return np.abs(self.wavelengths()[..., :2]).max(axis=-1) * pixel < 0.5
 
 
+def chunk_bytes(
+    header: bytes,
+    coordinates: Iterable[tuple[np.ndarray, str]],
+    weights: np.ndarray,
+    values: np.ndarray,
+) -> bytes:
+    """As docs/http.md describes it. Every row is marked as one that may have weight."""
+    weighted = b"\xff" * -(-len(values) // 8)
+    first = header + b"".join(array.astype(kind).tobytes() for array, kind in coordinates)
+    sections = first + weighted, weights.astype("<f4").tobytes(), values.astype("<c8").tobytes()
+    return b"".join(each + bytes(-len(each) % 64) for each in sections)
+
+
 def decode_values(body: bytes) -> np.ndarray:
-    _, rows, channels, _, _ = struct.unpack_from("<8sIIQq", body)
-    start = 32 + 32 * rows + 8 * channels
+    _, rows, channels = struct.unpack_from("<8sII", body)
+    size = 8 * rows * channels
+    start = len(body) - size - -size % 64
     return np.frombuffer(body, "<c8", rows * channels, start).reshape(rows, channels)
 
 

@@ -1,6 +1,6 @@
 import sys
 from contextlib import ExitStack
-from dataclasses import asdict, replace
+from dataclasses import replace
 from functools import partial
 from subprocess import PIPE, Popen
 
@@ -11,6 +11,7 @@ from skyfacet.client.ingest import Batch, Source, ingest
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting, survey
 from skyfacet.formats.ms import MeasurementSet
+from tests.support.encoded_chunks import encoded
 from tests.support.measurement_sets import all_chunks, build, edit
 from tests.support.service import NEW, SIMULATION, SMALL
 
@@ -83,7 +84,7 @@ def test_each_stokes_parameter_becomes_an_observation(service, tmp_path, process
         assert client.observation(name).pointing.stokes == stokes
         assert client.contents(name) == source.contents
         for index, chunk in enumerate(all_chunks(source, stokes)):
-            np.testing.assert_equal(asdict(client.chunk(name, index)), asdict(chunk))
+            assert encoded(client.chunk(name, index)) == encoded(chunk)
     with pytest.raises(BadInputError, match="only Stokes I"):
         client.require_stokes_i("obs.Q")
 

@@ -12,8 +12,8 @@ import numpy as np
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.schemas import ObservationInfo, RunStatus
-from skyfacet.storage import chunk_table
 from skyfacet.storage.checkpoints import read_checkpoint
+from skyfacet.storage.chunk_objects import StoredChunk, locate
 from skyfacet.storage.runs import folder
 from skyfacet.storage.store import Ref, Store, checksum
 from tests.faults.history import History, Objects, Planned, SavedWork
@@ -28,11 +28,18 @@ class Witness:
         self._plan = lru_cache(64)(self._read_plan)
         self._ledger_share = lru_cache(4096)(self._read_ledger_share)
 
-    def chunk_accepted(self, observation: ObservationInfo, index: int, data: bytes) -> None:
-        start = time.monotonic()
-        key = chunk_table.chunk_ref(observation.id, index, chunk_table.describe(data)).key
+    def chunk_accepted(
+        self, observation: ObservationInfo, index: int, request: dict[int, bytes]
+    ) -> None:
+        """`request` is all the chunks that were sent with this one, which share its object."""
+        start, checksums = time.monotonic(), []
+        stored = StoredChunk.at(observation.id, locate(request)[list(request).index(index)])
         with suppress(UnavailableError):
-            self._note(start, f"/observations/{observation.name}/chunks/{index}", [key])
+            with suppress(NotFoundError):
+                data = self._store.get(stored.key, len(request[index]), stored.offset)
+                checksums.append(checksum(data))
+            path = f"/observations/{observation.name}/chunks/{index}"
+            self._history.add(Objects(start, time.monotonic(), path, checksums))
 
     def image_complete(self, run: str) -> None:
         start = time.monotonic()

@@ -155,8 +155,9 @@ class User(ABC):
                 self._api.put_chunk(observation, index, chunks[index])
             elif count % size == 0:
                 self._api.put_chunks(observation, {i: chunks[i] for i in order[count:][:size]})
-            data = b"".join(encode_chunk(chunks[index]))
-            self._workload.witness.chunk_accepted(observation, index, data)
+            together = order[count - count % size :][:size]
+            request = {i: b"".join(encode_chunk(chunks[i])) for i in together}
+            self._workload.witness.chunk_accepted(observation, index, request)
             if count % 10 == 9:
                 self._api.received(name)
             self._workload.stopping.wait(seconds / len(chunks))

@@ -3,6 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict, replace
 from fractions import Fraction
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -20,9 +21,12 @@ from skyfacet.simulate import Simulation
 from skyfacet.sky import Pointing
 from skyfacet.storage import chunk_table
 from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.storage.chunk_format import split_sections
+from skyfacet.storage.chunk_objects import folder
 from skyfacet.storage.deletion import Deletion
 from skyfacet.storage.observations import Observations
 from skyfacet.storage.records import Observation, Recipe
+from skyfacet.storage.sources import ChunkSource
 from skyfacet.storage.views import open_source
 from tests.support.encoded_chunks import encoded, noise_chunk
 
@@ -70,6 +74,16 @@ def begin(observations: Observations, *indices: int, source: str = "source") -> 
     for index in indices:
         observations.accept("obs", index, encoded(noise_chunk(index)))
     return observation
+
+
+def send_together(observations: Observations, *indices: int) -> None:
+    data = b"".join(encoded(noise_chunk(index)) for index in indices)
+    observations.accept_several("obs", indices, data)
+
+
+def assert_holds(source: ChunkSource, count: int) -> None:
+    for index in range(count):
+        np.testing.assert_equal(asdict(source.chunk(index)), asdict(noise_chunk(index)))
 
 
 def test_chunks_sent_twice_and_in_parallel_are_counted_once(catalog_url, store, monkeypatch):
@@ -158,15 +172,15 @@ def test_sealing_needs_exactly_the_chunks_that_were_accepted(observations, store
 
 def test_sealing_reads_a_page_at_a_time(observations, catalog, store, monkeypatch):
     monkeypatch.setattr(chunk_table, "PAGE_ROWS", 4)
-    begin(observations, 0, 1, 2, 3, 8, 9)
-    with pytest.raises(ConflictError, match=r"lacks 4 of its 10 chunks, starting with chunk 4"):
+    begin(observations, 0, 1, 2, 8, 9)
+    with pytest.raises(ConflictError, match=r"lacks 5 of its 10 chunks, starting with chunk 3"):
         observations.seal("obs", 10)
     assert not any("/table/" in key for key in store.keys(""))
-    begin(observations, 4, 5, 6, 7)
+    begin(observations, 3, 4, 5, 6, 7)
     scan, sizes = catalog.scan, []
     monkeypatch.setattr(catalog, "scan", lambda key: sizes.append(len(scan(key))) or scan(key))
     assert observations.seal("obs", 10).accepted.chunks == 10
-    assert max(sizes) == 4
+    assert max(sizes) <= 4
 
 
 @pytest.mark.parametrize("step", range(12))
@@ -191,7 +205,7 @@ def test_a_chunk_sent_again_outlives_a_table_of_an_unknown_edition(
 ):
     begin(observations, 0)
     with monkeypatch.context() as newer_version:
-        newer_version.setattr(chunk_table, "EDITION", chunk_table.EDITION + 1)
+        newer_version.setattr(chunk_table, "FORMAT_VERSION", chunk_table.FORMAT_VERSION + 1)
         observations.seal("obs", 1)
     before = sorted(store.keys(""))
     with pytest.raises(ConflictError, match="another version"):
@@ -204,8 +218,9 @@ def test_a_chunk_that_a_newer_version_seals_while_it_is_sent_is_kept(
 ):
     def send_and_seal():
         begin(observations, 0)
-        monkeypatch.setattr(chunk_table, "EDITION", chunk_table.EDITION + 1)
-        observations.seal("obs", 1)
+        with monkeypatch.context() as newer_version:
+            newer_version.setattr(chunk_table, "FORMAT_VERSION", chunk_table.FORMAT_VERSION + 1)
+            observations.seal("obs", 1)
 
     with pytest.raises(ConflictError, match="another version"):
         begin(Observations(catalog, Watched(store, "put", at_step(0, send_and_seal))), 0)
@@ -231,24 +246,23 @@ def test_a_chunk_overtaken_by_sealing_is_not_acknowledged(observations, catalog,
 def test_several_chunks_are_all_kept_when_a_rival_names_one_first(observations, catalog, store):
     begin(observations)
     slow = Observations(catalog, Watched(store, "put", at_step(0, lambda: begin(observations, 1))))
-    slow.accept_several("obs", {index: encoded(noise_chunk(index)) for index in range(3)})
+    send_together(slow, 0, 1, 2)
     assert observations.received("obs") == [0, 1, 2]
+    assert_holds(open_source(store, observations.seal("obs", 3)), 3)
 
 
 def test_several_chunks_overtaken_by_an_abandonment_leave_nothing(observations, catalog, store):
     begin(observations)
     hook = at_step(0, lambda: observations.abandon("obs"))
     with pytest.raises(NotFoundError):
-        Observations(catalog, Watched(store, "put", hook)).accept_several(
-            "obs", {index: encoded(noise_chunk(index)) for index in range(3)}
-        )
+        send_together(Observations(catalog, Watched(store, "put", hook)), 0, 1, 2)
     assert list(catalog.scan("chunks/")) == observations.all() == list(store.keys("")) == []
 
 
 def test_a_stale_sender_cannot_reach_a_new_observation_of_the_name(observations, catalog, store):
     old = begin(observations, 0)
     observations.abandon("obs")
-    Deletion(catalog, store).empty(chunk_table.folder(old.id))
+    Deletion(catalog, store).empty(folder(old.id))
     with pytest.raises(NotFoundError):
         observations.get("obs")
     begin(observations, source="other")
@@ -286,6 +300,118 @@ def test_damage_is_named_and_sending_again_mends_it(observations, store):
             read(0)
     begin(observations, 0)
     assert source.chunk(0).sampling.first_channel == 0
+
+
+def test_chunks_of_one_request_share_an_object_and_no_byte_is_read_twice(
+    observations, store, monkeypatch
+):
+    begin(observations)
+    send_together(observations, 2, 0, 1)
+    [key] = store.keys("")
+    source, get = open_source(store, observations.seal("obs", 3)), store.get
+    reads = np.zeros(len(get(key)), int)
+
+    def counted(name, length=None, start=0):
+        reads[start : start + length] += name == key
+        return get(name, length, start)
+
+    monkeypatch.setattr(store, "get", counted)
+    assert_holds(source, 3)
+    assert (reads == 1).all()
+
+
+@pytest.mark.parametrize("damaged", range(3))
+def test_each_section_is_read_and_checked_without_the_later_ones(observations, store, damaged):
+    begin(observations)
+    send_together(observations, 0, 1, 2)
+    [key] = store.keys("")
+    source, data = open_source(store, observations.seal("obs", 3)), bytearray(store.get(key))
+    before = split_sections(encoded(noise_chunk(1)))[:damaged]
+    data[len(encoded(noise_chunk(0))) + sum(map(len, before)) + 40] ^= 1
+    store.put(key, data)
+    readers = [source.sampling, partial(source.chunk, visibilities=False), source.chunk]
+    for read in readers[:damaged]:
+        read(1)
+    for read in readers[damaged:]:
+        with pytest.raises(DamagedError, match=key):
+            read(1)
+    source.chunk(0), source.chunk(2)
+    begin(observations, 1)  # by itself, although it first came with others
+    assert_holds(source, 3)
+
+
+def test_a_row_that_hides_its_weight_is_refused(observations):
+    begin(observations)
+    data = bytearray(encoded(noise_chunk(0)))
+    data[32 + 3 * 8 + 5 * 32] = 0b11011
+    with pytest.raises(BadInputError, match="weighted"):
+        observations.accept("obs", 0, data)
+
+
+def test_a_repeated_request_that_loses_the_race_keeps_the_object(observations, catalog, store):
+    begin(observations)
+    rival = at_step(0, lambda: send_together(observations, 0, 1))
+    send_together(Observations(Watched(catalog, "commit", rival), store), 0, 1)
+    assert_holds(open_source(store, observations.seal("obs", 2)), 2)
+
+
+def test_a_damaged_location_is_noticed(observations, store):
+    begin(observations, 0, 1)
+    sealed = observations.seal("obs", 2)
+    [key] = (key for key in store.keys("") if "/table/0-" in key)
+    whole = bytes(store.get(key))
+    store.put(key, whole[:-20], b"x", whole[-19:])
+    source = open_source(store, sealed)
+    with pytest.raises(DamagedError, match=key):
+        source.open(1)
+    store.put(key, whole)
+    assert_holds(source, 2)
+
+
+def test_full_pages_leave_the_catalog_while_the_observation_is_open(
+    observations, catalog, store, monkeypatch
+):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 40)
+    begin(observations, *np.random.default_rng(0).permutation(81).tolist())
+    assert len(catalog.scan("chunks/")) == 1 + 3 + 2 + 1  # a row, the marks, the pages, `latest`
+    assert observations.received("obs") == list(range(81))
+    assert observations.stored_bytes(begin(observations, 7)) > 81 * len(encoded(noise_chunk(0)))
+    with pytest.raises(ConflictError, match="other data"):
+        observations.accept("obs", 7, encoded(noise_chunk(8)))
+    assert_holds(open_source(store, observations.seal("obs", 81)), 81)
+
+
+@pytest.mark.parametrize("step", range(10))
+@pytest.mark.parametrize("event", ["failure", "other data", "sealing", "abandonment"])
+def test_storing_a_page_may_be_interrupted_at_any_write(
+    observations, catalog, store, monkeypatch, step, event
+):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 2)
+    opened = begin(observations, 0)
+
+    def interrupt() -> None:
+        if event == "failure":
+            raise UnavailableError("lost")
+        if event == "other data":
+            with pytest.raises(ConflictError):
+                observations.accept("obs", 0, encoded(noise_chunk(9)))
+        if event == "sealing":
+            with suppress(ConflictError):
+                observations.seal("obs", 2)
+        if event == "abandonment":
+            observations.abandon("obs")
+            Deletion(catalog, store).empty(folder(opened.id))
+
+    hook = at_step(step, interrupt)
+    watched = Observations(Watched(catalog, "commit", hook), Watched(store, "put", hook))
+    with suppress(UnavailableError, NotFoundError):
+        watched.accept("obs", 1, encoded(noise_chunk(1)))
+    if not observations.all():
+        assert list(catalog.scan("chunks/")) == list(store.keys("")) == []
+        return
+    begin(observations, 1)
+    assert_holds(open_source(store, observations.seal("obs", 2)), 2)
+    assert list(catalog.scan("")) == ["observations/obs"]
 
 
 def test_a_streamed_observation_stores_nothing(observations, store):

@@ -144,24 +144,19 @@ def test_a_streamed_observation_is_selected_as_if_it_were_stored(stores, monkeyp
     )
 
 
-def test_a_table_of_the_first_edition_is_read_and_combined_but_not_selected(stores, recording):
+def test_an_observation_without_contents_is_combined_but_not_selected(stores, recording):
     def unlabelled(chunk):
         return replace(chunk, sampling=replace(chunk.sampling, window=0, times=None, antennas=None))
 
     chunks, store = list(map(unlabelled, all_chunks(recording))), stores.store
     new = stores.ingest("a", recording, chunks, declared=False)
-    pages = [
-        write(store, f"observations/old/{number}", b"".join(row.tobytes()[:84] for row in page))
-        for number, page in enumerate(chunk_table.ChunkTable(store, new.table).pages())
-    ]
-    old = replace(new, table=write(store, "observations/old/table", records.encode((1, pages))))
-    view, source = stores.view([old, new], EVERYTHING)
+    view, source = stores.view([new, new], EVERYTHING)
     assert view.accepted == new.accepted + new.accepted
     assert np.array_equal(source.footprints(), np.tile(open_source(store, new).footprints(), 2))
     for index, chunk in enumerate(chunks):
         assert encoded(source.chunk(index)) == encoded(chunk)
     with pytest.raises(ConflictError, match="a was stored without its windows"):
-        stores.view([old], Selection(channels=(0, 1)))
+        stores.view([new], Selection(channels=(0, 1)))
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ def noise_chunk(seed: int, rows: int = 5, channels: int = 3, row_weights: bool =
     )
     visibilities = random.standard_normal((rows, 2 * channels), np.float32).view(np.complex64)
     weights = random.random((rows, 1 if row_weights else channels), np.float32)
-    return Chunk(sampling, visibilities, weights)
+    return Chunk(replace(sampling, weighted_rows=np.ones(rows, bool)), visibilities, weights)
 
 
 def labelled(chunk: Chunk) -> Chunk:

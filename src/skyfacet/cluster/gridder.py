@@ -143,9 +143,15 @@ class Gridder(Actor[_State]):
         With `hosts`, the model that they hold is subtracted first, or solved against.
         """
         with self._attempt(job, attempt, released) as (state, check):
-            samplings = deque(self._readers.map(state.source.sampling, chunks) if hosts else ())
-            sizes = [(index, state.source.most_bytes(index)) for index in chunks]
-            with self._ahead.reading(state.source.chunk, sizes) as reads, self._core:
+            opened = list(self._readers.map(state.source.open, chunks))
+            samplings = deque(each.sampling for each in opened)
+            visibilities = job.kind not in ("density", "psf")
+            sizes = [(place, each.most_bytes(visibilities)) for place, each in enumerate(opened)]
+
+            def read(place: int) -> Chunk:
+                return opened[place].read(visibilities)
+
+            with self._ahead.reading(read, sizes) as reads, self._core:
                 turn, waited = _Turn(), 0.0
                 self._behind.release()  # the plan has room for reading or writing, not both
                 stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)

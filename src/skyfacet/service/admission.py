@@ -170,7 +170,8 @@ def _plan(
     Who is here changes by the second, which is no ground for a final refusal. A predict has
     no `duties`. It fills flagged rows too, and so does an invert that subtracts.
     """
-    chunk = source.chunk if duties and not duties.subtracting else None
+    weights_only = partial(source.chunk, visibilities=False)
+    chunk = weights_only if duties and not duties.subtracting else None
     footprints = without_strays(image, source.footprints(), source.sampling, chunk)
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]

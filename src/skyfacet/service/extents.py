@@ -44,7 +44,7 @@ def _reach(source: WholeSource) -> float:
             break
         if reads == MOST_READS:
             return float(bounds[index])
-        found = max(found, _unflagged_reach(source.chunk(index)))
+        found = max(found, _unflagged_reach(source.chunk(index, visibilities=False)))
     return found
 
 

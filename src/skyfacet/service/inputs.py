@@ -34,8 +34,7 @@ class Inputs:
         if len(self._members) == 1:
             self._sources = [context.source(self._members[0])]
         else:
-            among = len(self._members)
-            self._sources = [whole_source(context.store, each, among) for each in self._members]
+            self._sources = [whole_source(context.store, each) for each in self._members]
         self._require_one_centre()
         self.stokes = self._parameters()
         self._require_windows()

@@ -9,7 +9,7 @@ from fastapi import APIRouter, Query, Request, Response
 from fastapi.concurrency import run_in_threadpool
 
 from skyfacet.contents import Contents
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.schemas import (
     MOST_CHUNKS_AT_ONCE,
     Checksum,
@@ -33,7 +33,7 @@ from skyfacet.service.transfers import (
 )
 from skyfacet.service.views import observation_info
 from skyfacet.sky import stokes_family
-from skyfacet.storage.chunk_format import encode_chunk, split_chunks
+from skyfacet.storage.chunk_format import encode_chunk
 from skyfacet.storage.records import Observation, Recipe, encode
 from skyfacet.storage.sources import require_cheap_to_add
 from skyfacet.storage.store import Bytes
@@ -181,13 +181,10 @@ async def put_chunks(
     checksum: ChecksumHeader,
     id: ObservationId = None,
 ) -> None:
-    """Several small chunks end to end, with an `index` for each. They share one commit."""
+    """Several chunks end to end, with an `index` for each. They share one object and commit."""
 
     def keep(body: memoryview) -> None:
-        chunks = dict(zip(index, split_chunks(body, len(index)), strict=True))
-        if len(chunks) < len(index):
-            raise BadInputError("Give each chunk an index of its own.")
-        context.observations.accept_several(name, chunks, id, caller)
+        context.observations.accept_several(name, index, body, id, caller)
 
     await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
 

@@ -116,7 +116,7 @@ class Simulation:
         return self._sample(self._groups.rows(group), self._bands[band])
 
     def chunk(self, index: int) -> Chunk:
-        return self._observe(self.sampling(index))
+        return self.observe(self.sampling(index))
 
     def footprints(self) -> NDArray[np.void]:
         """Every chunk's FOOTPRINT, without generating any."""
@@ -169,7 +169,7 @@ class Simulation:
         for dump, start in product(range(self.tracks.dumps), range(0, count, step)):
             baselines = np.arange(start, min(start + step, count))
             rows = dump * count + baselines
-            parts = [self._observe(self._sample(rows, band)) for band in self._bands]
+            parts = [self.observe(self._sample(rows, band)) for band in self._bands]
             weights = [part.weights for part in parts]
             antenna1, antenna2 = self.tracks.pairs[:, baselines].astype(np.int32)
             yield Dump(
@@ -223,7 +223,7 @@ class Simulation:
             antennas=self.tracks.pairs.take(baselines, axis=1).T,
         )
 
-    def _observe(self, sampling: Sampling) -> Chunk:
+    def observe(self, sampling: Sampling) -> Chunk:
         band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
         visibilities = self.sky.visibilities(sampling.uvw, sampling.frequencies)
         self._gains.corrupt(visibilities, sampling)  # before the noise, which is not the sky's

@@ -1,7 +1,13 @@
-"""The chunk table: what a sealed observation holds, in 108 bytes a chunk.
+"""The chunk table: what an observation holds, and where each chunk is stored.
 
-The table is cut into pages, so that a gridder need not hold a vast observation's whole table.
-The catalog names the list of pages, which names each page, which names each chunk, all by checksum.
+The table is cut into pages, and no process needs more than one at a time. The catalog names the
+list of pages by checksum, and that list names each page. A page has two halves:
+
+    summaries   SUMMARY [row]   read whole and checked as one, to plan a run or to select data
+    locations   LOCATION [row]  read a few rows at a time by gridders, so each has its own checksum
+
+A unit takes a few chunks from every dump, and so from hundreds of pages. Reading those pages
+whole would cost a good part of what reading the chunks does.
 """
 
 from collections.abc import Iterable, Iterator
@@ -9,42 +15,34 @@ from contextlib import suppress
 from functools import lru_cache
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.chunks import FOOTPRINT, PLACE, footprints
+from skyfacet.chunks import FOOTPRINT, SUMMARY, Chunk, footprints
 from skyfacet.contents import Contents
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.sky import SPEED_OF_LIGHT
 from skyfacet.storage import records
-from skyfacet.storage.chunk_format import decode_chunk, head_size
-from skyfacet.storage.store import Bytes, Ref, Store, checksum, read, write
+from skyfacet.storage.chunk_objects import LOCATION, folder, object_keys
+from skyfacet.storage.store import Ref, Store, checksum, read, read_unchecked, write
 
-ROW = np.dtype(
-    [
-        ("footprint", FOOTPRINT),
-        ("size", "<u4"),
-        ("weight_sum", "<f8"),
-        ("checksum", "V16"),
-        ("head_checksum", "V16"),
-        *PLACE.descr,  # all 0 in the first edition, whose rows end before it
-    ]
-)
+ROW = np.dtype([("summary", SUMMARY), ("location", LOCATION)])
 
-EDITION = 2
+FORMAT_VERSION = 3
 """Raise this with any change to a row, or to how a footprint is found."""
 
-_ROW_BYTES = {1: ROW.itemsize - PLACE.itemsize, EDITION: ROW.itemsize}
-
 PAGE_ROWS = 4096
-CACHED_PAGES = 32
 
 LONGEST_BASELINE = 1e12
 """In metres and in wavelengths: beyond any telescope, and far from overflowing a footprint."""
 
+_CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
+_BLOCK_ROWS = 128  # locations that are read at once
+_CACHED_BLOCKS = 64
 
-def describe(data: Bytes, contents: Contents | None = None) -> np.void:
-    """The row for an encoded chunk. Raises `BadInputError` unless the chunk is fit to keep."""
-    chunk = decode_chunk(data)
+
+def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
+    """Raise `BadInputError` unless a decoded chunk is fit to keep in an observation."""
     chunk.check()
     sampling = chunk.sampling
     if contents:
@@ -55,95 +53,115 @@ def describe(data: Bytes, contents: Contents | None = None) -> np.void:
         raise BadInputError("Some baselines are absurdly long: give metres and hertz.")
     if sampling.rows.min() < 0:
         raise BadInputError("Give row numbers of 0 or more.")
-    fields = (
-        footprints(sampling.uvw, [sampling.frequencies])[0],
-        len(data),
-        chunk.weight_sum,
-        bytes.fromhex(checksum(data)),
-        bytes.fromhex(checksum(memoryview(data)[: head_size(*sampling.shape)])),
-        sampling.window,
-        sampling.first_channel,
-        (0, 0) if sampling.times is None else (sampling.times.min(), sampling.times.max()),
-    )
-    return np.array([fields], ROW)[0]
+    if sampling.weighted_rows is not None and chunk.weights[~sampling.weighted_rows].any():
+        raise BadInputError("Set the bit `weighted` of every row that has a weight above 0.")
+
+
+def summarise(chunk: Chunk) -> np.void:
+    """Give a chunk's `SUMMARY`."""
+    sampling, summary = chunk.sampling, np.zeros(1, SUMMARY)[0]
+    summary["footprint"] = footprints(sampling.uvw, [sampling.frequencies])[0]
+    summary["weight_sum"] = chunk.weight_sum
+    summary["window"], summary["first_channel"] = sampling.window, sampling.first_channel
+    if sampling.times is not None:
+        summary["times"] = sampling.times.min(), sampling.times.max()
+    return summary
 
 
 def rows_of(encoded: Iterable[bytes]) -> NDArray[np.void]:
-    """Each may be of either edition."""
-    return np.frombuffer(b"".join(row.ljust(ROW.itemsize, b"\0") for row in encoded), ROW)
+    return np.frombuffer(b"".join(encoded), ROW)
 
 
-def folder(observation_id: str) -> str:
-    """Where all of an observation's objects are."""
-    return f"observations/{observation_id}/"
+def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.void]) -> Ref:
+    """Store the rows of page `number`. The result's size and checksum are of its summaries."""
+    summaries = rows["summary"].tobytes()
+    checked = np.empty(len(rows), _CHECKED_LOCATION)
+    checked["location"] = rows["location"]
+    located = enumerate(checked["location"], number * PAGE_ROWS)
+    checked["checksum"] = [_location_checksum(index, location) for index, location in located]
+    parts = summaries, checked.tobytes()
+    key = f"{folder(observation_id)}table/{number}-{checksum(*parts)}"
+    store.put(key, *parts)
+    return Ref(key, len(summaries), checksum(summaries))
 
 
-def chunk_ref(observation_id: str, index: int, row: np.void) -> Ref:
-    """The key holds the checksum, so two senders that disagree cannot overwrite each other."""
-    digest = row["checksum"].tobytes().hex()
-    key = f"{folder(observation_id)}chunks/{index // PAGE_ROWS}/{index}-{digest}"
-    return Ref(key, int(row["size"]), digest)
+def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
+    """Store the list of pages, in order. Every page but the last has `PAGE_ROWS` rows."""
+    data = records.encode((FORMAT_VERSION, pages))
+    return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
 
 
-def head_ref(observation_id: str, index: int, row: np.void) -> Ref:
-    """The start of the chunk, as far as the end of its sampling."""
-    size = head_size(int(row["footprint"]["rows"]), int(row["footprint"]["channels"]))
-    key = chunk_ref(observation_id, index, row).key
-    return Ref(key, size, row["head_checksum"].tobytes().hex())
+def read_location(store: Store, page: Ref, index: int) -> np.void:
+    """Read the `LOCATION` of chunk `index`, which is in this page."""
+    return _checked(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
 
 
-def write_table(store: Store, observation_id: str, pages: Iterable[NDArray[np.void]]) -> Ref:
-    """Every page but the last has `PAGE_ROWS` rows."""
-
-    def save(data: bytes) -> Ref:
-        return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
-
-    return save(records.encode((EDITION, [save(rows.tobytes()) for rows in pages])))
+def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
+    """Give the keys of the objects that a page names, unless it is damaged, and then its own."""
+    keys = []
+    with suppress(DamagedError):
+        rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
+        locations = np.array([_checked(row, page, index) for index, row in rows])
+        keys = object_keys(observation_id, locations)
+    return [*keys, page.key]
 
 
 class ChunkTable:
     """A stored table. Safe to share between threads."""
 
-    def __init__(self, store: Store, ref: Ref, cached_pages: int = CACHED_PAGES) -> None:
-        edition, self._pages = records.decode(tuple[int, list[Ref]], read(store, ref))
-        if edition not in _ROW_BYTES:
+    def __init__(self, store: Store, ref: Ref) -> None:
+        version, self._pages = records.decode(tuple[int, list[Ref]], read(store, ref))
+        if version != FORMAT_VERSION:
             raise ConflictError(
                 "This observation was stored by another version of Skyfacet: use that one."
             )
-        width = _ROW_BYTES[edition]
-        self._load = lru_cache(cached_pages)(lambda page: _widened(read(store, page), width))
-        self._length = sum(page.size for page in self._pages) // width
+        self._store = store
+        self._length = sum(page.size for page in self._pages) // SUMMARY.itemsize
+        self._block = lru_cache(_CACHED_BLOCKS)(
+            lambda page, first: _read_locations(store, page, first, _BLOCK_ROWS)
+        )
 
-    def __getitem__(self, index: int) -> np.void:
+    def location(self, index: int) -> np.void:
+        """Give the `LOCATION` of a chunk."""
         if not 0 <= index < self._length:
             raise IndexError(f"There is no chunk {index} among {self._length}.")
-        page, offset = divmod(index, PAGE_ROWS)
-        return self._load(self._pages[page])[offset]
+        number, row = divmod(int(index), PAGE_ROWS)
+        page, within = self._pages[number], row % _BLOCK_ROWS
+        try:
+            return _checked(self._block(page, row - within)[within], page, int(index))
+        except DamagedError:
+            self._block.cache_clear()  # the page may yet be restored
+            raise
 
-    def pages(self) -> Iterator[NDArray[np.void]]:
-        return map(self._load, self._pages)
+    def summaries(self) -> Iterator[NDArray[np.void]]:
+        """Give every chunk's `SUMMARY`, a page at a time."""
+        return (np.frombuffer(read(self._store, page), SUMMARY) for page in self._pages)
 
     def object_keys(self, observation_id: str) -> Iterator[str]:
-        """Yield the key of each chunk, with each page's own key after those of its chunks.
-
-        A page that is lost or damaged yields only its own key.
-        """
+        """Yield the key of each object of chunks, and each page's after those that it names."""
         for number, page in enumerate(self._pages):
-            with suppress(DamagedError):
-                for offset, row in enumerate(self._load(page)):
-                    yield chunk_ref(observation_id, number * PAGE_ROWS + offset, row).key
-            yield page.key
+            yield from keys_in_page(self._store, observation_id, page, number)
 
     def footprints(self) -> NDArray[np.void]:
         out = np.empty(self._length, FOOTPRINT)
-        for number, rows in enumerate(self.pages()):
-            out[number * PAGE_ROWS : (number + 1) * PAGE_ROWS] = rows["footprint"]
+        for number, summaries in enumerate(self.summaries()):
+            out[number * PAGE_ROWS : (number + 1) * PAGE_ROWS] = summaries["footprint"]
         return out
 
 
-def _widened(page: Bytes, width: int) -> NDArray[np.void]:
-    """The rows of a page in which each has `width` bytes."""
-    rows = np.frombuffer(page, np.uint8).reshape(-1, width)
-    if width < ROW.itemsize:
-        rows = np.pad(rows, ((0, 0), (0, ROW.itemsize - width)))
-    return rows.view(ROW)[:, 0]
+def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:
+    count = min(most, page.size // SUMMARY.itemsize - first)
+    width = _CHECKED_LOCATION.itemsize
+    data = read_unchecked(store, page.key, page.size + first * width, count * width)
+    return np.frombuffer(data, _CHECKED_LOCATION)
+
+
+def _checked(row: np.void, page: Ref, index: int) -> np.void:
+    if int(row["checksum"]) != _location_checksum(index, row["location"]):
+        raise DamagedError(f"The store has damaged {page.key}: restore it or make it again.")
+    return row["location"]
+
+
+def _location_checksum(index: int, location: np.void) -> int:
+    """The index is part of it, so that a row from the wrong place is noticed too."""
+    return xxhash.xxh3_64_intdigest(location.tobytes(), seed=index)

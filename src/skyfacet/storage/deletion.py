@@ -15,7 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from skyfacet.errors import ConflictError, UnreadableError
-from skyfacet.storage import chunk_table
+from skyfacet.storage import chunk_objects
 from skyfacet.storage.catalog import ABSENT, Catalog, Change, delete_all
 from skyfacet.storage.models import Models
 from skyfacet.storage.observations import Observations
@@ -45,7 +45,7 @@ class Deletion:
 
     def delete_observation(self, name: str, id: str, by: User) -> None:
         """The id keeps a late repeat away from a new observation of the same name."""
-        place, key = chunk_table.folder(id), f"observations/{name}"
+        place, key = chunk_objects.folder(id), f"observations/{name}"
 
         def attempt() -> Change:
             observation, version = Observations(self._catalog, self._store).versioned(name, id, by)

@@ -6,8 +6,9 @@ store                   (hex)        the store's identity: see `identity`
 nodes/NAME              Node
 drains/NAME             Drain        the node is to be given no work
 observations/NAME       Observation
-chunks/ID/PAGE/INDEX    (a row of the chunk table) until the observation is sealed
+chunks/ID/PAGE/INDEX    (a row of the chunk table) until its page is stored
 chunks/ID/pages/PAGE    (empty)      the page has rows
+chunks/ID/stored/PAGE   StoredPage   the page is full and in the store; the observation is open
 chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
 models/ID               StoredImage
 claims/ID               Claim        whose the model is, from its first tile on
@@ -132,6 +133,15 @@ class Observation:
     selection: Selection = EVERYTHING  # of a view, whose `table` says which chunks it touches
     created: float | None = field(default=None, compare=False)  # Unix time
     chunk_bytes: int = 0  # in the store, for a quota; set by sealing
+
+
+@dataclass(frozen=True)
+class StoredPage:
+    """A page of an observation's chunk table, and the sum of its chunks."""
+
+    ref: Ref
+    tally: Tally
+    chunk_bytes: int
 
 
 @dataclass(frozen=True)

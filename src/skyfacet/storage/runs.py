@@ -23,7 +23,7 @@ from skyfacet.errors import (
 )
 from skyfacet.planning import Plan
 from skyfacet.sky import Pointing
-from skyfacet.storage import chunk_table
+from skyfacet.storage import chunk_objects
 from skyfacet.storage.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
 from skyfacet.storage.records import (
     Live,
@@ -77,7 +77,7 @@ def inputs(
     tiles = [each for each in (result, *(model.tiles if model else ())) if isinstance(each, Ref)]
     models = {"/".join([*tile.key.split("/")[:2], ""]) for tile in tiles}
     return (
-        *(chunk_table.folder(each.id) for each in observation.members or [observation]),
+        *(chunk_objects.folder(each.id) for each in observation.members or [observation]),
         *models,
     )
 

@@ -1,9 +1,11 @@
 """A sealed observation's chunks, whether they are stored, generated, or chosen from others'."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
-from functools import cached_property
-from typing import TYPE_CHECKING
+from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,8 +13,9 @@ from numpy.typing import NDArray
 from skyfacet.chunks import Chunk, Sampling
 from skyfacet.contents import Contents
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.storage.chunk_format import decode_chunk, decode_sampling
-from skyfacet.storage.chunk_table import CACHED_PAGES, ChunkTable, chunk_ref, head_ref
+from skyfacet.storage.chunk_format import decode_coordinates, decode_visibilities, decode_weights
+from skyfacet.storage.chunk_objects import Section, StoredChunk
+from skyfacet.storage.chunk_table import ChunkTable
 from skyfacet.storage.records import Observation, Recipe, decode
 from skyfacet.storage.store import Store, read
 
@@ -23,6 +26,23 @@ MAX_WEIGHTS_TO_SUM = 2 * 10**10
 """Of a streamed simulation with uneven weights or flags, all of which are summed on adding it."""
 
 
+class OpenChunk(ABC):
+    """A chunk whose coordinates have been read. Reading the rest does not read them again."""
+
+    sampling: Sampling
+
+    @abstractmethod
+    def read(self, visibilities: bool = True) -> Chunk:
+        """Read the weights, and the visibilities if they are wanted.
+
+        If they are not, the chunk's visibilities mean nothing, and must not be written to.
+        """
+
+    @abstractmethod
+    def most_bytes(self, visibilities: bool = True) -> int:
+        """Give a bound on the memory that `read` takes."""
+
+
 class ChunkSource(ABC):
     """Chunks 0 to n - 1, checksummed or generated. Safe to share between threads."""
 
@@ -30,15 +50,14 @@ class ChunkSource(ABC):
     def footprints(self) -> NDArray[np.void]: ...
 
     @abstractmethod
-    def chunk(self, index: int) -> Chunk: ...
+    def open(self, index: int) -> OpenChunk:
+        """Read a chunk's coordinates, which costs far less than reading the chunk."""
 
-    @abstractmethod
-    def most_bytes(self, index: int) -> int:
-        """A bound on the chunk's memory, which is known without reading it."""
-
-    @abstractmethod
     def sampling(self, index: int) -> Sampling:
-        """Costs far less than the chunk, and may lack its times and antennas."""
+        return self.open(index).sampling
+
+    def chunk(self, index: int, visibilities: bool = True) -> Chunk:
+        return self.open(index).read(visibilities)
 
 
 class WholeSource(ChunkSource):
@@ -54,13 +73,12 @@ class WholeSource(ChunkSource):
         """At least the fields of `SUMMARY` for every chunk, some thousands at a time."""
 
 
-def whole_source(store: Store, observation: Observation, among: int = 1) -> WholeSource:
-    """If it is one `among` several that are read together, it takes that share of the cache."""
+def whole_source(store: Store, observation: Observation) -> WholeSource:
     if observation.state != "sealed":
         raise ConflictError(f"{observation.name} is not all here yet: finish its ingest first.")
     if observation.recipe and observation.streamed:
         return _Generated(simulation_of(observation.recipe))
-    return _Stored(store, observation, max(2, CACHED_PAGES // among))
+    return _Stored(store, observation)
 
 
 def simulation_of(recipe: Recipe) -> "Simulation":
@@ -83,9 +101,51 @@ def require_cheap_to_add(recipe: Recipe) -> None:
         )
 
 
+@dataclass(frozen=True)
+class OpenStoredChunk(OpenChunk):
+    store: Store
+    stored: StoredChunk
+    sampling: Sampling
+    weight_columns: int
+
+    @classmethod
+    def open(cls, store: Store, stored: StoredChunk) -> "OpenStoredChunk":
+        [section] = stored.read(store, Section.COORDINATES, Section.COORDINATES)
+        sampling, weight_columns = decode_coordinates(section)
+        return cls(store, stored, _with_shared_frequencies(sampling), weight_columns)
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        last = Section.VISIBILITIES if visibilities else Section.WEIGHTS
+        sections, shape = self.stored.read(self.store, Section.WEIGHTS, last), self.sampling.shape
+        weights = decode_weights(sections[0], (shape[0], self.weight_columns))
+        if visibilities:
+            return Chunk(self.sampling, decode_visibilities(sections[1], shape), weights)
+        return Chunk(self.sampling, np.broadcast_to(np.complex64(0), shape), weights)
+
+    def most_bytes(self, visibilities: bool = True) -> int:
+        sizes = self.stored.section_sizes
+        return sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
+
+
+def _with_shared_frequencies(sampling: Sampling) -> Sampling:
+    """Copy a sampling out of the buffer that it was read into, sharing its frequencies with others.
+
+    A unit holds thousands of samplings, and in each the frequencies may outweigh the rows.
+    """
+    arrays = {name: each for name, each in vars(sampling).items() if isinstance(each, np.ndarray)}
+    frequencies = _frequencies(arrays.pop("frequencies").tobytes())
+    copies: dict[str, Any] = {name: each.copy() for name, each in arrays.items()}
+    return replace(sampling, frequencies=frequencies, **copies)
+
+
+@lru_cache(maxsize=128)
+def _frequencies(encoded: bytes) -> NDArray[np.float64]:
+    return np.frombuffer(encoded, "<f8")
+
+
 class _Stored(WholeSource):
-    def __init__(self, store: Store, observation: Observation, cached_pages: int) -> None:
-        self._store, self._observation, self._cached_pages = store, observation, cached_pages
+    def __init__(self, store: Store, observation: Observation) -> None:
+        self._store, self._observation = store, observation
 
     @cached_property
     def contents(self) -> Contents:
@@ -97,27 +157,19 @@ class _Stored(WholeSource):
         return decode(Contents, read(self._store, self._observation.contents))
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
-        return self._table.pages()
+        return self._table.summaries()
 
     def footprints(self) -> NDArray[np.void]:
         return self._table.footprints()
 
-    def chunk(self, index: int) -> Chunk:
-        ref = chunk_ref(self._observation.id, index, self._table[index])
-        return decode_chunk(read(self._store, ref))
-
-    def most_bytes(self, index: int) -> int:
-        row = self._table[index]
-        return int(row["size"]) + 8 * int(row["footprint"]["rows"])  # times are unpacked
-
-    def sampling(self, index: int) -> Sampling:
-        ref = head_ref(self._observation.id, index, self._table[index])
-        return decode_sampling(read(self._store, ref))
+    def open(self, index: int) -> OpenChunk:
+        stored = StoredChunk.at(self._observation.id, self._table.location(index))
+        return OpenStoredChunk.open(self._store, stored)
 
     @cached_property
     def _table(self) -> ChunkTable:
         assert self._observation.table is not None
-        return ChunkTable(self._store, self._observation.table, self._cached_pages)
+        return ChunkTable(self._store, self._observation.table)
 
 
 class _Generated(WholeSource):
@@ -134,11 +186,17 @@ class _Generated(WholeSource):
     def footprints(self) -> NDArray[np.void]:
         return self._simulation.footprints()
 
-    def chunk(self, index: int) -> Chunk:
-        return self._simulation.chunk(index)
+    def open(self, index: int) -> OpenChunk:
+        return _OpenGeneratedChunk(self._simulation, self._simulation.sampling(index))
 
-    def most_bytes(self, index: int) -> int:
-        return self._simulation.largest_chunk_bytes
 
-    def sampling(self, index: int) -> Sampling:
-        return self._simulation.sampling(index)
+@dataclass(frozen=True)
+class _OpenGeneratedChunk(OpenChunk):
+    simulation: "Simulation"
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        return self.simulation.observe(self.sampling)
+
+    def most_bytes(self, visibilities: bool = True) -> int:
+        return 12 * math.prod(self.sampling.shape)

@@ -6,7 +6,7 @@ An object counts for nothing until the catalog names it.
 
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import islice
@@ -98,6 +98,26 @@ def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
     """The `ref.size` bytes of the object from `start` on, which must match the checksum."""
     data = _get(store, ref.key, ref.size, start)
     _require(checksum(data), ref)
+    return data
+
+
+def read_ranges(
+    store: Store, key: str, start: int, ranges: Sequence[tuple[int, str]]
+) -> list[memoryview]:
+    """Read neighbouring ranges of an object in one request. Each is a size and a checksum."""
+    data, parts = read_unchecked(store, key, start, sum(size for size, _ in ranges)), []
+    for size, expected in ranges:
+        parts.append(data[:size])
+        _require(checksum(parts[-1]), Ref(key, size, expected))
+        data = data[size:]
+    return parts
+
+
+def read_unchecked(store: Store, key: str, start: int, size: int) -> memoryview:
+    """Read exactly `size` bytes of an object from `start` on, for a caller that checks them."""
+    data = _get(store, key, size, start)
+    if len(data) != size:
+        raise DamagedError(f"The store has damaged {key}: restore it or make it again.")
     return data
 
 

@@ -8,7 +8,7 @@ the passes and the proof of exactly-once treat it as they do any other. It exist
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import accumulate
 
@@ -23,7 +23,7 @@ from skyfacet.science.thinning import staggered
 from skyfacet.selection import Selection
 from skyfacet.sky import Pointing
 from skyfacet.storage.records import Observation, encode
-from skyfacet.storage.sources import ChunkSource, WholeSource, whole_source
+from skyfacet.storage.sources import ChunkSource, OpenChunk, WholeSource, whole_source
 from skyfacet.storage.store import Store, checksum, read
 
 _BLOCK_BITS = 4096
@@ -35,7 +35,7 @@ def open_source(store: Store, observation: Observation) -> ChunkSource:
     if not members:
         return whole_source(store, observation)
     assert picks is not None
-    sources = [whole_source(store, member, among=len(members)) for member in members]
+    sources = [whole_source(store, member) for member in members]
     return View(observation, sources, lambda: bytes(read(store, picks)))
 
 
@@ -113,17 +113,10 @@ class View(ChunkSource):
             out[start : (start := start + len(page))] = page
         return out
 
-    def chunk(self, index: int) -> Chunk:
+    def open(self, index: int) -> OpenChunk:
         source, cut, own = self._locate(index)
-        return cut.chunk(source.chunk(own)) if cut else source.chunk(own)
-
-    def most_bytes(self, index: int) -> int:
-        source, cut, own = self._locate(index)
-        return source.most_bytes(own) * (3 if cut else 2) // 2  # a cut may copy the weights
-
-    def sampling(self, index: int) -> Sampling:
-        source, cut, own = self._locate(index)
-        return cut.sampling(source.sampling(own)) if cut else source.sampling(own)
+        whole = source.open(own)
+        return _OpenCutChunk(whole, cut, cut.sampling(whole.sampling)) if cut else whole
 
     def _pages(self) -> Iterator[tuple[int, NDArray[np.void]]]:
         """The summaries of the chunks that are picked, some at a time, each with its member."""
@@ -150,6 +143,20 @@ class View(ChunkSource):
     def _cuts(self) -> list[Cut | None]:
         selection = self.observation.selection
         return [Cut(selection, each.contents) if selection else None for each in self._sources]
+
+
+@dataclass(frozen=True)
+class _OpenCutChunk(OpenChunk):
+    whole: OpenChunk
+    cut: Cut
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        return self.cut.chunk(self.whole.read(visibilities))
+
+    def most_bytes(self, visibilities: bool = True) -> int:
+        rows, channels = self.sampling.shape
+        return self.whole.most_bytes(visibilities) + 4 * rows * channels  # a copy of the weights
 
 
 class _Ones:
