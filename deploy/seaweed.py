@@ -4,6 +4,8 @@
 
 Addresses are HOST:PORT, and each server also listens on PORT + 10000 for gRPC. The process
 turns into the server, so signals reach the server itself.
+
+The S3 port takes TLS and signed requests. Every other port takes mutual TLS only.
 """
 
 import os
@@ -15,13 +17,17 @@ import time
 from pathlib import Path
 from typing import Annotated, NoReturn
 
+import tomli_w
 import typer
 from tenacity import retry, stop_after_delay, wait_fixed
+
+from skyfacet.certificates import Keys
 
 WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
 LOOKS = 10
 
 Masters = Annotated[str, typer.Option(help="Every master's address, with commas between.")]
+KeysFolder = Annotated[Path, typer.Option(help="Made by `python -m deploy.site keys`.")]
 Copies = Annotated[int, typer.Option(min=1, help="Volume servers that hold each object.")]
 
 patiently = retry(stop=stop_after_delay(30), wait=wait_fixed(1), reraise=True)
@@ -30,11 +36,17 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 @app.command()
 def master(
-    directory: Path, address: str, masters: Masters, copies: Copies = 2, volume_mb: int = 1024
+    directory: Path,
+    address: str,
+    masters: Masters,
+    keys: KeysFolder,
+    copies: Copies = 2,
+    volume_mb: int = 1024,
 ) -> None:
     """Keep the map of volumes. Run one, or three to survive the loss of one."""
     _become(
         directory,
+        keys,
         "master",
         *_listen(address),
         "-mdir=.",
@@ -51,6 +63,7 @@ def volume(
     directory: Path,
     address: str,
     masters: Masters,
+    keys: KeysFolder,
     most_volumes: int = 0,
     allow_unsynced: Annotated[bool, typer.Option(help="For tests, on any file system.")] = False,
 ) -> None:
@@ -62,6 +75,7 @@ def volume(
     on_loopback = ["-volume.allowUntrustedRemoteEndpoints"] if address.startswith("127.") else []
     _become(
         directory,
+        keys,
         "volume",
         *_listen(address),
         "-dir=.",
@@ -78,6 +92,7 @@ def gateway(
     directory: Path,
     address: str,
     masters: Masters,
+    keys: KeysFolder,
     s3_port: Annotated[int, typer.Option()],
     etcd: Annotated[
         str, typer.Option(help="One member's address. Needed for several gateways.")
@@ -88,13 +103,22 @@ def gateway(
         sys.exit("Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or anyone could use the store.")
     durable = "_pragma=journal_mode(WAL)&_pragma=synchronous(FULL)&_pragma=busy_timeout(10000)"
     directory.mkdir(parents=True, exist_ok=True)
-    (directory / "filer.toml").write_text(
-        f'[etcd]\nenabled = true\nservers = "{etcd}"\nkey_prefix = "seaweedfs."\ntimeout = "3s"\n'
-        if etcd
-        else f'[sqlite]\nenabled = true\ndbFile = "file:filer.db?{durable}"\n'
-    )
+    tls = Keys(keys.absolute())
+    in_etcd = {
+        "enabled": True,
+        "servers": etcd,
+        "key_prefix": "seaweedfs.",
+        "timeout": "3s",
+        "tls_ca_file": str(tls.ca),
+        "tls_client_crt_file": str(tls.certificate),
+        "tls_client_key_file": str(tls.key),
+    }
+    in_sqlite = {"enabled": True, "dbFile": f"file:filer.db?{durable}"}
+    names = {"etcd": in_etcd} if etcd else {"sqlite": in_sqlite}
+    (directory / "filer.toml").write_text(tomli_w.dumps(names))
     _become(
         directory,
+        keys,
         "filer",
         *_listen(address),
         f"-master={masters}",
@@ -103,6 +127,9 @@ def gateway(
         "-localSocket=filer.sock",
         "-s3",
         f"-s3.port={s3_port}",
+        f"-s3.cert.file={tls.certificate}",
+        f"-s3.key.file={tls.key}",
+        "-s3.iam=false",
         "-s3.port.iceberg=0",
         "-s3.port.lance=0",
         "-s3.localSocket=s3.sock",
@@ -111,39 +138,41 @@ def gateway(
 
 
 @app.command()
-def prepare(bucket: str, gateways: list[str], masters: Masters, copies: Copies = 2) -> None:
+def prepare(
+    bucket: str, gateways: list[str], masters: Masters, keys: KeysFolder, copies: Copies = 2
+) -> None:
     """Turn on fsync and make the bucket. Name EVERY running gateway; later ones inherit it."""
     settings = f"-locationPrefix=/buckets/ -fsync -replication={_replication(copies)}"
-    _shell(masters, f"fs.configure {settings} -apply", filer=gateways[0])
+    _shell(masters, keys, f"fs.configure {settings} -apply", filer=gateways[0])
     for address in gateways[1:]:
         # A filer reloads the shared settings only when it changes them itself.
         change = f"fs.configure -locationPrefix=/unused/{_group(address)}/ -fsync -apply"
-        _shell(masters, change, filer=address)
-    _shell(masters, f"s3.bucket.create -name {bucket}", filer=gateways[0])
+        _shell(masters, keys, change, filer=address)
+    _shell(masters, keys, f"s3.bucket.create -name {bucket}", filer=gateways[0])
     # The cleaner of empty folders races with puts into them.
-    _shell(masters, f"s3.bucket.allowEmptyFolders -name {bucket} -enable", filer=gateways[0])
+    _shell(masters, keys, f"s3.bucket.allowEmptyFolders -name {bucket} -enable", filer=gateways[0])
 
 
 @app.command()
-def repair(masters: Masters) -> None:
+def repair(masters: Masters, keys: KeysFolder) -> None:
     """Restore every object's copies, after a volume server has lost or rolled back its disk."""
     # Bringing back a deleted object's bytes wastes space, but no key names them.
     catch_up = "volume.check.disk -slow -resurrectMissingNeedles -nonRepairThreshold=1 -apply"
-    _shell(masters, "lock", "volume.fix.replication -apply", catch_up, "unlock")
-    _confirm_copies(masters)
+    _shell(masters, keys, "lock", "volume.fix.replication -apply", catch_up, "unlock")
+    _confirm_copies(masters, keys)
 
 
-def _confirm_copies(masters: str) -> None:
+def _confirm_copies(masters: str, keys: Path) -> None:
     """The commands that repair also succeed when they have declined to.
 
     A put that is under way makes its volume's copies differ for a moment, so on a busy store some
     volume differs at nearly every look. Only one that differs at every look lacks something.
     """
-    behind = _volumes_behind(masters)
+    behind = _volumes_behind(masters, keys)
     for _ in range(LOOKS):
         if behind:
             time.sleep(3)
-            behind &= _volumes_behind(masters)
+            behind &= _volumes_behind(masters, keys)
     if behind:
         raise RuntimeError(
             f"Volumes {sorted(behind)} still lack a copy: add a volume server, or empty the disk "
@@ -151,8 +180,10 @@ def _confirm_copies(masters: str) -> None:
         )
 
 
-def _volumes_behind(masters: str) -> set[int]:
-    report = _shell(masters, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock")
+def _volumes_behind(masters: str, keys: Path) -> set[int]:
+    report = _shell(
+        masters, keys, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock"
+    )
     trouble = r"volume (\d+).*(?:under replicated|divergence|not resurrecting|missed [1-9])"
     return set(map(int, re.findall(trouble, report)))
 
@@ -180,10 +211,11 @@ def _recover(directory: Path) -> None:
 
 
 @patiently
-def _shell(masters: str, *commands: str, filer: str = "") -> str:
+def _shell(masters: str, keys: Path, *commands: str, filer: str = "") -> str:
     result = subprocess.run(
         [WEED, "shell", f"-master={masters}", f"-filer={filer}"],
         input="\n".join(commands),
+        env=os.environ | _security(keys),
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -192,6 +224,23 @@ def _shell(masters: str, *commands: str, filer: str = "") -> str:
     if result.returncode or "error:" in result.stdout:
         raise RuntimeError(f"weed shell failed at one of {commands}.")
     return result.stdout
+
+
+def _security(folder: Path) -> dict[str, str]:
+    """SeaweedFS's security.toml, as the environment variables that stand for it."""
+    keys = Keys(folder.absolute())
+    files = {"CA": keys.ca, "CERT": keys.certificate, "KEY": keys.key}
+    parts = "MASTER", "VOLUME", "FILER", "S3", "CLIENT"
+    return {
+        "WEED_GRPC_CA": str(keys.ca),
+        "WEED_HTTPS_CLIENT_ENABLED": "true",
+        **{
+            f"WEED_{protocol}_{part}_{name}": str(path)
+            for protocol in ("GRPC", "HTTPS")
+            for part in parts
+            for name, path in files.items()
+        },
+    }
 
 
 def _group(address: str) -> str:
@@ -207,11 +256,13 @@ def _listen(address: str) -> list[str]:
     return [f"-ip={host}", f"-port={port}"]
 
 
-def _become(directory: Path, *arguments: str) -> NoReturn:
+def _become(directory: Path, keys: Path, *arguments: str) -> NoReturn:
+    environment = os.environ | _security(keys)
     directory.mkdir(parents=True, exist_ok=True)
     os.chdir(directory)
-    os.execvp(WEED, [WEED, "-logtostderr", *arguments])
+    os.execvpe(WEED, [WEED, "-logtostderr", *arguments], environment)
 
 
 if __name__ == "__main__":
+    os.umask(0o077)
     app()

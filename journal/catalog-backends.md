@@ -26,7 +26,5 @@ member and waits out an election. With three members on loopback, a get takes 3.
 7.0 ms with that read, and a scan of 20,000 keys 0.65 s. With the leader paused, the next commit
 went through after 1.5, 2.5 and 1.5 s.
 
-A member with a rolled-back disk could vote for a lagging one, and so lose commits. Nothing on the
-disk reveals a rollback, so the launcher distrusts every disk whenever the others have a quorum, and
-rejoins as a learner. The price is a copy of the catalog at each restart. With no quorum the disk
-must be trusted, or a cluster could never return from a power cut.
+A member with a rolled-back disk could vote for a lagging one, and so lose commits. The launcher
+at first distrusted every disk, which was a mistake: see [restarting etcd](etcd-restarts.md).

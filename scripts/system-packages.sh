@@ -29,6 +29,7 @@ if [ "$1" = test-tools ]; then
     need wsclean wsclean
     need chromium chromium
     need etcd etcd-server
+    need etcdctl etcd-client
     need promtool prometheus
     need nft nftables
     need ip iproute2

@@ -8,7 +8,7 @@ EXAMPLE = REPOSITORY / "deploy/site.example.toml"
 
 def test_losing_one_member_leaves_most_gateways_untouched(tmp_path):
     site = Site.read(EXAMPLE)
-    asked = [site.launchers(host, tmp_path)["gateway"][-1] for host in site.gateways]
+    asked = [site.launchers(host, tmp_path)["gateway"][-1] for host in site.seaweed.gateways]
     assert asked == [f"--etcd={member}:2379" for member in "abcab"]
 
 

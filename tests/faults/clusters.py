@@ -20,10 +20,10 @@ from skyfacet.storage.backends import open_store
 from skyfacet.storage.store import Store
 from tests.faults import sandbox
 from tests.faults.inside import hooks
-from tests.faults.network import Network
+from tests.faults.network import ADDRESSES, Network
 from tests.faults.servers import Server, family, kill
 from tests.support.clusters import ROLES
-from tests.support.servers import CREDENTIALS, REPOSITORY, wait_until
+from tests.support.servers import CREDENTIALS, REPOSITORY, etcd_url, fetch, make_keys, wait_until
 
 Kind = Literal["up", "directory", "seaweed"]
 
@@ -154,6 +154,7 @@ class NetworkCluster(Cluster):
         self.store_disk, self.mount_point = root / "disk", root / "store"
         self.store_disk.mkdir()
         sandbox.run("mount", "-t", "tmpfs", "-o", f"size={STORE_SIZE}", "store", self.store_disk)
+        self.keys = make_keys(root, *ADDRESSES)
         self._lay_out_etcd()
         self.volumes: list[Server] = []
         self.gateways: list[Server] = []
@@ -187,12 +188,13 @@ class NetworkCluster(Cluster):
         wait_until(lambda: all(map(votes, self._members)))
 
     def await_seaweed(self) -> None:
-        topology = f"http://{self._master}/dir/status"
-        wait_until(lambda: httpx.get(topology, trust_env=False).text.count('"PublicUrl"') == 3)
-        wait_until(lambda: all(httpx.get(url, trust_env=False) for url in self._endpoints))
+        topology = f"https://{self._master}/dir/status"
+        wait_until(lambda: fetch(topology, self.keys).text.count('"PublicUrl"') == 3)
+        wait_until(lambda: all(fetch(url, self.keys) for url in self._endpoints))
 
     def administer_seaweed(self, *arguments: str) -> None:
         command = [sys.executable, "-m", "deploy.seaweed", *arguments, f"--masters={self._master}"]
+        command.append(f"--keys={self.keys.folder}")
         with (self.root / "seaweed-shell.log").open("ab") as log:
             subprocess.run(command, cwd=REPOSITORY, stdout=log, stderr=log, check=True, timeout=300)
 
@@ -210,10 +212,10 @@ class NetworkCluster(Cluster):
 
     def _lay_out_etcd(self) -> None:
         hosts = [self.network.add(f"etcd{index}") for index in range(3)]
-        specs = [f"{host.address}:2379:2380" for host in hosts]
-        self._members = list(map(Member.parse, specs))
+        self._members = [Member(host.address, 2379, 2380, 2381, self.keys) for host in hosts]
+        specs = [*self._members, f"--keys={self.keys.folder}"]
         self._etcd_addresses = ",".join(member.client for member in self._members)
-        self.catalog_url = f"etcd://{self._etcd_addresses}"
+        self.catalog_url = etcd_url(self._members)
         self.etcd = []
         for index, host in enumerate(hosts):
             disk = self.root / host.name
@@ -229,6 +231,7 @@ class NetworkCluster(Cluster):
             host = master if role == "master" else self.network.add(name)
             command = [sys.executable, "-m", "deploy.seaweed", role, folder / name]
             command += [f"{host.address}:{port}", f"--masters={self._master}", *options]
+            command.append(f"--keys={self.keys.folder}")
             return Server(folder / name, command, host, log=self.root / f"{name}.log")
 
         flags = "--s3-port=8333", f"--etcd={self._etcd_addresses}"
@@ -246,8 +249,8 @@ class NetworkCluster(Cluster):
         ]
         self.seaweed = [server("master", "master", self.root, 9333, "--volume-mb=256")]
         self.seaweed += self.volumes + self.gateways
-        self._endpoints = [f"http://{each.host.address}:8333" for each in self.gateways]
-        return f"s3://skyfacet?endpoint={','.join(self._endpoints)}"
+        self._endpoints = [f"https://{each.host.address}:8333" for each in self.gateways]
+        return f"s3://skyfacet?endpoint={','.join(self._endpoints)}&ca={self.keys.ca}"
 
     def _mount_store(self) -> str:
         self.mount_point.mkdir()

@@ -22,6 +22,9 @@ class Host:
 CLIENTS = Host("clients", "10.0.0.1")
 """The harness itself."""
 
+ADDRESSES = [f"10.0.0.{number}" for number in range(2, 255)]
+"""Given to the other hosts, in order."""
+
 
 class Network:
     def __init__(self) -> None:
@@ -31,7 +34,7 @@ class Network:
         _bring_up(CLIENTS, "hub")
 
     def add(self, name: str) -> Host:
-        host = Host(name, f"10.0.0.{len(self.hosts) + 2}")
+        host = Host(name, ADDRESSES[len(self.hosts)])
         run("ip", "netns", "add", name)
         run("ip", "link", "add", "name", name, "type", "veth", "peer", "eth0", "netns", name)
         run("ip", "link", "set", "dev", name, "master", "hub", "up")

@@ -32,7 +32,7 @@ def store_url(request: pytest.FixtureRequest, tmp_path: Path) -> str:
 def catalog_url(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
     sqlite = f"sqlite://{tmp_path}/catalog.sqlite"
     if request.param == "etcd":
-        yield f"{request.getfixturevalue('etcd').url}/{uuid.uuid4().hex}"
+        yield request.getfixturevalue("etcd").url_of(uuid.uuid4().hex)
     elif request.param == "socket":
         with serve_catalog(open_catalog(sqlite), tmp_path / "catalog.sock") as url:
             yield url

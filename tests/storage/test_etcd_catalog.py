@@ -1,18 +1,16 @@
 """Members die, pause and lose their disks under load, and no answer is ever wrong."""
 
-import threading
 import uuid
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
 
 from skyfacet.errors import UnavailableError
 from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog import ABSENT, Entry
-from tests.support.servers import EtcdCluster, wait_until
+from skyfacet.storage.catalog import ABSENT
+from tests.support.catalog_load import checked_load
+from tests.support.servers import EtcdCluster
 
 
 @pytest.fixture
@@ -21,60 +19,8 @@ def cluster(tmp_path) -> Iterator[EtcdCluster]:
         yield cluster
 
 
-class Load:
-    """Clients that race to count, each commit leaving a receipt under a key of its own."""
-
-    def __init__(self, url: str) -> None:
-        self.url = url
-        self.acknowledged: dict[str, int] = {}
-        self.refused: set[str] = set()
-        self.highest = 0
-        self.stop = threading.Event()
-
-    def run(self) -> None:
-        catalog = open_catalog(self.url)
-        while not self.stop.wait(0.01):
-            with suppress(UnavailableError):
-                floor = self.highest
-                entry = catalog.get("counter") or Entry(b"0", ABSENT)
-                assert int(entry.value) >= floor, "a stale read"
-                value, receipt = int(entry.value) + 1, f"receipts/{uuid.uuid4()}"
-                put = dict.fromkeys(["counter", receipt], b"%d" % value)
-                if catalog.commit({"counter": entry.version}, put) is None:
-                    self.refused.add(receipt)
-                else:
-                    self.acknowledged[receipt] = value
-                    self.highest = max(self.highest, value)
-
-    def advance(self) -> None:
-        goal = len(self.acknowledged) + 20
-        wait_until(lambda: len(self.acknowledged) >= goal)
-
-
-@contextmanager
-def checked_load(cluster: EtcdCluster) -> Iterator[Load]:
-    load = Load(cluster.url)
-    with ThreadPoolExecutor(3) as pool:
-        clients = [pool.submit(load.run) for _ in range(3)]
-        try:
-            load.advance()
-            yield load
-            load.advance()
-        finally:
-            load.stop.set()
-    for client in clients:
-        client.result()
-    cluster.wait_until_whole()
-    for member in cluster.members:
-        entries = open_catalog(f"etcd://{member.client}").scan("receipts/")
-        receipts = {key: int(entry.value) for key, entry in entries.items()}
-        assert sorted(receipts.values()) == list(range(1, len(receipts) + 1))
-        assert load.acknowledged.items() <= receipts.items()
-        assert load.refused.isdisjoint(receipts)
-
-
 def test_a_commit_whose_reply_is_lost_is_not_reported_as_refused(etcd, monkeypatch):
-    catalog, post = open_catalog(f"{etcd.url}/{uuid.uuid4()}"), httpx.Client.post
+    catalog, post = open_catalog(etcd.url_of(uuid.uuid4().hex)), httpx.Client.post
 
     def lose_the_first_reply(client: httpx.Client, url: str, **options) -> httpx.Response:
         response = post(client, url, **options)

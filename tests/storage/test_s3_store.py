@@ -46,7 +46,9 @@ def syncs_while_filling(store: Store, server: Server) -> int:
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_every_gateway_has_both_copies_synced(cluster):
-    stores = [S3Store("skyfacet", "", [endpoint]) for endpoint in cluster.endpoints]
+    stores = [
+        S3Store("skyfacet", "", [endpoint], ca=cluster.keys.ca) for endpoint in cluster.endpoints
+    ]
     for store in stores:
         for volume in cluster.volumes:
             assert syncs_while_filling(store, volume) >= OBJECTS
@@ -57,7 +59,7 @@ def test_every_gateway_has_both_copies_synced(cluster):
 
 
 def test_a_paused_or_dead_gateway_is_left_for_another(cluster):
-    store = S3Store("skyfacet", "", cluster.endpoints, timeout=3)
+    store = S3Store("skyfacet", "", cluster.endpoints, timeout=3, ca=cluster.keys.ca)
     refs = fill(store)
     first, second = cluster.gateways
     with first.paused():
@@ -128,7 +130,7 @@ def test_the_kernel_syncs_volumes_whatever_a_gateway_asks(cluster, tmp_path):
 
 def test_a_missing_bucket_or_a_wrong_key_is_not_a_lost_object(seaweed, monkeypatch):
     with pytest.raises(UnavailableError):
-        S3Store("no-such-bucket", "", seaweed.endpoints, timeout=1).get("ready")
+        S3Store("no-such-bucket", "", seaweed.endpoints, timeout=1, ca=seaweed.keys.ca).get("ready")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(UnavailableError):
-        S3Store("skyfacet", "", seaweed.endpoints, timeout=1).get("ready")
+        S3Store("skyfacet", "", seaweed.endpoints, timeout=1, ca=seaweed.keys.ca).get("ready")

@@ -1,6 +1,7 @@
 """How a repair reads SeaweedFS's reports. Real repairs are in `test_s3_store` and the campaigns."""
 
 from itertools import cycle
+from pathlib import Path
 
 import pytest
 
@@ -16,7 +17,7 @@ def repair_seeing(monkeypatch: pytest.MonkeyPatch, *reports: str) -> None:
     answers = cycle(reports)
     monkeypatch.setattr(seaweed, "_shell", lambda *_: next(answers))
     monkeypatch.setattr(seaweed.time, "sleep", lambda _: None)
-    seaweed.repair("a:9333")
+    seaweed.repair("a:9333", Path("keys"))
 
 
 def test_puts_under_way_are_not_taken_for_lost_copies(monkeypatch):

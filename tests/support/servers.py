@@ -11,12 +11,14 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import httpx
+import psutil
 
 from deploy.etcd import Member
+from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import UnavailableError
 from skyfacet.storage.backends import open_store
 
@@ -44,6 +46,23 @@ def reserve_port() -> int:
             claim.close()
 
 
+def make_keys(root: Path, *hosts: str) -> Keys:
+    """The keys of the servers under `root`, made at the first call."""
+    keys = Keys(root / "keys")
+    if not keys.ca.exists():
+        Authority.load_or_create(root / "authority.key").issue(keys.folder, [HOST, *hosts])
+    return keys
+
+
+def etcd_url(members: Sequence[Member], namespace: str = "") -> str:
+    addresses, keys = ",".join(member.client for member in members), members[0].keys
+    return f"etcd://{addresses}/{namespace}?ca={keys.ca}&cert={keys.certificate}&key={keys.key}"
+
+
+def fetch(url: str, keys: Keys) -> httpx.Response:
+    return httpx.get(url, verify=keys.client_context(), trust_env=False)
+
+
 def wait_until(condition: Callable[[], object], seconds: float = 120) -> None:
     deadline = time.monotonic() + seconds
     while True:
@@ -57,11 +76,12 @@ def wait_until(condition: Callable[[], object], seconds: float = 120) -> None:
 
 @dataclass
 class Server:
-    """One process with its disk. Its log is beside the disk."""
+    """One launcher and its children, with their disk. Its log is beside the disk."""
 
     directory: Path
     arguments: Sequence[object]
     process: subprocess.Popen[bytes] | None = None
+    variables: dict[str, str] = field(default_factory=dict)
 
     def start(self, *extra: str) -> None:
         self.directory.parent.mkdir(parents=True, exist_ok=True)
@@ -69,24 +89,41 @@ class Server:
             self.process = subprocess.Popen(
                 _command(*self.arguments, *extra),
                 cwd=REPOSITORY,
-                env=os.environ | CREDENTIALS,
+                env=os.environ | CREDENTIALS | self.variables,
                 stdout=log,
                 stderr=log,
             )
 
     def kill(self) -> None:
         if self.process:
-            self.process.kill()
+            self._signal(signal.SIGSTOP)
+            family = self._signal(signal.SIGKILL)
             self.process.wait()
+            wait_until(lambda: not any(map(_is_running, family)))
+
+    def stop(self) -> None:
+        """As a service manager does."""
+        assert self.process
+        self.process.terminate()
+        self.process.wait()
+
+    def _signal(self, number: int) -> list[psutil.Process]:
+        family = []
+        if self.process and self.process.poll() is None:
+            launcher = psutil.Process(self.process.pid)
+            family = [launcher, *launcher.children(recursive=True)]
+        for each in family:
+            with suppress(psutil.NoSuchProcess):
+                each.send_signal(number)
+        return family
 
     @contextmanager
     def paused(self) -> Iterator[None]:
-        assert self.process
-        self.process.send_signal(signal.SIGSTOP)
+        self._signal(signal.SIGSTOP)
         try:
             yield
         finally:
-            self.process.send_signal(signal.SIGCONT)
+            self._signal(signal.SIGCONT)
 
     def wipe(self) -> None:
         self.kill()
@@ -108,14 +145,15 @@ class EtcdCluster:
 
     def __init__(self, root: Path, size: int = 3) -> None:
         ports = [reserve_port() for _ in range(size)]
-        specs = [f"{HOST}:{port}:{port + 10000}" for port in ports]
-        self.members = [Member.parse(spec) for spec in specs]
+        self.keys = make_keys(root)
+        self.members = [Member(HOST, n, n + 10000, reserve_port(), self.keys) for n in ports]
+        specs = [*self.members, f"--keys={self.keys.folder}"]
         self.servers = [
             Server(root / f"etcd{i}", ["deploy.etcd", root / f"etcd{i}", i, *specs])
             for i in range(size)
         ]
         self.addresses = ",".join(member.client for member in self.members)
-        self.url = f"etcd://{self.addresses}"
+        self.url = self.url_of("")
 
     def __enter__(self) -> "EtcdCluster":
         with _killed_on_failure(self.servers):
@@ -126,6 +164,9 @@ class EtcdCluster:
 
     def __exit__(self, *_: object) -> None:
         _kill_all(self.servers)
+
+    def url_of(self, namespace: str) -> str:
+        return etcd_url(self.members, namespace)
 
     def wait_until_whole(self) -> None:
         wait_until(lambda: all(member.has_quorum() for member in self.members))
@@ -146,11 +187,12 @@ class Seaweed:
         self, root: Path, volumes: int = 2, gateways: int = 1, etcd: EtcdCluster | None = None
     ) -> None:
         address = f"{HOST}:{reserve_port()}"
-        self._masters = f"--masters={address}"
+        self.keys = etcd.keys if etcd else make_keys(root)
+        self._common = f"--masters={address}", f"--keys={self.keys.folder}"
 
         def server(role: str, number: int, address: str, *options: str) -> Server:
             disk = root / f"{role}{number}"
-            return Server(disk, ["deploy.seaweed", role, disk, address, self._masters, *options])
+            return Server(disk, ["deploy.seaweed", role, disk, address, *self._common, *options])
 
         def fresh() -> str:
             return f"{HOST}:{reserve_port()}"
@@ -168,9 +210,9 @@ class Seaweed:
             for i in range(gateways)
         ]
         self.servers = [self.master, *self.volumes, *self.gateways]
-        self.endpoints = [f"http://{HOST}:{port}" for port in s3_ports]
+        self.endpoints = [f"https://{HOST}:{port}" for port in s3_ports]
         self.url = self.url_of("")
-        self._topology = f"http://{address}/dir/status"
+        self._topology = f"https://{address}/dir/status"
 
     def __enter__(self) -> "Seaweed":
         os.environ.update(CREDENTIALS)
@@ -186,22 +228,28 @@ class Seaweed:
         _kill_all(self.servers)
 
     def url_of(self, prefix: str) -> str:
-        return f"s3://skyfacet/{prefix}?endpoint={','.join(self.endpoints)}"
+        return f"s3://skyfacet/{prefix}?endpoint={','.join(self.endpoints)}&ca={self.keys.ca}"
 
     def administer(self, *arguments: str) -> None:
-        command = _command("deploy.seaweed", *arguments, self._masters)
+        command = _command("deploy.seaweed", *arguments, *self._common)
         subprocess.run(command, cwd=REPOSITORY, check=True, timeout=180)
 
     def volume_servers_known(self) -> int:
-        return httpx.get(self._topology, trust_env=False).text.count('"PublicUrl"')
+        return fetch(self._topology, self.keys).text.count('"PublicUrl"')
 
     def wait_until_whole(self) -> None:
         wait_until(lambda: self.volume_servers_known() == len(self.volumes))
-        wait_until(lambda: all(httpx.get(url, trust_env=False) for url in self.endpoints))
+        wait_until(lambda: all(fetch(url, self.keys) for url in self.endpoints))
 
 
 def _command(*arguments: object) -> list[str]:
     return [sys.executable, "-m", *map(str, arguments)]
+
+
+def _is_running(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    return False
 
 
 def _kill_all(servers: list[Server]) -> None:

@@ -28,8 +28,11 @@ LogFormat = Annotated[
     Literal["text", "json"],
     typer.Option(envvar="SKYFACET_LOG_FORMAT", help="Of every process's log."),
 ]
-_STORE_HELP = "A folder that every node sees, or s3://BUCKET[/PREFIX][?endpoint=URL]."
-_CATALOG_HELP = "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE], or sqlite:///PATH on one machine."
+_STORE_HELP = "A folder that every node sees, or s3://BUCKET[/PREFIX][?endpoint=URL[&ca=PEM]]."
+_CATALOG_HELP = (
+    "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE][?ca=PEM&cert=PEM&key=PEM], "
+    "or sqlite:///PATH on one machine."
+)
 
 
 def up(

@@ -3,8 +3,12 @@
 A key's version is its `mod_revision`. Reads are linearisable, and are repeated on other members.
 A commit is sent once: a second copy could fail on the first one's changes and so report that
 nothing happened, or the first could land after the second was acknowledged.
+
+A cluster that is restored from a backup gives out versions for a second time. It has a new cluster
+id, and a process that has known another id refuses it, so no version from before is ever expected.
 """
 
+import ssl
 import weakref
 from base64 import b64decode, b64encode
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -33,12 +37,17 @@ PAGE_KEYS = 2000
 
 
 class EtcdCatalog:
-    def __init__(self, members: Sequence[str], namespace: str) -> None:
+    def __init__(
+        self, members: Sequence[str], namespace: str, tls: ssl.SSLContext | None = None
+    ) -> None:
+        self._scheme = "https" if tls else "http"
+        self._cluster_id: str | None = None
         self._namespace = f"/{namespace}/"
         self._members = Failover(members, PATIENCE_SECONDS)
         self._http = httpx.Client(
             # A member with no leader then refuses at once, instead of waiting for one.
             headers={"Grpc-Metadata-Hasleader": "true"},
+            verify=tls or False,
             trust_env=False,
         )
         weakref.finalize(self, self._http.close).atexit = False
@@ -110,13 +119,19 @@ class EtcdCatalog:
 
     def _post(self, method: str, request: Json, timeout: float, member: str) -> Json:
         try:
-            url = f"http://{member}/v3/kv/{method}"
+            url = f"{self._scheme}://{member}/v3/kv/{method}"
             response = self._http.post(url, json=request, timeout=timeout)
             reply: Json = response.json()
         except (httpx.HTTPError, ValueError) as error:
-            raise _unavailable(member, type(error).__name__) from error
+            raise _unavailable(member, f"{type(error).__name__} {error}".strip()) from error
         if response.is_error:
             raise _unavailable(member, reply.get("message", response.reason_phrase))
+        self._cluster_id = self._cluster_id or reply["header"]["cluster_id"]
+        if reply["header"]["cluster_id"] != self._cluster_id:
+            raise UnavailableError(
+                f"The catalog at {member} has been restored or replaced since this process "
+                "started: restart the node."
+            )
         return reply
 
     def _key(self, key: str) -> str:

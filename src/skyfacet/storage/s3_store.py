@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 from obstore import exceptions
@@ -22,15 +23,25 @@ PART_BYTES = 16 * 2**20
 
 
 class S3Store:
-    """A gateway that is silent for `timeout` seconds is left for the next."""
+    """A gateway that is silent for `timeout` seconds is left for the next.
+
+    `ca` is a PEM file of an authority that may vouch for the gateways, beside the system's.
+    """
 
     remote = True
 
     def __init__(
-        self, bucket: str, prefix: str, endpoints: Sequence[str], timeout: float = 20.0
+        self,
+        bucket: str,
+        prefix: str,
+        endpoints: Sequence[str],
+        timeout: float = 20.0,
+        ca: Path | None = None,
     ) -> None:
         self._name = f"s3://{bucket}"
-        buckets = [_connect(bucket, prefix, endpoint, timeout) for endpoint in endpoints or [""]]
+        buckets = [
+            _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
+        ]
         self._gateways = Failover(buckets, patience=timeout / 2)
 
     def put(self, key: str, *parts: Bytes) -> None:
@@ -75,7 +86,8 @@ class S3Store:
         return self._gateways.repeat(attempt)
 
 
-def _connect(bucket: str, prefix: str, endpoint: str, timeout: float) -> Bucket:
+def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path | None) -> Bucket:
+    trust: Any = {"root_certificate": ca.read_bytes()} if ca else {}
     endpoint = endpoint or os.environ.get("AWS_ENDPOINT_URL", "")
     return Bucket(
         bucket,
@@ -86,6 +98,7 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float) -> Bucket:
             "connect_timeout": timedelta(seconds=min(3, timeout)),
             "read_timeout": timedelta(seconds=timeout),
             "timeout": timedelta(minutes=15),  # a facet of several GB, over a slow link
+            **trust,
         },
         retry_config={"max_retries": 0},  # a retry should go to another gateway
     )

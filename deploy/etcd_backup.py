@@ -1,0 +1,118 @@
+"""Backing up the catalog's etcd cluster, and making a new cluster from a backup.
+
+A backup is an ordinary etcd snapshot. docs/runbook.md says what a restore means for the objects
+in the store, and `python -m deploy.site backup|restore` are the commands.
+"""
+
+import os
+import secrets
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from deploy.etcd import Member
+from deploy.etcd_disk import Disk
+from skyfacet.certificates import Keys, sync
+from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.storage.catalog import delete_all
+from skyfacet.storage.etcd_catalog import EtcdCatalog
+from skyfacet.storage.nodes import LEADER, LEASE, NODES
+
+_START_SECONDS = 120.0
+
+
+def back_up(members: Sequence[Member], file: Path) -> None:
+    """Save a snapshot that has every commit acknowledged before the call."""
+    source = next((member for member in members if member.has_quorum()), None)
+    if source is None:
+        raise UnavailableError(
+            "No etcd member has a quorum: start them, or back up a survivor with --from-disk."
+        )
+    keys = source.keys
+    tls = f"--cacert={keys.ca}", f"--cert={keys.certificate}", f"--key={keys.key}"
+    with TemporaryDirectory(dir=file.parent) as scratch:
+        draft = Path(scratch, file.name)
+        _etcdctl(f"--endpoints=https://{source.client}", *tls, "snapshot", "save", draft)
+        _etcdctl("snapshot", "status", draft)  # checks the database's structure
+        draft.replace(file)
+    sync(file.parent)
+
+
+def back_up_disk(directory: Path, keys: Keys, file: Path) -> None:
+    """Save a snapshot of a stopped member's data folder, which is left as it is."""
+    if not Disk(directory).has_log():
+        raise DamagedError(f"{directory} holds no etcd log: give the folder that `serve` used.")
+    with TemporaryDirectory(dir=file.parent) as scratch:
+        copy = Path(shutil.copytree(directory, Path(scratch, "etcd")))
+        with _alone(copy, keys, "--force-new-cluster") as member:
+            back_up([member], file)
+
+
+def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) -> None:
+    """Make member `index` the only one of a new cluster, which holds the snapshot.
+
+    The others join it when they are started. What was in `directory` is kept beside it.
+    """
+    me = members[index]
+    if running := [member.host for member in members if member.testimony()]:
+        raise ConflictError(f"Stop `serve` on {', '.join(running)} before restoring.")
+    directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with TemporaryDirectory(dir=directory.parent) as scratch:
+        draft = Path(scratch, "etcd")
+        # A new token gives a new cluster id, by which clients of the old cluster are refused.
+        token = f"--initial-cluster-token={secrets.token_hex(16)}"
+        identity = me.identity([me.peer_url])
+        _etcdctl("snapshot", "restore", file, f"--data-dir={draft}", token, *identity)
+        with _alone(draft, me.keys) as member:
+            _forget_nodes(member)
+        if directory.exists():
+            directory.rename(f"{directory}-before-restore-{time.time_ns()}")
+        draft.rename(directory)
+    # Counts rise by one a second, so this is above any that a disk of the old cluster has reached,
+    # and every such disk is found to be old.
+    count = time.time_ns() // 10**6
+    disk = Disk(directory)
+    disk.adopt(count)
+    disk.note({other: count for other in range(len(members)) if other != index})
+
+
+def _forget_nodes(member: Member) -> None:
+    """Remove the leader, so that no fence from before the restore is valid after it."""
+    catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
+    delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES)])
+
+
+@contextmanager
+def _alone(directory: Path, keys: Keys, *options: str) -> Iterator[Member]:
+    """Run etcd on a folder, at ports that no node knows."""
+    with socket.create_server(("127.0.0.1", 0)) as a, socket.create_server(("127.0.0.1", 0)) as b:
+        member = Member("127.0.0.1", a.getsockname()[1], b.getsockname()[1], 0, keys)
+    with member.start(directory, [member.peer_url], "--log-level=error", *options) as server:
+        try:
+            deadline = time.monotonic() + _START_SECONDS
+            while not member.has_quorum():
+                if server.poll() is not None or time.monotonic() > deadline:
+                    raise DamagedError("etcd cannot start from these data: see its words above.")
+                time.sleep(0.1)
+            yield member
+        finally:
+            server.terminate()
+
+
+def _etcdctl(*arguments: object) -> None:
+    if not shutil.which("etcdctl"):
+        raise UnavailableError("Install etcdctl, which is in Debian's package etcd-client.")
+    done = subprocess.run(
+        ["etcdctl", *map(str, arguments)],
+        env=os.environ | {"ETCDCTL_API": "3"},
+        capture_output=True,
+        text=True,
+        umask=0o077,
+    )
+    if done.returncode:
+        raise DamagedError(f"etcdctl failed: {done.stderr.strip().splitlines()[-1]}")

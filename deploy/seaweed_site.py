@@ -1,0 +1,133 @@
+"""The `[seaweed]` table of a site's file: which machine runs which of SeaweedFS's servers."""
+
+from collections.abc import Iterator, Sequence
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import httpx
+import msgspec
+
+from deploy import seaweed
+from deploy.etcd import Member
+from skyfacet.certificates import Keys
+from skyfacet.errors import UnavailableError
+from skyfacet.storage.s3_store import S3Store
+
+_IS_FOLDER = 2**31  # in Go's file modes
+
+
+class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Implements `deploy.site.StoreSite`."""
+
+    masters: list[str]
+    volumes: list[str]
+    gateways: list[str]
+    bucket: str = "skyfacet"
+    copies: int = 2
+    volume_mb: int = 1024
+    port: int = 5300
+
+    def __post_init__(self) -> None:
+        if not (self.masters and self.gateways):
+            raise ValueError("Name at least one master and one gateway")
+        if len(self.volumes) < self.copies:
+            raise ValueError(f"Name at least {self.copies} volumes, one for each copy")
+
+    def hosts(self) -> set[str]:
+        return {*self.masters, *self.volumes, *self.gateways}
+
+    def url(self, keys: Keys) -> str:
+        endpoints = ",".join(map(self._endpoint, self.gateways))
+        return f"s3://{self.bucket}?endpoint={endpoints}&ca={keys.ca}"
+
+    def launchers(
+        self, host: str, directory: Path, keys: Keys, members: Sequence[Member]
+    ) -> dict[str, list[object]]:
+        def weed(role: str, port: int, *options: str) -> list[object]:
+            common = f"--masters={self._master_addresses}", f"--keys={keys.folder}"
+            return ["deploy.seaweed", role, directory / role, f"{host}:{port}", *common, *options]
+
+        found: dict[str, list[object]] = {}
+        if host in self.masters:
+            layout = f"--copies={self.copies}", f"--volume-mb={self.volume_mb}"
+            found["master"] = weed("master", self.port, *layout)
+        if host in self.volumes:
+            found["volume"] = weed("volume", self.port + 1)
+        if host in self.gateways:
+            options = f"--s3-port={self.port + 3}", f"--etcd={self._member_for(host, members)}"
+            found["gateway"] = weed("gateway", self.port + 2, *options)
+        return found
+
+    def prepare(self, keys: Keys) -> None:
+        filers = [f"{host}:{self.port + 2}" for host in self.gateways]
+        seaweed.prepare(self.bucket, filers, self._master_addresses, keys.folder, self.copies)
+        for host in self.gateways:
+            try:
+                S3Store(self.bucket, "", [self._endpoint(host)], ca=keys.ca).put("ready", b"yes")
+            except UnavailableError:
+                # One that was asked for the bucket too early remembers that there was none.
+                raise UnavailableError(
+                    f"The bucket is made, but {host} cannot write to it: restart `serve` there."
+                ) from None
+
+    def repair(self, keys: Keys) -> None:
+        seaweed.repair(self._master_addresses, keys.folder)
+
+    def reconcile(self, keys: Keys) -> None:
+        """The names went back in time with etcd, so some are of bytes that were deleted since.
+
+        A gateway answers 500 for those, which looks like an outage that never ends. A name is
+        dropped only if every copy's server says that it lacks the bytes. (`volume.fsck` also drops
+        the names in a volume that is only offline.)
+        """
+        filer = f"https://{self.gateways[0]}:{self.port + 2}"
+        lookup = f"https://{self.masters[0]}:{self.port}/dir/lookup"
+        with httpx.Client(verify=keys.client_context(), timeout=60, trust_env=False) as http:
+
+            @cache
+            def servers(volume: int) -> list[str]:
+                found = http.get(lookup, params={"volumeId": volume}).json().get("locations", [])
+                if len(found) < self.copies:
+                    raise UnavailableError(f"Volume {volume} lacks a copy: repair again.")
+                return [each["url"] for each in found]
+
+            def is_gone(chunk: dict[str, Any]) -> bool:
+                places = servers(chunk["fid"]["volume_id"])
+                answers = (http.head(f"https://{place}/{chunk['file_id']}") for place in places)
+                return all(answer.status_code == 404 for answer in answers)
+
+            for entry in _files(http, filer, f"/buckets/{self.bucket}"):
+                if any(map(is_gone, entry.get("chunks", []))):
+                    print(f"Dropping {entry['FullPath']}, which was deleted after the backup")
+                    http.delete(filer + entry["FullPath"]).raise_for_status()
+
+    @property
+    def _master_addresses(self) -> str:
+        return ",".join(f"{host}:{self.port}" for host in self.masters)
+
+    def _endpoint(self, host: str) -> str:
+        return f"https://{host}:{self.port + 3}"
+
+    def _member_for(self, gateway: str, members: Sequence[Member]) -> str:
+        """Only one. A gateway takes its members in turn, and keeps asking one that has gone silent.
+
+        If each had all of them, the loss of any one machine would stall every gateway.
+        """
+        in_turn = members[self.gateways.index(gateway) % len(members)]
+        return next((each for each in members if each.host == gateway), in_turn).client
+
+
+def _files(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
+    """The filer's entry for every file below a folder."""
+    page: dict[str, Any] = {"ShouldDisplayLoadMore": True, "LastFileName": ""}
+    while page["ShouldDisplayLoadMore"]:
+        after, as_json = {"lastFileName": page["LastFileName"]}, {"Accept": "application/json"}
+        page = (
+            http.get(f"{filer}{folder}/", params=after, headers=as_json).raise_for_status().json()
+        )
+        for entry in page["Entries"] or []:
+            if entry["Mode"] & _IS_FOLDER:
+                yield from _files(http, filer, entry["FullPath"])
+            else:
+                yield entry

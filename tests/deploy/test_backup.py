@@ -1,0 +1,137 @@
+"""Backing up and restoring the catalog, by the commands in docs/runbook.md."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from deploy import etcd_backup, seaweed
+from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.storage.backends import open_catalog
+from tests.support.catalog_load import checked_load
+from tests.support.servers import EtcdCluster, etcd_url, wait_until
+from tests.support.site import RunningSite
+
+SIMULATE = "simulate demo --set antennas=30 --set channels=4 --set size=64 --name"
+IMAGE = "--size 64 --scale 112.5asec"
+
+
+def restore_and_start(cluster: EtcdCluster, file) -> None:
+    restored, *others = cluster.servers
+    etcd_backup.restore(file, restored.directory, 0, cluster.members)
+    restored.start()
+    wait_until(cluster.members[0].has_quorum)
+    for server in others:
+        server.start()
+    cluster.wait_until_whole()
+
+
+def receipts(cluster: EtcdCluster) -> list[set[str]]:
+    return [set(open_catalog(etcd_url([each])).scan("receipts/")) for each in cluster.members]
+
+
+def test_a_backup_under_load_replaces_even_disks_that_survived(tmp_path):
+    file = tmp_path / "backup"
+    with EtcdCluster(tmp_path) as cluster:
+        survivor = open_catalog(cluster.url)
+        survivor.commit({}, {"leader": b"old", "nodes/a": b"", "runs/1": b"kept"})
+        with checked_load(cluster) as load:
+            before = set(load.acknowledged)
+            etcd_backup.back_up(cluster.members, file)
+        assert file.stat().st_mode & 0o077 == 0
+        survivor.commit({}, {"runs/2": b"later"})
+        with pytest.raises(ConflictError, match="Stop `serve`"):
+            etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
+        for server in cluster.servers:
+            server.kill()
+        restore_and_start(cluster, file)
+
+        first, *others = receipts(cluster)
+        assert before <= first and others == [first, first]
+        catalog = open_catalog(cluster.url)
+        assert list(catalog.get_many(["leader", "nodes/a", "runs/1", "runs/2"])) == ["runs/1"]
+        with pytest.raises(UnavailableError, match="restored"):
+            survivor.commit({}, {"runs/1": b"from a process that outlived the restore"})
+        assert catalog.get("runs/1").value == b"kept"
+
+
+def test_old_disks_that_are_started_first_give_way_to_the_restored_one(tmp_path):
+    file = tmp_path / "backup"
+    with EtcdCluster(tmp_path) as cluster:
+        etcd_backup.back_up(cluster.members, file)
+        open_catalog(cluster.url).commit({}, {"receipts/later": b""})
+        for server in cluster.servers:
+            server.kill()
+        etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
+        for server in cluster.servers[1:]:
+            server.start()
+        wait_until(cluster.members[1].has_quorum)
+        cluster.servers[0].start()
+        wait_until(lambda: receipts(cluster) == [set()] * 3)
+
+
+def test_the_catalog_is_rebuilt_from_the_one_disk_that_is_left(tmp_path):
+    file = tmp_path / "backup"
+    with EtcdCluster(tmp_path) as cluster:
+        with checked_load(cluster) as load:
+            pass
+        cluster.servers[1].wipe()
+        cluster.servers[2].wipe()
+        cluster.servers[0].stop()
+        with pytest.raises(UnavailableError, match="--from-disk"):
+            etcd_backup.back_up(cluster.members, file)
+        etcd_backup.back_up_disk(cluster.servers[0].directory, cluster.keys, file)
+
+        damaged = tmp_path / "damaged"
+        damaged.write_bytes(file.read_bytes()[:-4096])
+        with pytest.raises(DamagedError):
+            etcd_backup.restore(damaged, cluster.servers[0].directory, 0, cluster.members)
+        assert (cluster.servers[0].directory / "member/wal").exists()
+
+        restore_and_start(cluster, file)
+        assert all(load.acknowledged.keys() <= found for found in receipts(cluster))
+
+
+def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path):
+    with RunningSite(tmp_path) as site, site.client() as client:
+        shell = site.shell
+        shell.run(f"{SIMULATE} early")
+        kept, deleted = (shell.run(f"invert early {IMAGE} --detach").strip() for _ in range(2))
+        shell.run(f"wait {deleted}")
+        shell.run(f"wait {kept}")
+        shell.run(f"export {kept} -o before.fits")
+        unfinished = shell.run(f"invert early {IMAGE} --detach").strip()
+        site.run("backup", tmp_path / "backup")
+
+        shell.run(f"wait {unfinished}")
+        client.delete_run(deleted)
+        shell.run(f"{SIMULATE} late")
+        catalog = open_catalog(site.site.catalog)
+        wait_until(lambda: not catalog.scan("trash/") and not catalog.scan("sweep/"))
+        time.sleep(5)  # SeaweedFS drops a name at once, and its bytes a little later
+        masters = ",".join(f"{host}:5300" for host in site.hosts)
+        vacuum = "lock", "volume.vacuum -garbageThreshold=0.000001", "unlock"
+        seaweed._shell(masters, site.keys.folder, *vacuum)  # until then the bytes can be read
+        site.__exit__()
+        for machine in site.machines:
+            shutil.rmtree(machine.directory / "etcd")
+
+        site.run("restore", site.hosts[1], site.machines[1].directory, tmp_path / "backup")
+        for machine in site.machines:
+            machine.start()
+        site.wait_for_storage()
+        site.run("repair", "--after-restore")
+        site.start_nodes()
+
+        assert client.verify(kept) == []
+        assert "lost" in " ".join(client.verify(deleted))
+        assert "late" in shell.refusal(f"invert late {IMAGE}")
+        shell.run(f"{SIMULATE} late")
+        shell.run(f"wait {unfinished}")
+        shell.run(f"export {unfinished} -o resumed.fits")
+        shell.run(f"invert late {IMAGE} -o again.fits")
+        expected = fits.getdata(tmp_path / "before.fits")
+        for name in ("resumed.fits", "again.fits"):
+            assert np.abs(fits.getdata(tmp_path / name) - expected).max() < 1e-6 * expected.max()

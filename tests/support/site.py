@@ -1,0 +1,103 @@
+"""A whole site on loopback addresses, started by the commands in docs/operations.md."""
+
+import os
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+
+from deploy import secrets_file
+from deploy.site import Site
+from skyfacet.client import Client
+from tests.support.clusters import tree
+from tests.support.commands import Shell
+from tests.support.servers import REPOSITORY, Server, fetch, wait_until
+
+_PORTS_OF_A_NODE = 24
+
+
+class RunningSite:
+    """A context manager for three storage machines and two nodes, each with its own address."""
+
+    def __init__(self, root: Path) -> None:
+        draw = random.SystemRandom()
+        network = f"127.{draw.randrange(1, 255)}.{draw.randrange(255)}"
+        self.root, self.hosts = root, [f"{network}.{number}" for number in (1, 2, 3)]
+        self.file = root / "site.toml"
+        self.file.write_text(
+            f"members = {self.hosts}\napis = {self.hosts}\n[seaweed]\nmasters = {self.hosts}\n"
+            f"volumes = {self.hosts}\ngateways = {self.hosts}\nvolume_mb = 64\n"
+        )
+        self.run("keys")
+        self.site = Site.read(self.file)
+        self.keys, self.secrets = self.site.tls, secrets_file.read(self.site.tls)
+        self.machines = [
+            Server(root / f"disk{i}", ["deploy.site", "serve", self.file, host, root / f"disk{i}"])
+            for i, host in enumerate(self.hosts)
+        ]
+        # Ray listens on every address, so the nodes' ports must differ from other tests'.
+        first = draw.randrange(23000, 29000, 2 * _PORTS_OF_A_NODE)
+        ports = dict(zip(self.hosts, (first, first + _PORTS_OF_A_NODE), strict=False))
+        self.nodes = [self._node(host, port) for host, port in ports.items()]
+        self.urls = [f"https://{host}:{port}" for host, port in ports.items()]
+        self.user_variables = {
+            "SKYFACET_URL": ",".join(self.urls),
+            "SKYFACET_TOKEN": self.secrets["SKYFACET_TOKEN"],
+            "SKYFACET_CA_FILE": str(self.keys.ca),
+        }
+        self.shell = Shell(root / "home", root, **self.user_variables)
+
+    def __enter__(self) -> "RunningSite":
+        try:
+            for machine in self.machines:
+                machine.start("--bootstrap")
+            self.wait_for_storage()
+            self.run("prepare")
+            self.start_nodes()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for server in self.nodes + self.machines:
+            server.kill()
+
+    def attempt(self, command: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+        """Run `python -m deploy.site COMMAND site.toml ARGUMENTS`."""
+        line = [sys.executable, "-m", "deploy.site", command, self.file, *map(str, arguments)]
+        return subprocess.run(line, cwd=REPOSITORY, capture_output=True, text=True, timeout=300)
+
+    def run(self, command: str, *arguments: object) -> str:
+        done = self.attempt(command, *arguments)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def wait_for_storage(self) -> None:
+        wait_until(lambda: self.attempt("status").returncode == 0)
+        topology = f"https://{self.hosts[0]}:5300/dir/status"
+        wait_until(lambda: fetch(topology, self.keys).text.count('"PublicUrl"') == len(self.hosts))
+        wait_until(lambda: all(fetch(f"https://{host}:5303", self.keys) for host in self.hosts))
+
+    def start_nodes(self) -> None:
+        for node in self.nodes:
+            node.start()
+        wait_until(lambda: all(fetch(f"{url}/health", self.keys) for url in self.urls))
+
+    def client(self) -> Client:
+        os.environ["SKYFACET_CA_FILE"] = str(self.keys.ca)
+        return Client(",".join(self.urls), self.secrets["SKYFACET_TOKEN"])
+
+    def processes(self) -> list[psutil.Process]:
+        launchers = [server.process for server in self.nodes + self.machines if server.process]
+        return [each for launcher in launchers for each in tree(psutil.Process(launcher.pid))]
+
+    def _node(self, host: str, port: int) -> Server:
+        scratch = self.root / f"node{port}"
+        command = ["skyfacet", "node", *self.run("flags").split(), f"--name={scratch.name}"]
+        command += [f"--host={host}", f"--port-base={port}", f"--scratch={scratch}", "--cores=1"]
+        command += ["--gridder-memory=1000MiB", "--facet-memory=1000MiB"]
+        command += [f"--tls-cert={self.keys.certificate}", f"--tls-key={self.keys.key}"]
+        return Server(scratch, command, variables=self.secrets)
