@@ -9,8 +9,8 @@ watch: [README.md, journal]
 theme:
   name: material
   font: false # they would come from outside
-  logo: src/skyfacet/service/static/logo.svg
-  favicon: src/skyfacet/service/static/logo.svg
+  logo: src/skyfacet/service/viewer/static/logo.svg
+  favicon: src/skyfacet/service/viewer/static/logo.svg
   features: [content.code.copy, navigation.footer, navigation.sections]
   palette:
     - {media: "(prefers-color-scheme: light)", scheme: default, primary: black}

@@ -19,11 +19,11 @@ from benchmarks import points
 from benchmarks.checks import PROMISED_ERROR
 from benchmarks.cycle import Cycle
 from benchmarks.main_job import figures
+from skyfacet.api.schemas import CHECKPOINT_SECONDS
 from skyfacet.cli.parsing import shard
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.models import upload_model
 from skyfacet.errors import SkyfacetError
-from skyfacet.schemas import CHECKPOINT_SECONDS
 
 SUSTAINED_SECONDS = 180.0
 _TRACE_SECONDS = 2.0

@@ -15,9 +15,9 @@ from benchmarks import setting
 from benchmarks.checks import WholeCheck
 from benchmarks.commands import timed
 from benchmarks.cycle import Timing
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.ingest import simulation_of
 from skyfacet.formats.ms import write_simulation
-from skyfacet.schemas import SimulationRecipe
 
 WSCLEAN = (
     "wsclean -use-wgridder -wgridder-accuracy 1e-6 -no-small-inversion -weight natural "

@@ -10,11 +10,11 @@ import psutil
 from threadpoolctl import threadpool_limits
 
 from skyfacet import reference
-from skyfacet.chunks import Chunk
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.parallel import in_processes, in_threads
-from skyfacet.cluster.machine import usable_cores
-from skyfacet.schemas import SimulationRecipe
+from skyfacet.data.chunks import Chunk
+from skyfacet.machine import usable_cores
 from skyfacet.simulate import Simulation
 
 PROMISED_ERROR = 1e-6

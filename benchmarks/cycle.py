@@ -7,11 +7,11 @@ from fractions import Fraction
 import numpy as np
 
 from benchmarks.checks import PROMISED_ERROR, Pieces
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus, new_id
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.models import Model, upload_model
 from skyfacet.client.results import RemoteImage
-from skyfacet.schemas import SimulationRecipe
 
 MIB = 2**20
 

@@ -12,9 +12,9 @@ from itertools import product
 
 from benchmarks import setting
 from benchmarks.passes import RepeatedPass
+from skyfacet.api.schemas import CHECKPOINT_SECONDS
 from skyfacet.client import Client
 from skyfacet.errors import UnavailableError
-from skyfacet.schemas import CHECKPOINT_SECONDS
 from tests.support.clusters import LocalCluster, signal_all, wait_for
 
 

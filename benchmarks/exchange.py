@@ -16,11 +16,11 @@ import numpy as np
 from benchmarks import setting
 from benchmarks.checks import PROMISED_ERROR
 from skyfacet import reference
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client, ImageGeometry, RunOptions, RunStatus, new_id
 from skyfacet.client.models import Model, upload_model
-from skyfacet.schemas import NewObservation
-from skyfacet.sky import SPEED_OF_LIGHT, Pointing
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 
 IMAGE = ImageGeometry(8192, 1e-6)
 OPTIONS = RunOptions(facets=64, subgrids=1024)

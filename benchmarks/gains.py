@@ -6,12 +6,12 @@ The data are generated as they stream, with gain errors, and the model is the tr
 import numpy as np
 
 from benchmarks import setting
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Calibration, Client, RunOptions
 from skyfacet.client.models import Model, upload_model
-from skyfacet.schemas import SimulationRecipe
 from skyfacet.simulate import Simulation
-from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.runs import Runs
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.runs import Runs
 
 MIB = 2**20
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1, "extended": 0, "noise": 0}

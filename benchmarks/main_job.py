@@ -13,9 +13,9 @@ from functools import partial
 from benchmarks import setting
 from benchmarks.checks import PredictCheck, SpotCheck, WholeCheck, dense_model
 from benchmarks.cycle import Cycle, Timing
+from skyfacet.api.schemas import CHECKPOINT_SECONDS, SimulationRecipe
 from skyfacet.client import Client, RunOptions
 from skyfacet.errors import BadInputError, SkyfacetError
-from skyfacet.schemas import CHECKPOINT_SECONDS, SimulationRecipe
 
 
 def parse() -> argparse.Namespace:

@@ -25,11 +25,11 @@ import psutil
 from benchmarks import setting
 from benchmarks.checks import PROMISED_ERROR, PredictCheck, WholeCheck, dense_model, generated
 from benchmarks.cycle import MIB, Cycle
+from skyfacet.api.schemas import NewObservation, SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.models import Model, upload_model
 from skyfacet.client.parallel import in_threads
 from skyfacet.errors import UnavailableError
-from skyfacet.schemas import NewObservation, SimulationRecipe
 from skyfacet.service.limits import Limits
 from tests.support.clusters import ROLES, LocalCluster
 

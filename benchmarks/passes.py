@@ -6,9 +6,9 @@ from functools import partial
 
 from benchmarks.checks import PROMISED_ERROR, PredictCheck, SpotCheck, dense_model
 from benchmarks.cycle import Cycle
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.models import Model, upload_model
-from skyfacet.schemas import SimulationRecipe
 
 KINDS = ("invert", "predict")
 MISHAPS = ("facets_moved", "facets_restored", "units_replayed", "units_speculated", "checkpoints")

@@ -8,14 +8,14 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from skyfacet import reference
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.models import Model
 from skyfacet.client.parallel import in_processes, in_threads
 from skyfacet.client.results import RemoteImage
-from skyfacet.cluster.machine import usable_cores
 from skyfacet.errors import BadInputError
-from skyfacet.schemas import SimulationRecipe
+from skyfacet.machine import usable_cores
 from skyfacet.simulate import Simulation
 from skyfacet.simulate.skies import SOURCE, Sky
 

@@ -22,10 +22,10 @@ import numpy as np
 from benchmarks import setting
 from benchmarks.main_job import figures
 from benchmarks.passes import KINDS, RepeatedPass
+from skyfacet.api.schemas import CHECKPOINT_SECONDS, LiveInfo
 from skyfacet.client import Client
 from skyfacet.errors import UnavailableError
-from skyfacet.schemas import CHECKPOINT_SECONDS, LiveInfo
-from skyfacet.storage.backends import open_catalog
+from skyfacet.state.backends import open_catalog
 from tests.faults import sandbox
 from tests.faults.clusters import NetworkCluster, Setup
 from tests.faults.network import CLIENTS

@@ -12,13 +12,13 @@ import psutil
 
 from benchmarks import setting
 from skyfacet import allocator
+from skyfacet.catalog import MAX_KEYS, Catalog
 from skyfacet.simulate import Simulation
-from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.catalog import MOST_KEYS, Catalog
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.chunk_objects import locate
-from skyfacet.storage.chunk_table import ROW, summarise
-from skyfacet.storage.observations import Observations, entries_for
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunk_objects import locate
+from skyfacet.state.chunk_table import ROW, summarise
+from skyfacet.state.observations import Observations, entries_for
 
 
 def main(arguments: argparse.Namespace) -> None:
@@ -40,7 +40,7 @@ def main(arguments: argparse.Namespace) -> None:
 
 
 def fill(catalog: Catalog, observation_id: str, row: bytes, count: int) -> None:
-    step = MOST_KEYS - 3  # room for the marks of two pages, and the key that sealing watches
+    step = MAX_KEYS - 3  # room for the marks of two pages, and the key that sealing watches
     for start in range(0, count, step):
         put = {}
         for index in range(start, min(start + step, count)):

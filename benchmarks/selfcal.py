@@ -17,10 +17,10 @@ from typing import Any
 import numpy as np
 
 from benchmarks import setting
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus, Weighting, display
 from skyfacet.client.cycles import cycles
-from skyfacet.schemas import SimulationRecipe
-from skyfacet.science.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.simulate import Simulation
 from tests.support.clusters import LocalCluster, signal_all, tree, wait_for
 from tests.support.selfcal import GAIN_ERRORS, quality

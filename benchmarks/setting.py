@@ -10,11 +10,11 @@ from pathlib import Path
 
 from pydantic import ByteSize, TypeAdapter
 
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.cli.parsing import settings
 from skyfacet.client import Client
-from skyfacet.cluster.local import temporary_cluster
-from skyfacet.cluster.machine import usable_cores
-from skyfacet.schemas import SimulationRecipe
+from skyfacet.machine import usable_cores
+from skyfacet.node.local import temporary_cluster
 from skyfacet.simulate import PRESETS
 
 

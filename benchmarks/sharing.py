@@ -25,12 +25,12 @@ from benchmarks import setting
 from benchmarks.checks import PROMISED_ERROR, SpotCheck
 from benchmarks.cycle import Cycle
 from benchmarks.overload import Crowd
+from skyfacet.api.schemas import SimulationRecipe
+from skyfacet.catalog import MAX_KEYS
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.parallel import in_threads
-from skyfacet.schemas import SimulationRecipe
-from skyfacet.storage.catalog import MOST_KEYS
-from skyfacet.storage.records import Run
-from skyfacet.storage.runs import Runs, changes
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs, changes
 from tests.support.clusters import LocalCluster
 from tests.support.servers import EtcdCluster
 
@@ -52,9 +52,9 @@ class Load:
 
 def make_history(runs: Runs, example: Run, count: int) -> None:
     """Copies of a real record, under an owner who takes no part."""
-    for start in range(0, count, MOST_KEYS // 2):
+    for start in range(0, count, MAX_KEYS // 2):
         put = {}
-        for number in range(start, min(start + MOST_KEYS // 2, count)):
+        for number in range(start, min(start + MAX_KEYS // 2, count)):
             put |= changes(replace(example, id=f"old{number}", owner="history"))[0]
         runs.catalog.commit({}, {k: value for k, value in put.items() if "sweep/" not in k})
     runs.trim_recent()

@@ -18,7 +18,7 @@ import psutil
 from benchmarks import setting
 from benchmarks.main_job import figures
 from benchmarks.passes import KINDS, RepeatedPass
-from skyfacet.schemas import CHECKPOINT_SECONDS
+from skyfacet.api.schemas import CHECKPOINT_SECONDS
 from tests.support.clusters import LocalCluster
 
 NEVER = 1e9  # seconds between checkpoints

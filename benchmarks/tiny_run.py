@@ -13,9 +13,9 @@ from astropy.io import fits
 from benchmarks import setting
 from benchmarks.checks import PROMISED_ERROR, PredictCheck, WholeCheck
 from benchmarks.commands import timed
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client
 from skyfacet.client.ingest import simulation_of
-from skyfacet.schemas import SimulationRecipe
 
 TINY: dict[str, float] = {"antennas": 32, "channels": 64, "dumps": 4, "size": 256, "field": 2}
 

@@ -15,7 +15,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from skyfacet import reference
-from skyfacet.chunks import Chunk
+from skyfacet.data.chunks import Chunk
 from skyfacet.planning import Options, Resources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.transform import (

@@ -18,9 +18,9 @@ import numpy as np
 import psutil
 from playwright.sync_api import Page
 
-from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.pyramids import SIDE, coarsest_level
-from skyfacet.storage.runs import Runs
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.pyramids import SIDE, coarsest_level
+from skyfacet.state.runs import Runs
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster
 from tests.support.images import name_as_result, store_image

@@ -31,7 +31,7 @@ import typer
 
 from deploy.etcd_disk import Disk, Testimony, Verdict, judge
 from skyfacet.certificates import Keys
-from skyfacet.cluster.tether import tethered
+from skyfacet.node.tether import tethered
 
 log = logging.getLogger("etcd launcher")
 

@@ -17,11 +17,11 @@ from tempfile import TemporaryDirectory
 
 from deploy.etcd import Member
 from deploy.etcd_disk import Disk
+from skyfacet.catalog import delete_all
+from skyfacet.catalog.etcd import EtcdCatalog
 from skyfacet.certificates import Keys, sync
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
-from skyfacet.storage.catalog import delete_all
-from skyfacet.storage.etcd_catalog import EtcdCatalog
-from skyfacet.storage.nodes import LEADER, LEASE, NODES
+from skyfacet.state.nodes import LEADER, LEASE, NODES
 
 _START_SECONDS = 120.0
 

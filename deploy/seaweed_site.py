@@ -12,7 +12,7 @@ from deploy import seaweed
 from deploy.etcd import Member
 from skyfacet.certificates import Keys
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.s3_store import S3Store
+from skyfacet.store.s3 import S3Store
 
 _IS_FOLDER = 2**31  # in Go's file modes
 

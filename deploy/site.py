@@ -25,8 +25,8 @@ from deploy import etcd_backup, secrets_file
 from deploy.etcd import STOP_SECONDS, Member
 from deploy.seaweed_site import SeaweedSite
 from skyfacet.certificates import Authority, Keys
-from skyfacet.cluster.tether import tethered
 from skyfacet.errors import BadInputError, SkyfacetError
+from skyfacet.node.tether import tethered
 
 RESTART_SECONDS = 1.0
 

@@ -13,12 +13,12 @@ from mkdocs.structure.files import File, Files
 
 from skyfacet.cli import app
 from skyfacet.service.app import create_app
-from skyfacet.storage.backends import open_catalog, open_store
+from skyfacet.state.backends import open_catalog, open_store
 
 ROOT = Path(__file__).parent.parent
 PUBLISHED = (
     *("README.md", "LICENSE", "docs/**/*.md", "docs/figures/*.py", "docs/**/*.png", "journal/*.md"),
-    *("deploy/*.example*", "deploy/prometheus/*", "src/skyfacet/service/static/logo.svg"),
+    *("deploy/*.example*", "deploy/prometheus/*", "src/skyfacet/service/viewer/static/logo.svg"),
 )
 
 

@@ -18,13 +18,13 @@ from matplotlib.colors import AsinhNorm, LogNorm
 from matplotlib.figure import Figure
 
 from skyfacet import reference
-from skyfacet.chunks import Chunk
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model
-from skyfacet.cluster.local import temporary_cluster
-from skyfacet.cluster.machine import usable_cores
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.machine import usable_cores
+from skyfacet.node.local import temporary_cluster
 from skyfacet.simulate import Simulation
-from skyfacet.sky import SPEED_OF_LIGHT
 
 PRESET, SEED = "demo", 0
 FACETS = 4

@@ -11,7 +11,7 @@ cores are busy.
 
 **Election over the catalog's compare-and-swap, not a library.** etcd has leases and elections, but
 SQLite has none, and one mechanism that both run is better tested than two. The rules are a state
-machine with no I/O (`cluster/election.py`), which Hypothesis drives with delayed, reordered and
+machine with no I/O (`node/election.py`), which Hypothesis drives with delayed, reordered and
 lost commits. A node takes itself to lead only when it reads back the record that it proposed, so a
 commit with an unknown outcome needs no handling of its own.
 

@@ -32,7 +32,7 @@ The price is that reading can write: the first look leaves the tile's index and 
 
 `Client` speaks in radians and ids, returns plain records, and must import quickly, because every
 command is made of it. Accepting quantities there would have doubled each argument's meaning, and
-returning handles would have changed every caller. So `skyfacet.notebook` is a thin layer above it,
+returning handles would have changed every caller. So `skyfacet.client.notebook` is a thin layer above it,
 beside the command: both turn the same words into the same request, through `client/wording.py`.
 
 A cut-out is a `CCDData`, since that carries a unit and a WCS, slices, and writes FITS. `Cutout2D` has no

@@ -76,7 +76,7 @@ Faint data stop thinning at their first solve, and read 10.2 where they had read
 
 ## What stays stored
 
-Deleting each image once the next exists would break going back and branching, so `storage/retention.py` lists what
+Deleting each image once the next exists would break going back and branching, so `state/retention.py` lists what
 those need. An image is marked as expired in the commit that ends a later step, and its tiles are deleted after that
 commit. A crash in between leaves them to the run's sweep. Nothing expires until a run holds more than its quota has
 reserved, so a short run keeps every step. A property test steps runs through random findings, and checks that no step

@@ -9,10 +9,10 @@ resident. Most are Python helpers (agents, a log monitor, an autoscaler) that Sk
 
 ## The decision
 
-The supervisor runs Ray's two native programs itself (`cluster/engine.py`). The head is 138 MiB and
+The supervisor runs Ray's two native programs itself (`node/engine.py`). The head is 138 MiB and
 a raylet 25 MiB, and a raylet answers 0.7 to 1 s after both are started. The supervisor also knows
 exactly which processes exist, and can tie each to its parent. The price is that their flags are not
-a public interface: Ray is pinned, and `tests/cluster` must pass before the pin moves. Ray's
+a public interface: Ray is pinned, and `tests/coordinator` must pass before the pin moves. Ray's
 `runtime_env`, state API and dashboard do not work, and nothing needs them.
 
 An idle node with one core, measured over 20 s:

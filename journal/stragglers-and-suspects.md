@@ -46,12 +46,12 @@ on another node, in case the fault is one node's mount.
 
 ## Can the state machine fail?
 
-`tests/cluster/test_exactly_once.py` was run against seeded bugs. It caught a missing ledger check,
+`tests/coordinator/test_exactly_once.py` was run against seeded bugs. It caught a missing ledger check,
 a missing fence, and deleting a named checkpoint. At first it missed "a restored facet's lost units
 are not queued again", because its pass of 6 units was over almost as soon as any gridding had been
 released. With 20 units and a small outbox it catches that too.
 It still misses "a checkpoint is replaced by a poorer one", which a facet that always restores from
-the named checkpoint does not produce. `tests/storage/test_runs.py` tests that rule directly.
+the named checkpoint does not produce. `tests/state/test_runs.py` tests that rule directly.
 
 ## Seen on real clusters, once each
 

@@ -88,4 +88,4 @@ can be read.
   iterations were shared among the boxes above the threshold, while a refit could lift another box above it. So
   could a bright pixel just across a seam, which opens the automatic mask. Both sides now ask the same question.
 - **A run that is paused again shows no reason.** This had already been fixed, in aeb0053: the reason comes from
-  the run's record, and `tests/storage/test_runs.py` checks it.
+  the run's record, and `tests/state/test_runs.py` checks it.

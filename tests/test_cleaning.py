@@ -13,13 +13,13 @@ from skyfacet.client import Cleaning, Client, ImageGeometry, RunOptions
 from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
 from skyfacet.client.results import RemoteImage
-from skyfacet.cluster.decisions.placement import MOST_RUNS
 from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
+from skyfacet.scheduler.placement import MAX_RUNS
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
-from skyfacet.storage.backends import open_store
-from skyfacet.storage.runs import Runs
+from skyfacet.state.backends import open_store
+from skyfacet.state.runs import Runs
 from tests.support.clusters import kill_as_steps_begin, killable_children, local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.wsclean import wsclean
@@ -189,7 +189,7 @@ def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cl
 
     endless = Cleaning(niter=10**15, gain=1e-12)
     with Client(home=cluster.home, owner="mallory") as mallory:
-        runs = [submit(mallory, endless) for _ in range(MOST_RUNS)]
+        runs = [submit(mallory, endless) for _ in range(MAX_RUNS)]
         wait_for(cleaning_processes, "minor cycles to begin")
         honest = submit(client, Cleaning(niter=100, nmiter=1))
         wait_for(lambda: client.status(honest).state == "complete", "another user's cleaning")

@@ -8,9 +8,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from skyfacet import imaging, reference
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, planner
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform import InvertUnit, _native
 from tests.support.geometries import examples, problems
 from tests.support.samples import (

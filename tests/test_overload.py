@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from benchmarks.overload import overload
-from skyfacet.schemas import SimulationRecipe
+from skyfacet.api.schemas import SimulationRecipe
 from tests.support.clusters import local_cluster
 
 OPTIONS = {"antennas": 20, "channels": 256, "dumps": 8, "size": 128, "field": 2}

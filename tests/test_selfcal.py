@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.science.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.simulate import Simulation
 from tests.support.browser import browsing
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for

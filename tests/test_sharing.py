@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from benchmarks.sharing import Load, share
-from skyfacet.schemas import SimulationRecipe
+from skyfacet.api.schemas import SimulationRecipe
 from tests.support.clusters import local_cluster
 
 LARGE = {"antennas": 30, "channels": 320, "dumps": 24, "size": 512}

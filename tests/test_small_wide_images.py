@@ -5,7 +5,7 @@ import pytest
 from astropy.io import fits
 
 from skyfacet.client import Client
-from skyfacet.quantities import angle
+from skyfacet.data.quantities import angle
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.real_observations import LWA

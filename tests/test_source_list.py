@@ -8,8 +8,8 @@ from africanus.model.wsclean import load
 
 from skyfacet import reference
 from skyfacet.client import Client
+from skyfacet.data.sky import Pointing
 from skyfacet.formats.sources import write_components
-from skyfacet.sky import Pointing
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.real_observations import M87

@@ -3,8 +3,8 @@ import pytest
 
 from benchmarks.checks import PROMISED_ERROR, SpotCheck, generated
 from skyfacet import reference
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.ingest import simulation_of
-from skyfacet.schemas import SimulationRecipe
 
 SIZE, FACET = 1024, 512
 OPTIONS = {"antennas": 100, "channels": 16, "dumps": 4, "size": SIZE}

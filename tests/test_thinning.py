@@ -8,7 +8,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.errors import NotFoundError
-from skyfacet.science.selfcal import FINAL_CLEANING, default_cycles
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 from skyfacet.simulate import Simulation
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.selfcal import GAIN_ERRORS, quality

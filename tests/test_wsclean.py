@@ -11,11 +11,11 @@ from casacore.tables import table
 from scipy.optimize import least_squares
 
 from skyfacet import __version__, reference
+from skyfacet.data.sky import Beam
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
 from skyfacet.simulate import Simulation
-from skyfacet.sky import Beam
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.weighted import gaussian

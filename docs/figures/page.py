@@ -8,10 +8,10 @@ from pathlib import Path
 from PIL import Image
 from playwright.sync_api import Locator, Page
 
+from skyfacet.api.schemas import Priority
 from skyfacet.client import Client, RunOptions
-from skyfacet.schemas import Priority
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.simulate import Simulation
-from skyfacet.sky import ImageGeometry
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster, wait_for
 from tests.support.selfcal import GAIN_ERRORS

@@ -9,10 +9,10 @@ from matplotlib.axes import Axes
 from matplotlib.colors import LogNorm, Normalize, PowerNorm
 from matplotlib.patches import Rectangle
 
-from skyfacet.chunks import fold_signs
+from skyfacet.data.chunks import fold_signs
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import Options, Resources, make_plan
 from skyfacet.simulate import Simulation
-from skyfacet.sky import SPEED_OF_LIGHT
 from skyfacet.transform import FacetAccumulator, InvertUnit, Subgrid, cut_contributions
 from skyfacet.transform.layout import MARGIN_QUANTA
 

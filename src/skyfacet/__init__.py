@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from skyfacet.notebook import Cluster
+    from skyfacet.client.notebook import Cluster
 
 __version__ = "0.1.0"
 
@@ -17,6 +17,6 @@ def connect(
     `url` may list several nodes, with commas. `home` is the folder of a local cluster.
     """
     from skyfacet.client import Client  # here, since every process imports this module
-    from skyfacet.notebook import Cluster
+    from skyfacet.client.notebook import Cluster
 
     return Cluster(Client(url, token, home=home))

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from skyfacet import chunks
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet.data import chunks
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, Plan, Resources, make_plan
-from skyfacet.planning.strays import without_strays
-from skyfacet.sky import ImageGeometry
+from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
@@ -142,7 +142,7 @@ def _plan(
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
     pieces = [_Piece(rows, block) for rows in groups for block in blocks]
     chunk = (lambda index: pieces[index].chunk(data)) if data else None
-    footprints = without_strays(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
+    footprints = trim_outlier_rows(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
     plan = make_plan(image, footprints, Resources(1, 1, memory // 2, memory // 2), options)
     return pieces, plan
 

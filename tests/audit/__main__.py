@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import typer
 
-from skyfacet.storage.backends import open_catalog
+from skyfacet.state.backends import open_catalog
 from tests.audit.calibrators import start_calibrators
 from tests.audit.corners import Corners
 from tests.audit.outsider import Outsider, family, send

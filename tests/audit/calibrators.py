@@ -5,7 +5,7 @@ import time
 from dataclasses import asdict
 from functools import partial
 
-from skyfacet.science.selfcal import default_cycles
+from skyfacet.science.calibration.selfcal import default_cycles
 from tests.audit import long_nights, nights
 from tests.audit.team import WEIGHTINGS, Astronomer, Team
 from tests.audit.users import Line

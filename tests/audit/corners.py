@@ -10,7 +10,7 @@ from random import Random
 
 import numpy as np
 
-from skyfacet.science.selfcal import default_cycles
+from skyfacet.science.calibration.selfcal import default_cycles
 from tests.audit import calibrators, sky
 from tests.audit.outsider import Outsider, family, send
 from tests.audit.team import IMAGE, Astronomer, Team

@@ -13,9 +13,9 @@ from random import Random
 
 import psutil
 
-from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.store import Store
+from skyfacet.catalog import Catalog
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.store import Store
 from tests.audit.users import Record
 
 

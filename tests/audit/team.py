@@ -37,7 +37,7 @@ class Team(Load):
         self.kept: list[str] = []
         self.deleted: list[str] = []
         """Folders of the store."""
-        self.rival = self.enrol("rival", {"most_bytes": 1000})
+        self.rival = self.enrol("rival", {"max_bytes": 1000})
         for number in range(astronomers):
             token = self.enrol(f"user{number}", {"share": 1 + number % 2})
             seeds = itertools.count(seed * 10**6 + 500_000 + number * 1002, 2)

@@ -16,10 +16,10 @@ import httpx
 import numpy as np
 from xxhash import xxh3_128_hexdigest as digest
 
+from skyfacet.catalog import Catalog
 from skyfacet.errors import NotFoundError, SkyfacetError
 from skyfacet.planning import Plan
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.store import Store
+from skyfacet.store import Store
 from tests.audit import sky
 
 POINTING = {"right_ascension": 1.0, "declination": -0.5, "frequency": 2.8e8, "bandwidth": 3e7}

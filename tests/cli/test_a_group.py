@@ -7,8 +7,8 @@ import pytest
 import trustme
 
 from skyfacet.client import Client
+from skyfacet.data.quantities import angle
 from skyfacet.errors import UnavailableError
-from skyfacet.quantities import angle
 from tests.support.clusters import LocalCluster, wait_for
 from tests.support.commands import Shell
 from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
@@ -38,7 +38,7 @@ def test_a_user_works_through_tls_and_clears_up(secure_cluster, tmp_path):
     home, url, trust = secure_cluster.home, secure_cluster.urls[0], {"SKYFACET_CA_FILE": "ca.pem"}
     apis = secure_cluster.processes("node0", "api")
     admin = Shell(home, tmp_path, **trust)
-    remote = {"SKYFACET_URL": url, "SKYFACET_TOKEN": admin.run("users add ann --most-bytes 1GB")}
+    remote = {"SKYFACET_URL": url, "SKYFACET_TOKEN": admin.run("users add ann --max-bytes 1GB")}
     ann = Shell(tmp_path / "elsewhere", tmp_path, **remote, **trust)
     assert ann.run("whoami") == "ann\n"
     at_home = Shell(home, tmp_path, SKYFACET_TOKEN=remote["SKYFACET_TOKEN"], **trust)

@@ -14,9 +14,9 @@ from casacore.tables import table
 
 from skyfacet import reference
 from skyfacet.client import Client, ImageGeometry
-from skyfacet.cluster.processes import in_use
-from skyfacet.quantities import angle
-from skyfacet.storage.store import checksum
+from skyfacet.data.quantities import angle
+from skyfacet.node.processes import in_use
+from skyfacet.store import checksum
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell, finish
 from tests.support.service import SIMULATION, SMALL, TOKEN, running_service

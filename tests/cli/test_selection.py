@@ -15,8 +15,8 @@ from astropy.time import Time
 
 from skyfacet import reference
 from skyfacet.client import Client
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.formats.recordings import open_recording
-from skyfacet.sky import SPEED_OF_LIGHT
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.measurement_sets import edit

@@ -4,7 +4,7 @@ import pytest
 
 from skyfacet.client.cycles import cycle_text, cycles
 from skyfacet.errors import BadInputError
-from skyfacet.science.selfcal import FINAL_CLEANING, default_cycles
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 
 
 def test_a_cycle_s_own_settings_overrule_those_that_all_share():

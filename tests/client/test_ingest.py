@@ -55,7 +55,7 @@ def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
 
     monkeypatch.setattr(survey, "PROBE_SAMPLES", 1)
     monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 240)
-    monkeypatch.setattr(sorting, "_FEWEST_ROWS", 1)
+    monkeypatch.setattr(sorting, "_MIN_ROWS", 1)
     path = build(tmp_path / "a.ms", blemished=False)
     with pytest.raises(KeyboardInterrupt):
         service.client.ingest(path, "obs", progress=interrupt)
@@ -148,7 +148,7 @@ def test_a_program_that_locks_the_set_during_an_ingest_costs_nothing(
     service, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 240)
-    monkeypatch.setattr(sorting, "_FEWEST_ROWS", 1)
+    monkeypatch.setattr(sorting, "_MIN_ROWS", 1)
     path, acknowledged = build(tmp_path / "a.ms", blemished=False), []
     with ExitStack() as other_program:
 

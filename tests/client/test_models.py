@@ -4,8 +4,8 @@ import pytest
 from skyfacet.client import ImageGeometry
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, NotFoundError
-from skyfacet.storage.images import read_region
-from skyfacet.storage.runs import Runs
+from skyfacet.state.images import read_region
+from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
 
 FIELD = SIMULATION.image.size * SIMULATION.image.pixel

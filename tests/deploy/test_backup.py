@@ -9,7 +9,7 @@ from astropy.io import fits
 
 from deploy import etcd_backup, seaweed
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
-from skyfacet.storage.backends import open_catalog
+from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, etcd_url, wait_until
 from tests.support.site import RunningSite

@@ -10,7 +10,7 @@ import pytest
 
 from deploy.etcd_disk import MISSED_COUNTS, Disk, Evidence, Verdict, judge
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.backends import open_catalog
+from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, Server, wait_until
 

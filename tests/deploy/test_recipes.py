@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from skyfacet.storage.records import Leader, encode
+from skyfacet.state.records import Leader, encode
 from tests.support.service import running_service
 
 ROOT = Path(__file__).parents[2]

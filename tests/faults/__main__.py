@@ -15,7 +15,7 @@ import msgspec
 import typer
 
 from skyfacet.client.address import Address, parse_urls
-from skyfacet.storage.backends import open_store
+from skyfacet.state.backends import open_store
 from tests.faults import checker
 from tests.faults.data import CROWDED, Shape, tight_cap
 from tests.faults.history import History

@@ -16,8 +16,8 @@ import psutil
 import skyfacet
 from deploy.etcd import Member
 from skyfacet.client.address import Address, LocalCluster, Locator
-from skyfacet.storage.backends import open_store
-from skyfacet.storage.store import Store
+from skyfacet.state.backends import open_store
+from skyfacet.store import Store
 from tests.faults import sandbox
 from tests.faults.inside import hooks
 from tests.faults.network import ADDRESSES, Network
@@ -127,7 +127,7 @@ class UpCluster(Cluster):
         self.store = open_store(self.home / "store")
         command = self._skyfacet("up", f"--nodes={setup.nodes}", f"--cores-per-node={setup.cores}")
         environment = self._environment(
-            "directory_store.DirectoryStore", "catalog_socket.SocketCatalog"
+            "store.directory.DirectoryStore", "catalog.socket_client.SocketCatalog"
         )
         environment["SKYFACET_HOME"] = str(self.home)
         self.launchers = [Server(self.home, command, environment=environment)]
@@ -262,8 +262,8 @@ class NetworkCluster(Cluster):
         command = self._skyfacet("node", f"--catalog={self.catalog_url}", f"--name={name}")
         command += [f"--store={self.store_url}", f"--host={host.address}", f"--scratch={disk}"]
         command += [f"--port-base={PORT}", f"--cores={self.setup.cores}"]
-        store = "s3_store.S3Store" if self.seaweed else "directory_store.DirectoryStore"
-        environment = self._environment(store, "etcd_catalog.EtcdCatalog")
+        store = "store.s3.S3Store" if self.seaweed else "store.directory.DirectoryStore"
+        environment = self._environment(store, "catalog.etcd.EtcdCatalog")
         environment |= {"SKYFACET_TOKEN": token, "SKYFACET_ENGINE_SECRET": token[::-1]}
         return Server(disk, command, host, environment | {hooks.NODE: name})
 

@@ -9,10 +9,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skyfacet.chunks import Chunk, Sampling, footprints
+from skyfacet.data.chunks import Chunk, Sampling, footprints
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, Resources, make_plan
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 
 FIELD = 0.2  # radians
 FREQUENCIES = np.linspace(1.0e9, 1.05e9, 16)

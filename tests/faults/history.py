@@ -11,8 +11,8 @@ from typing import Any
 import httpx
 import msgspec
 
-from skyfacet.storage.chunk_format import split_chunks
-from skyfacet.storage.store import checksum
+from skyfacet.state.chunk_format import split_chunks
+from skyfacet.store import checksum
 
 
 class Event(msgspec.Struct, tag=True, omit_defaults=True):

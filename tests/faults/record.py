@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet import reference
-from skyfacet.chunks import Chunk
-from skyfacet.storage.chunk_format import decode_chunk
+from skyfacet.data.chunks import Chunk
+from skyfacet.state.chunk_format import decode_chunk
 from tests.faults.history import Damage, Event, Exchange, History
 
 E = TypeVar("E", bound=Event)

@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 
-from skyfacet.cluster.tether import tethered
+from skyfacet.node.tether import tethered
 
 _INSIDE = "SKYFACET_FAULTS_SANDBOX"
 _PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"

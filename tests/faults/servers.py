@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from skyfacet.cluster.tether import tethered
+from skyfacet.node.tether import tethered
 from tests.faults.network import CLIENTS, Host
 from tests.support.clusters import await_end, signal_all, tree
 from tests.support.servers import REPOSITORY

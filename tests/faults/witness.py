@@ -9,13 +9,13 @@ from functools import lru_cache
 
 import numpy as np
 
+from skyfacet.api.schemas import ObservationInfo, RunStatus
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
-from skyfacet.schemas import ObservationInfo, RunStatus
-from skyfacet.storage.checkpoints import read_checkpoint
-from skyfacet.storage.chunk_objects import StoredChunk, locate
-from skyfacet.storage.runs import folder
-from skyfacet.storage.store import Ref, Store, checksum
+from skyfacet.state.checkpoints import read_checkpoint
+from skyfacet.state.chunk_objects import StoredChunk, locate
+from skyfacet.state.runs import folder
+from skyfacet.store import Ref, Store, checksum
 from tests.faults.history import History, Objects, Planned, SavedWork
 
 ROUNDING = 1e-9

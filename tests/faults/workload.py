@@ -16,12 +16,7 @@ from functools import partial
 
 import numpy as np
 
-from skyfacet.client.address import Address, Locator
-from skyfacet.client.api import Api
-from skyfacet.client.connection import Connection
-from skyfacet.client.models import Model, upload_model
-from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
-from skyfacet.schemas import (
+from skyfacet.api.schemas import (
     NewInvert,
     NewObservation,
     NewPredict,
@@ -29,8 +24,13 @@ from skyfacet.schemas import (
     RunOptions,
     RunStatus,
 )
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.store import Store
+from skyfacet.client.address import Address, Locator
+from skyfacet.client.api import Api
+from skyfacet.client.connection import Connection
+from skyfacet.client.models import Model, upload_model
+from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.store import Store
 from tests.faults.data import POINTING, Shape, observe
 from tests.faults.history import ClosedError, History, Recorder, Trouble, suspensions
 from tests.faults.witness import Witness

@@ -7,11 +7,11 @@ import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 
+from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel, write_image
 from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import MODEL
-from skyfacet.sky import ImageGeometry, Pointing
 
 GEOMETRY = ImageGeometry(50, 3.1e-3)
 POINTING = Pointing(-0.3, -0.5, 1.4e9, 2e8, 5e9, "Karoo")

@@ -62,7 +62,7 @@ def test_chunks_hold_each_sample_once(tmp_path, monkeypatch, setups, manager, sm
     if small_blocks:
         monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 2000)
         monkeypatch.setattr(sorting, "PART_SAMPLES", 100)
-        monkeypatch.setattr(sorting, "_FEWEST_ROWS", 20)
+        monkeypatch.setattr(sorting, "_MIN_ROWS", 20)
         monkeypatch.setattr(stokes, "_PIECE_SAMPLES", 100)
     path = build(tmp_path / "a.ms", setups, rows=300, fields=2, manager=manager)
     source = pickle.loads(pickle.dumps(MeasurementSet(path, field=1)))
@@ -83,7 +83,7 @@ def test_rows_carry_their_window_time_and_antennas(tmp_path, monkeypatch):
     assert contents.dumps == tuple(time for _, time, *_ in rows.values())
     assert (len(contents.antennas), contents.field) == (9, "patch1")
 
-    monkeypatch.setattr(survey, "MOST_DUMPS", 30)
+    monkeypatch.setattr(survey, "MAX_DUMPS", 30)
     assert MeasurementSet(path, field=1).contents == replace(contents, dumps=())
 
 

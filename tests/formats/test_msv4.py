@@ -11,11 +11,11 @@ import pytest
 import zarr
 
 from skyfacet import imaging, reference
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting
 from skyfacet.formats.msv4 import partitions, reading
 from skyfacet.formats.recordings import open_recording
-from skyfacet.sky import ImageGeometry
 from tests.support.measurement_sets import all_chunks, edit
 from tests.support.polarised import CIRCULAR, SIZE, build_polarised
 from tests.support.service import running_service
@@ -134,8 +134,8 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
     with monkeypatch.context() as small:
         small.setattr(sorting, "BLOCK_SAMPLES", 700)
         small.setattr(sorting, "PART_SAMPLES", 1)
-        small.setattr(sorting, "_FEWEST_ROWS", 1)
-        small.setattr(reading, "_MOST_SAMPLES", 250)
+        small.setattr(sorting, "_MIN_ROWS", 1)
+        small.setattr(reading, "_MAX_SAMPLES", 250)
         small.setattr(reading, "_PIECE_SAMPLES", 50)
         small.setattr(reading, "_SEGMENT_ROWS", 170)
         check_the_same_samples(tmp_path / "mosaic", "DATA", 0)

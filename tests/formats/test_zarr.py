@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 import xarray
 
+from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats import zarr
 from skyfacet.formats.output import Label
-from skyfacet.sky import ImageGeometry, Pointing
 
 GEOMETRY = ImageGeometry(40, 1e-3)
 POINTING = Pointing(1.0, -0.5, 1.4e9, 2e8)

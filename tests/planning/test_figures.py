@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from skyfacet.planning import Duties, Options, Resources, make_plan, memory
-from skyfacet.science.density import DensityUnit
-from skyfacet.science.weight_grid import WeightGrid
 from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting.density import DensityUnit
+from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
 from skyfacet.transform import (
     FacetAccumulator,

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, reject
 from hypothesis import strategies as st
 
-from skyfacet import chunks
+from skyfacet.data import chunks
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, Plan, Resources, make_plan, memory
 from skyfacet.simulate import Simulation

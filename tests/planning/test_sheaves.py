@@ -6,7 +6,7 @@ from skyfacet.transform import PredictUnit
 
 
 def test_a_plan_made_from_sheaves_has_every_chunk_once_and_keeps_its_bounds(monkeypatch):
-    monkeypatch.setattr(sheaves, "MOST_SHEAVES", 100)
+    monkeypatch.setattr(sheaves, "MAX_SHEAVES", 100)
     monkeypatch.setattr(sheaves, "_BLOCK", 1001)
     simulation = Simulation("karoo", 3, antennas=60, dumps=2, size=16384)
     footprints = simulation.footprints()

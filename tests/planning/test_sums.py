@@ -6,7 +6,7 @@ import pytest
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Duties, Options, Resources, make_plan, memory
 from skyfacet.science.calibration import Calibration, Solving
-from skyfacet.science.gain_sums import UnitSums
+from skyfacet.science.calibration.gain_sums import UnitSums
 from skyfacet.simulate import Simulation
 
 GIB = 2**30

@@ -3,8 +3,8 @@ import math
 import numpy as np
 import pytest
 
-from skyfacet.science.beam import fit_beam
-from skyfacet.sky import Beam
+from skyfacet.data.sky import Beam
+from skyfacet.science.deconvolution.beam import fit_beam
 from tests.support.weighted import gaussian
 
 

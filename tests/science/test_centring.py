@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration import Calibration, Solving
-from skyfacet.science.centring import centred
-from skyfacet.science.stefcal import Fit, solve
+from skyfacet.science.calibration.centring import centred
+from skyfacet.science.calibration.stefcal import Fit, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, referred, sums_of
 

@@ -2,8 +2,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from skyfacet.science.cleaning import Cleaning, Orders
-from skyfacet.science.minor_cycles import Box, Scene
+from skyfacet.science.deconvolution import Cleaning, Orders
+from skyfacet.science.deconvolution.minor_cycles import Box, Scene
 
 SIDE = 64
 PSF = np.exp(-np.sum((np.mgrid[:SIDE, :SIDE] - SIDE // 2) ** 2, axis=0) / 8).astype(np.float32)

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from skyfacet.science.minor_cycles import Box, Scene
-from skyfacet.science.restoring import find_sources, restore
-from skyfacet.sky import Beam
+from skyfacet.data.sky import Beam
+from skyfacet.science.deconvolution.minor_cycles import Box, Scene
+from skyfacet.science.deconvolution.restoring import find_sources, restore
 
 SIDE, WIDTH, NOISE = 64, 5.0, 1e-4
 

@@ -3,13 +3,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.science import stefcal
-from skyfacet.science.calibration import Calibration, Flag, Solving
-from skyfacet.science.gain_table import GainTable
-from skyfacet.science.selfcal import default_cycles
-from skyfacet.science.stefcal import Fit, solve
-from skyfacet.selection import Selection
+from skyfacet.science.calibration import Calibration, Flag, Solving, stefcal
+from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.selfcal import default_cycles
+from skyfacet.science.calibration.stefcal import Fit, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, deviations, referred, sums_of
 
@@ -124,7 +123,7 @@ def test_a_failed_reference_is_flagged_and_the_next_antenna_stands_in(flag, chan
 
 
 def test_gains_that_are_still_moving_are_flagged(monkeypatch):
-    monkeypatch.setattr(stefcal, "MOST_ITERATIONS", 2)
+    monkeypatch.setattr(stefcal, "MAX_ITERATIONS", 2)
     solutions, _ = solved(Simulation("standin", 6, **SMALL, **ERRORS), AMPLITUDE)
     assert (solutions["flag"] == Flag.NOT_CONVERGED).all()
 

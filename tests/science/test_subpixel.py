@@ -7,12 +7,11 @@ from itertools import product
 import numpy as np
 import pytest
 
-from skyfacet.science import minor_cycles
-from skyfacet.science.beam import fit_beam
-from skyfacet.science.cleaning import Cleaning, Orders, Survey, orders_for
-from skyfacet.science.minor_cycles import Box, Scene
-from skyfacet.science.restoring import find_sources, restore
-from skyfacet.science.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.deconvolution import Cleaning, Orders, Survey, minor_cycles, orders_for
+from skyfacet.science.deconvolution.beam import fit_beam
+from skyfacet.science.deconvolution.minor_cycles import Box, Scene
+from skyfacet.science.deconvolution.restoring import find_sources, restore
 
 SIDE, MIDDLE, NOISE = 64, 32, 1e-4
 V, U = np.meshgrid(*[np.fft.fftfreq(SIDE)] * 2, indexing="ij")

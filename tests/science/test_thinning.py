@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from skyfacet.science.thinning import staggered, thermal_noise
+from skyfacet.science.calibration.thinning import staggered, thermal_noise
 
 GROUPS = 50
 

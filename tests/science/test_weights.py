@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.science.density import DensityShard, DensityUnit
-from skyfacet.science.factors import Density, Factors
-from skyfacet.science.weight_grid import WeightGrid
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting.density import DensityShard, DensityUnit
+from skyfacet.science.weighting.factors import Density, Factors
+from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
-from skyfacet.sky import ImageGeometry
 from tests.support.weighted import blocks_of
 
 SIMULATION = Simulation("cored", 3, antennas=40, dumps=8, channels=64, size=256)

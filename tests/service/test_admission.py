@@ -3,14 +3,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.api.schemas import NewInvert, NewModel, NewPredict
 from skyfacet.client import ImageGeometry
 from skyfacet.client.models import Model
+from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.schemas import NewInvert, NewModel, NewPredict
-from skyfacet.selection import Selection
 from skyfacet.service.limits import Limits
-from skyfacet.storage.runs import Runs
-from skyfacet.storage.store import checksum
+from skyfacet.state.runs import Runs
+from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, running_service
 
 IMAGE = SIMULATION.image

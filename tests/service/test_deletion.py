@@ -3,13 +3,13 @@ from functools import partial
 
 import pytest
 
+from skyfacet.api.schemas import NewInvert
+from skyfacet.catalog import MAX_KEYS
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
-from skyfacet.schemas import NewInvert
-from skyfacet.storage import runs
-from skyfacet.storage.catalog import MOST_KEYS
-from skyfacet.storage.deletion import Deletion
-from skyfacet.storage.records import Observation, decode
+from skyfacet.state import runs
+from skyfacet.state.deletion import Deletion
+from skyfacet.state.records import Observation, decode
 from tests.support.plans import one_pass, plan_of
 from tests.support.service import SIMULATION
 
@@ -76,7 +76,7 @@ def test_a_run_of_several_steps_holds_every_observation_in_it_and_its_model(serv
 def test_a_run_may_need_more_observations_than_one_commit_can_name(service, client):
     observation = client.observation("obs")
     record = decode(Observation, service.catalog.get("observations/obs").value)
-    names = [f"copy{number}" for number in range(MOST_KEYS + 1)]
+    names = [f"copy{number}" for number in range(MAX_KEYS + 1)]
     copies = [replace(record, name=name, id=name) for name in names]
     view = replace(record, members=(record, *copies))
     runs.Runs(service.catalog, service.store).submit(

@@ -2,10 +2,10 @@ import pytest
 
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.planning.memory import PROCESS_BYTES
-from skyfacet.storage.commits import FencedRun
-from skyfacet.storage.drains import advance_drain, all_drains
-from skyfacet.storage.records import Drain, Leader, encode
-from skyfacet.storage.runs import Runs
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.drains import advance_drain, all_drains
+from skyfacet.state.records import Drain, Leader, encode
+from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
 
 

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
+from skyfacet.data.quantities import angle
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.formats.ms import write_simulation
-from skyfacet.quantities import angle
 from skyfacet.science.suggestion import Extent, suggest
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
 from tests.support.measurement_sets import edit
 from tests.support.service import SIMULATION
 

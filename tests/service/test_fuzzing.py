@@ -10,9 +10,9 @@ from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 from schemathesis import GenerationMode
 
+from skyfacet.api.schemas import CHECKSUM_HEADER, NewInvert
 from skyfacet.client.models import Model, upload_model
-from skyfacet.schemas import CHECKSUM_HEADER, NewInvert
-from skyfacet.storage.store import checksum
+from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 EXAMPLES = int(os.environ.get("SKYFACET_FUZZ_EXAMPLES", "15"))

@@ -14,13 +14,13 @@ import numpy as np
 import psutil
 import pytest
 
+from skyfacet.api.schemas import CHECKSUM_HEADER, NewObservation
+from skyfacet.api.user_schemas import UserSettings
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ForbiddenError
-from skyfacet.schemas import CHECKSUM_HEADER, NewObservation
 from skyfacet.service.limits import MIB, Limits
-from skyfacet.sky import ImageGeometry
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.store import checksum
-from skyfacet.user_schemas import UserSettings
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.store import checksum
 from tests.support.clusters import killable_children, tree, wait_for
 from tests.support.service import NEW, SIMULATION, SMALL, running_service
 
@@ -78,7 +78,7 @@ def _is_busy(process):
 
 @pytest.mark.parametrize("path", ["PUT /observations/obs/chunks/0", "PUT /observations/obs/chunks"])
 def test_nothing_is_reserved_for_an_upload_that_will_be_refused(service, path):
-    ann, bob = Caller(service, "ann", most_bytes=MIB), Caller(service, "bob")
+    ann, bob = Caller(service, "ann", max_bytes=MIB), Caller(service, "bob")
     path += "?index=0" if path.endswith("chunks") else ""
     assert ann.open("obs").is_success
     tile = "POST /models/m/tiles?tile=32&dtype=float32"
@@ -181,7 +181,7 @@ def test_planning_has_a_deadline_and_a_memory_limit(tmp_path, limit, word):
 
 def test_a_quota_of_one_byte_lets_nothing_be_stored(service):
     service.add_node(), service.simulate()
-    mallory = Caller(service, "mallory", most_bytes=1)
+    mallory = Caller(service, "mallory", max_bytes=1)
     before = service.contents()
     empty_model = {"geometry": vars(SIMULATION.image), "pointing": vars(SIMULATION.pointing)}
     empty_model |= {"tile": 128, "dtype": "float32", "tiles": [None]}
@@ -196,7 +196,7 @@ def test_a_quota_of_one_byte_lets_nothing_be_stored(service):
 
 
 def test_tiles_count_against_the_quota_before_they_are_committed(service):
-    mallory = Caller(service, "mallory", most_bytes=3 * MIB)
+    mallory = Caller(service, "mallory", max_bytes=3 * MIB)
     tiles = (np.full((512, 512), value, "<f4").tobytes() for value in range(6))
     path = "/models/m/tiles?tile=512&dtype=float32"
     assert [mallory.request("POST", path, each).status_code for each in tiles][-3:] == [403] * 3
@@ -216,7 +216,7 @@ def test_a_user_without_a_quota_has_only_a_share_of_the_catalog(tmp_path):
 def test_a_refused_run_leaves_nothing_in_the_store(service, monkeypatch):
     service.add_node(), service.simulate()
     before = service.contents()
-    monkeypatch.setattr("skyfacet.storage.runs.LARGEST_RECORD", 100)
+    monkeypatch.setattr("skyfacet.state.runs.LARGEST_RECORD", 100)
     with pytest.raises(BadInputError, match="too many parts"):
         service.client.invert("obs", SIMULATION.image)
     assert service.contents() == before

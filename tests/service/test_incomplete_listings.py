@@ -3,16 +3,16 @@
 import numpy as np
 import pytest
 
-from skyfacet.chunks import Tally
+from skyfacet.api.schemas import NewModel
 from skyfacet.client.models import Model, upload_model
+from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
-from skyfacet.schemas import NewModel
-from skyfacet.storage.commits import FencedRun
-from skyfacet.storage.deletion import Deletion
-from skyfacet.storage.models import Models
-from skyfacet.storage.records import Manifest, Receipt, StoredImage
-from skyfacet.storage.runs import Runs
-from skyfacet.storage.store import find_damage, write
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.deletion import Deletion
+from skyfacet.state.models import Models
+from skyfacet.state.records import Manifest, Receipt, StoredImage
+from skyfacet.state.runs import Runs
+from skyfacet.store import find_damage, write
 from tests.support.plans import new_epoch
 from tests.support.service import NEW, SIMULATION, running_service
 from tests.support.stores import OmittingStore

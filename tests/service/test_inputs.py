@@ -7,7 +7,7 @@ from pydantic import ValidationError
 from skyfacet.client import Selection
 from skyfacet.client.wording import selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.storage.runs import Runs
+from skyfacet.state.runs import Runs
 from tests.support.service import NEW, SIMULATION
 
 IMAGE = SIMULATION.image

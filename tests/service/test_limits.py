@@ -3,7 +3,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from skyfacet.schemas import CHECKSUM_HEADER
+from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.service.limits import MIB, Limits
 from tests.support.service import NEW, running_service
 

@@ -1,10 +1,10 @@
 from dataclasses import replace
 from functools import partial
 
-from skyfacet.schemas import NewInvert
-from skyfacet.storage.catalog import MOST_KEYS
-from skyfacet.storage.records import Standing, encode
-from skyfacet.storage.runs import Runs
+from skyfacet.api.schemas import NewInvert
+from skyfacet.catalog import MAX_KEYS
+from skyfacet.state.records import Standing, encode
+from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
 
 INVERT = NewInvert(owner="tester", observation="obs", image=SIMULATION.image)
@@ -39,7 +39,7 @@ def test_a_queue_longer_than_one_read_is_listed_whole(service):
     service.add_node()
     service.simulate()
     first, runs = service.client.submit("first", INVERT), Runs(service.catalog, service.store)
-    ids = [f"copy{number}" for number in range(MOST_KEYS + 1)]
+    ids = [f"copy{number}" for number in range(MAX_KEYS + 1)]
     for id in ids:
         record = encode(replace(runs.get(first.id), id=id))
         service.catalog.commit({}, {f"runs/{id}": record, f"queue/{id}": b""})

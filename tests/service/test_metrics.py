@@ -6,11 +6,11 @@ import pytest
 
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
-from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.commits import FencedRun
-from skyfacet.storage.records import Leader, Lease, Live, encode
-from skyfacet.storage.runs import Runs
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.records import Leader, Lease, Live, encode
+from skyfacet.state.runs import Runs
 from tests.support.metrics import samples
 from tests.support.service import NEW, SIMULATION, TOKEN
 

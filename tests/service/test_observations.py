@@ -3,9 +3,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.api.schemas import MAX_CHUNKS_AT_ONCE
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.schemas import MOST_CHUNKS_AT_ONCE
-from skyfacet.storage.chunk_format import encode_chunk
+from skyfacet.state.chunk_format import encode_chunk
 from tests.support.encoded_chunks import noise_chunk
 from tests.support.service import NEW, SIMULATION
 
@@ -51,7 +51,7 @@ def test_bad_chunks_change_nothing(service):
 
 def test_chunks_may_travel_together_and_overlap_earlier_requests(service):
     client, observation = service.client, service.client.open("obs", NEW)
-    chunks = {index: noise_chunk(index, rows=1 + index % 3) for index in range(MOST_CHUNKS_AT_ONCE)}
+    chunks = {index: noise_chunk(index, rows=1 + index % 3) for index in range(MAX_CHUNKS_AT_ONCE)}
     before = service.contents()
     spoilt = replace(chunks[1], weights=-chunks[1].weights)
     for bad in (chunks | {1: spoilt}, chunks | {99: chunks[0]}):

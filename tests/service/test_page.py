@@ -17,8 +17,8 @@ from playwright.sync_api import expect
 from skyfacet.client import Client, RunOptions
 from skyfacet.formats.fits import sky_keywords
 from skyfacet.simulate import Simulation
-from skyfacet.storage.nodes import LIVE_BEATS
-from skyfacet.storage.runs import Runs
+from skyfacet.state.nodes import LIVE_BEATS
+from skyfacet.state.runs import Runs
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster, wait_for
 from tests.support.commands import Shell

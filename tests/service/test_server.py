@@ -9,9 +9,9 @@ import psutil
 import pytest
 
 from skyfacet.client import Client
-from skyfacet.cluster.processes import python_module
-from skyfacet.cluster.settings import reserve_port
-from skyfacet.storage.backends import open_store
+from skyfacet.node.processes import python_module
+from skyfacet.node.settings import reserve_port
+from skyfacet.state.backends import open_store
 from tests.support.clusters import signal_all, tree, wait_for
 from tests.support.metrics import samples
 from tests.support.service import SMALL, TOKEN

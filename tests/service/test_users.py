@@ -5,17 +5,17 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.api.schemas import BusyError, NewInvert, NewModel
+from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError
-from skyfacet.schemas import BusyError, NewInvert, NewModel
 from skyfacet.service import callers
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serving
-from skyfacet.storage.observations import Observations
-from skyfacet.storage.store import checksum
-from skyfacet.user_schemas import UserSettings
+from skyfacet.state.observations import Observations
+from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 IMAGE = SIMULATION.image
@@ -142,7 +142,7 @@ def test_neither_one_user_nor_a_few_can_fill_the_queue_for_the_rest(tmp_path):
     with running_service(tmp_path, Limits(queued_runs=3)) as service:
         service.add_node()
         service.simulate()
-        users = service.user("ann", most_runs=2), service.user("bob"), service.user("cyd")
+        users = service.user("ann", max_runs=2), service.user("bob"), service.user("cyd")
         for client, allowed in zip(users, (2, 1, 1), strict=True):
             client.connection.patience = 0
             for _ in range(allowed):
@@ -154,7 +154,7 @@ def test_neither_one_user_nor_a_few_can_fill_the_queue_for_the_rest(tmp_path):
 def test_a_quota_stops_an_ingest_but_keeps_it_and_deleting_makes_room(service):
     service.add_node()
     size, image_size = 8 * SIMULATION.visibilities, 4 * IMAGE.size**2
-    ann = service.user("ann", most_bytes=size // 2)
+    ann = service.user("ann", max_bytes=size // 2)
     opened = ann.open("obs", NEW)
     with pytest.raises(ForbiddenError):
         for index in range(SIMULATION.chunk_count):
@@ -164,7 +164,7 @@ def test_a_quota_stops_an_ingest_but_keeps_it_and_deleting_makes_room(service):
     ann.abandon("obs")
 
     service.simulate()
-    bob = service.user("bob", most_bytes=3 * image_size // 2)
+    bob = service.user("bob", max_bytes=3 * image_size // 2)
     first = bob.invert("obs", IMAGE)
     with pytest.raises(ForbiddenError):
         bob.invert("obs", IMAGE)

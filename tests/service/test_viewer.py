@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from skyfacet.service import viewer
-from skyfacet.storage.deletion import Deletion
-from skyfacet.storage.records import encode
-from skyfacet.storage.runs import Runs, folder
+from skyfacet.state.deletion import Deletion
+from skyfacet.state.records import encode
+from skyfacet.state.runs import Runs, folder
 from tests.support import images
 from tests.support.images import name_as_result, store_image
 

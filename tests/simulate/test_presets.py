@@ -5,9 +5,9 @@ import math
 import numpy as np
 import pytest
 
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import Simulation
-from skyfacet.sky import SPEED_OF_LIGHT
 
 SEEDS = [0, 1, 2**40 + 7]
 

@@ -7,7 +7,7 @@ from astropy.time import Time
 from astropy.utils import iers
 
 from skyfacet import reference
-from skyfacet.chunks import Tally, footprints
+from skyfacet.data.chunks import Tally, footprints
 from skyfacet.reference import error
 from skyfacet.simulate import PRESETS, Simulation
 

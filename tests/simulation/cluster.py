@@ -16,12 +16,11 @@ from typing import TypeVar
 from unittest.mock import patch
 
 from skyfacet import allocator, runtime
-from skyfacet.cluster import engine, membership, processes, supervisor
-from skyfacet.cluster.coordinator import Coordinator
-from skyfacet.cluster.facet_worker import FacetWorker
-from skyfacet.cluster.settings import API_TOKEN, NodeSettings, Ports
+from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.killable import ForkServer, StoppedError
+from skyfacet.node import engine, membership, processes, supervisor
+from skyfacet.node.settings import API_TOKEN, NodeSettings, Ports
 from skyfacet.runtime.simulated.actors import Head, SimulatedRuntime
 from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
 from skyfacet.runtime.simulated.library import EventLoop, simulated_library
@@ -29,9 +28,10 @@ from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Machine, Process, World, this_thread
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.storage.commits import DeposedError
-from skyfacet.storage.identity import IdentifiedStore, identity_key
-from skyfacet.storage.runs import Runs
+from skyfacet.state.commits import DeposedError
+from skyfacet.state.identity import IdentifiedStore, identity_key
+from skyfacet.state.runs import Runs
+from skyfacet.workers.facet_worker import FacetWorker
 from tests.faults.inside.hooks import plan_many_units
 
 T = TypeVar("T")
@@ -73,7 +73,7 @@ class Cluster:
         memory = SimpleNamespace(total=2**34, available=2**33)
         replacements = [
             patch.dict(os.environ, {API_TOKEN: "simulated"}),
-            patch.object(supervisor, "Keeper", self._keeper_class()),
+            patch.object(supervisor, "ManagedProcess", self._keeper_class()),
             patch.object(supervisor, "kill_strays", _nothing),
             patch.object(supervisor.MemoryCaps, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
@@ -145,11 +145,11 @@ class Cluster:
     def _keeper_class(self) -> type:
         cluster = self
 
-        class Keeper(processes.Keeper):
+        class ManagedProcess(processes.ManagedProcess):
             """The real rules for restarting, over simulated processes."""
 
             def _start(self, launch: processes.Launch) -> None:
-                process, self._pulse = cluster._launch(self.name, launch.term)
+                process, self._health_check = cluster._launch(self.name, launch.term)
                 self._process = SimpleNamespace(
                     pid=process.pid,
                     kill=process.kill,
@@ -159,7 +159,7 @@ class Cluster:
                 self._launch = launch
                 self._checked, self._age, self._silence = time.monotonic(), 0.0, 0.0
 
-        return Keeper
+        return ManagedProcess
 
     def _launch(self, name: str, term: int) -> tuple[Process, Callable[[], bool]]:
         """Start one of the calling supervisor's children. Return it and its health check."""

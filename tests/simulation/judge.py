@@ -11,10 +11,10 @@ import numpy as np
 
 from skyfacet.errors import DamagedError
 from skyfacet.runtime.simulated.backends import Write
-from skyfacet.storage.checkpoints import read_checkpoint
-from skyfacet.storage.records import Run
-from skyfacet.storage.runs import Runs
-from skyfacet.storage.store import Ref, read
+from skyfacet.state.checkpoints import read_checkpoint
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs
+from skyfacet.store import Ref, read
 from tests.simulation.cluster import Cluster
 
 ROUNDING = 1e-9

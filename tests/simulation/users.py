@@ -16,16 +16,16 @@ from typing import TypeVar
 import numpy as np
 
 from skyfacet import reference
+from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, RunOptions, RunStatus
 from skyfacet.errors import ConflictError, UnavailableError
-from skyfacet.schemas import NewInvert, NewPredict, NewRun, RunOptions, RunStatus
-from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service import admission, views
 from skyfacet.service.context import Context
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.images import read_region
-from skyfacet.storage.store import checksum
-from skyfacet.storage.users import CLUSTER
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.images import read_region
+from skyfacet.state.users import CLUSTER
+from skyfacet.store import checksum
 from tests.faults.data import POINTING, Shape, observe
 from tests.simulation.cluster import Cluster
 from tests.simulation.judge import Judge, require

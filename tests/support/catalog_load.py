@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
+from skyfacet.catalog import ABSENT, Entry
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog import ABSENT, Entry
+from skyfacet.state.backends import open_catalog
 from tests.support.servers import EtcdCluster, etcd_url, wait_until
 
 

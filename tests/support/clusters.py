@@ -11,13 +11,13 @@ from typing import Any, TypeVar
 
 import psutil
 
-from skyfacet.cluster.local import temporary_cluster
-from skyfacet.cluster.membership import read_view
-from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.nodes import live_nodes
-from skyfacet.storage.records import Leader, Node, Run
-from skyfacet.storage.runs import Runs
+from skyfacet.catalog import Catalog
+from skyfacet.node.local import temporary_cluster
+from skyfacet.node.membership import read_view
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.nodes import live_nodes
+from skyfacet.state.records import Leader, Node, Run
+from skyfacet.state.runs import Runs
 
 T = TypeVar("T")
 
@@ -25,7 +25,7 @@ ROLES = {
     "api": "-m skyfacet.service",
     "head": "/gcs_server ",
     "raylet": "/raylet/raylet ",
-    "coordinator": "-m skyfacet.cluster.coordinator",
+    "coordinator": "-m skyfacet.coordinator.loop",
     "gridder": "ray::Gridder",
     "facet_worker": "ray::FacetWorker",
 }

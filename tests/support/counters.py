@@ -1,7 +1,7 @@
 """A counter in a catalog: the smallest workload that shows a lost or doubled commit."""
 
-from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog import ABSENT, Catalog, Entry
+from skyfacet.catalog import ABSENT, Catalog, Entry
+from skyfacet.state.backends import open_catalog
 
 
 def increment(catalog: Catalog | str, times: int) -> list[int]:

@@ -6,7 +6,7 @@ import numpy as np
 from scipy.optimize import least_squares
 
 from skyfacet.science.calibration import Solving
-from skyfacet.science.gain_sums import GainShard, UnitSums
+from skyfacet.science.calibration.gain_sums import GainShard, UnitSums
 
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1}
 

@@ -2,11 +2,11 @@
 
 import time
 
-from skyfacet.chunks import Tally
-from skyfacet.sky import ImageGeometry, Pointing
-from skyfacet.storage.images import write_tile
-from skyfacet.storage.records import Manifest, Observation, Run, Step, StoredImage, encode
-from skyfacet.storage.runs import Runs, changes, ended, folder
+from skyfacet.data.chunks import Tally
+from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.state.images import write_tile
+from skyfacet.state.records import Manifest, Observation, Run, Step, StoredImage, encode
+from skyfacet.state.runs import Runs, changes, ended, folder
 
 POINTING = Pointing(0.01, -0.9, 1.2e9, 3e8)  # a wide field straddles 0 hours
 

@@ -10,10 +10,10 @@ import numpy as np
 
 from skyfacet import reference
 from skyfacet.planning import Plan
-from skyfacet.storage.backends import open_store
-from skyfacet.storage.images import read_region, write_tile
-from skyfacet.storage.records import Observation, Recipe, Run, StoredImage
-from skyfacet.storage.runs import Runs
+from skyfacet.state.backends import open_store
+from skyfacet.state.images import read_region, write_tile
+from skyfacet.state.records import Observation, Recipe, Run, StoredImage
+from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, signal_all, wait_for
 from tests.support.plans import TINY, observe, one_pass, plan_of, simulation_of
 

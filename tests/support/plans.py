@@ -4,13 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 
+from skyfacet.catalog import Catalog
 from skyfacet.planning import Options, Plan, Resources, make_plan
 from skyfacet.simulate import Simulation
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.observations import Observations
-from skyfacet.storage.records import Observation, Recipe, StoredImage
-from skyfacet.storage.steps import Draft
-from skyfacet.storage.store import Store
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import Observation, Recipe, StoredImage
+from skyfacet.state.steps import Draft
+from skyfacet.store import Store
 
 GIB = 2**30
 TINY = Recipe("standin", 1, {"antennas": 20, "channels": 32, "dumps": 4, "size": 64, "field": 2})

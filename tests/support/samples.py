@@ -7,10 +7,11 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from skyfacet import chunks, imaging, reference
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet import imaging, reference
+from skyfacet.data import chunks
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.planning import Options, Plan, Resources, make_plan
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
 
 BOUND = 5e-7
 """The promised 1e-6, with a margin of 2."""

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from skyfacet.client import Client
+from skyfacet.data.sky import Beam
 from skyfacet.simulate import Simulation
-from skyfacet.sky import Beam
 
 GAIN_ERRORS = {"gain_phase": 30.0, "gain_amplitude": 0.1}
 BRIGHT = 0.25  # of the brightest point source

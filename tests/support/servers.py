@@ -20,7 +20,7 @@ import psutil
 from deploy.etcd import Member
 from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import UnavailableError
-from skyfacet.storage.backends import open_store
+from skyfacet.state.backends import open_store
 
 REPOSITORY = Path(__file__).parents[2]
 HOST = "127.0.0.1"

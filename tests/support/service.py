@@ -9,19 +9,19 @@ from urllib.parse import urlsplit
 import httpx
 import numpy as np
 
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet.api.schemas import CHECKSUM_HEADER, NewObservation
+from skyfacet.api.user_schemas import UserSettings
+from skyfacet.catalog import Catalog
 from skyfacet.client import Client
-from skyfacet.schemas import CHECKSUM_HEADER, NewObservation
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.simulate import Simulation
-from skyfacet.storage.backends import open_catalog, open_store
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.nodes import report
-from skyfacet.storage.records import Node
-from skyfacet.storage.store import Store, checksum
-from skyfacet.user_schemas import UserSettings
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.nodes import report
+from skyfacet.state.records import Node
+from skyfacet.store import Store, checksum
 
 TOKEN = "the-token"
 SMALL = {"antennas": 16, "channels": 128, "dumps": 4, "size": 128, "field": 2.0}

@@ -6,17 +6,17 @@ from functools import cache
 
 import numpy as np
 
-from skyfacet.chunks import Tally
-from skyfacet.cluster.decisions.dispatch import choose
-from skyfacet.cluster.decisions.invert import Collect, Finish, InvertSchedule, Save
-from skyfacet.cluster.decisions.placement import Demand
-from skyfacet.cluster.decisions.schedule import Load, Release
-from skyfacet.cluster.decisions.sharing import Sharing
-from skyfacet.cluster.messages import Delivery, Gridded, Spent, Worker
+from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
-from skyfacet.storage.records import Standing, Ticket
-from skyfacet.storage.store import Ref
+from skyfacet.scheduler.dispatch import choose
+from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
+from skyfacet.scheduler.messages import Delivery, Gridded, Spent, Worker
+from skyfacet.scheduler.placement import Demand
+from skyfacet.scheduler.schedule import Load, Release
+from skyfacet.scheduler.sharing import Sharing
+from skyfacet.state.records import Standing, Ticket
+from skyfacet.store import Ref
 from tests.support.plans import GIB, plan_of
 
 STEP = 0.5
@@ -122,7 +122,7 @@ class SimulatedCluster:
     def _feed(self) -> None:
         runs = {schedule: run for run, schedule in self.active.items()}
         for gridder in 2 * sorted(self.gridders):
-            barred = self.sharing.lending.barred(gridder)
+            barred = self.sharing.backfill.barred(gridder)
             if choice := choose(gridder, runs, len(self.gridders), self.now, barred):
                 attempt = choice[0].begin(choice[1], gridder, self.now)
                 run = runs[choice[0]]

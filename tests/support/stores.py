@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from skyfacet.storage.store import Store
+from skyfacet.store import Store
 
 
 class OmittingStore:

@@ -4,9 +4,9 @@ import numpy as np
 import xarray
 
 from skyfacet import reference
+from skyfacet.data.sky import Beam
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
-from skyfacet.sky import Beam
 from tests.support.gains import corrected
 
 

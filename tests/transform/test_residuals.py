@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.chunks import Chunk
+from skyfacet.data.chunks import Chunk
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,

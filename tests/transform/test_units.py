@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet.chunks import Tally
+from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError
 from skyfacet.planning import Options
 from skyfacet.transform import FacetAccumulator, InvertUnit, PredictUnit, Workspace, _native
@@ -144,7 +144,7 @@ def test_a_workspace_carries_nothing_from_one_unit_to_the_next():
 
 def test_a_layout_from_another_edition_is_refused():
     samples = Samples.scattered(geometry(64, 1), 10, band(1))
-    layout = replace(samples.plan().layout, edition=0)
+    layout = replace(samples.plan().layout, format_version=0)
     with pytest.raises(ConflictError, match="another version"):
         InvertUnit(layout, [samples.chunk()])
     with pytest.raises(ConflictError, match="another version"):

@@ -13,6 +13,7 @@ from pydantic import ValidationError
 from typer.core import TyperCommand
 
 from skyfacet import __version__
+from skyfacet.api.schemas import explain
 from skyfacet.cli import (
     cluster,
     drains,
@@ -28,7 +29,6 @@ from skyfacet.cli import (
 )
 from skyfacet.cli.groups import expanded
 from skyfacet.errors import BadInputError, SkyfacetError
-from skyfacet.schemas import explain
 
 
 class _Command(TyperCommand):

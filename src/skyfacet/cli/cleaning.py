@@ -7,11 +7,11 @@ from typing import Annotated
 
 import typer
 
-from skyfacet import quantities
 from skyfacet.cli import gains, outputs
 from skyfacet.cli.groups import Group
 from skyfacet.client import Cleaning, Client, wording
-from skyfacet.science.selfcal import FINAL_CLEANING
+from skyfacet.data import quantities
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """Those that lie beside the restored image."""

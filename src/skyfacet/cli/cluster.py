@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from skyfacet import quantities
+from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
 
 _SMALLEST_CAP = 256 * 2**20
@@ -54,9 +54,9 @@ def up(
     """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
     _start_no_blas_threads()
     from skyfacet.client.address import default_home
-    from skyfacet.cluster.local import LocalSettings, run_local
-    from skyfacet.cluster.tls import Tls
     from skyfacet.logs import FORMAT, log_to_stderr
+    from skyfacet.node.local import LocalSettings, run_local
+    from skyfacet.node.tls import Tls
 
     os.environ[FORMAT] = log_format
     log_to_stderr("WARNING", "up")
@@ -116,12 +116,12 @@ def node(
     Give every node the same SKYFACET_TOKEN and SKYFACET_ENGINE_SECRET.
     """
     _start_no_blas_threads()
+    from skyfacet import machine
     from skyfacet.client.address import default_home
-    from skyfacet.cluster import machine
-    from skyfacet.cluster.settings import NodeSettings, Ports
-    from skyfacet.cluster.supervisor import run_node
-    from skyfacet.cluster.tls import Tls
     from skyfacet.logs import FORMAT
+    from skyfacet.node.settings import NodeSettings, Ports
+    from skyfacet.node.supervisor import run_node
+    from skyfacet.node.tls import Tls
 
     os.environ[FORMAT] = log_format
     name = name or socket.gethostname().split(".")[0]
@@ -152,7 +152,7 @@ def node(
 
 def _start_no_blas_threads() -> None:
     """Importing NumPy would start a spinning thread for each core, and nothing here computes."""
-    from skyfacet.cluster.processes import ONE_BLAS_THREAD
+    from skyfacet.node.processes import ONE_BLAS_THREAD
 
     os.environ.update(ONE_BLAS_THREAD)
 

@@ -5,9 +5,9 @@ from typing import Annotated, Literal
 
 import typer
 
-from skyfacet import quantities
 from skyfacet.cli.groups import Group
 from skyfacet.client import Calibration, Client
+from skyfacet.data import quantities
 
 Applied = Annotated[
     str | None, typer.Option("--gains", metavar="RUN", help="Correct the data by this run's gains.")

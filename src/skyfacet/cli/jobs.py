@@ -7,13 +7,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from skyfacet.api.schemas import Priority
 from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing, weights
 from skyfacet.cli.groups import Group
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import RunOptions, display, wording
 from skyfacet.errors import BadInputError
-from skyfacet.schemas import Priority
 
 if TYPE_CHECKING:
     from skyfacet.client.models import Model

@@ -8,16 +8,16 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet import quantities
 from skyfacet.cli import parsing
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
 from skyfacet.client import display
+from skyfacet.data import quantities
+from skyfacet.data.sky import stokes_name
 from skyfacet.errors import BadInputError
-from skyfacet.sky import stokes_name
 
 if TYPE_CHECKING:
-    from skyfacet.schemas import ObservationInfo
+    from skyfacet.api.schemas import ObservationInfo
     from skyfacet.simulate import Simulation
 
 NewName = Annotated[str, typer.Option(help="What to call the observation.")]

@@ -8,12 +8,12 @@ from typing import Annotated
 
 import typer
 
-from skyfacet import quantities
+from skyfacet.api.schemas import Priority
 from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import Client
+from skyfacet.data import quantities
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.schemas import Priority
 
 Target = tuple[str, Callable[[], None]]
 """What something is called, and how to delete it."""

@@ -9,7 +9,7 @@ from skyfacet.cli.groups import Group
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
 from skyfacet.client import Selection, display, wording
-from skyfacet.contents import Contents
+from skyfacet.data.contents import Contents
 
 Names = Annotated[
     list[str], typer.Argument(metavar="NAME...", help="One observation, or several to combine.")

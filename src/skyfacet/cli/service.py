@@ -16,14 +16,14 @@ from pathlib import Path
 from skyfacet.client import Address, Client
 from skyfacet.client.address import default_home
 from skyfacet.client.display import aside
-from skyfacet.cluster.processes import in_use, sole_use
 from skyfacet.errors import ConflictError
+from skyfacet.node.processes import in_use, sole_use
 
 _TEMPORARY = "temporary"
 """The folder that is locked while the home's cluster is some command's own."""
 
 _CORES_PER_NODE = 8
-_MOST_NODES = 4
+_MAX_NODES = 4
 
 
 def cluster_exists() -> bool:
@@ -69,9 +69,9 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
 def _own_api(home: Path) -> Iterator[Address]:
     from skyfacet.service.app import create_app
     from skyfacet.service.server import serving
-    from skyfacet.storage.backends import open_catalog
-    from skyfacet.storage.deletion import Deletion
-    from skyfacet.storage.identity import open_cluster_store
+    from skyfacet.state.backends import open_catalog
+    from skyfacet.state.deletion import Deletion
+    from skyfacet.state.identity import open_cluster_store
 
     home.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
@@ -94,15 +94,15 @@ class _Workers(ExitStack):
         self.wanted = False
 
     def ensure(self) -> None:
-        from skyfacet.cluster.local import temporary_cluster
-        from skyfacet.cluster.machine import usable_cores
+        from skyfacet.machine import usable_cores
+        from skyfacet.node.local import temporary_cluster
 
         self.wanted = True
         # The cluster dies with the thread that starts it.
         if in_use(self._home) or threading.current_thread() is not threading.main_thread():
             return
         self.close()
-        nodes = min(max(usable_cores() // _CORES_PER_NODE, 1), _MOST_NODES)
+        nodes = min(max(usable_cores() // _CORES_PER_NODE, 1), _MAX_NODES)
         with suppress(ConflictError), ExitStack() as starting:
             starting.enter_context(sole_use(self._home / _TEMPORARY, "Another command came first."))
             aside("Starting a local cluster for this command; `skyfacet up` keeps one running.")

@@ -9,11 +9,11 @@ from typing import Annotated, Any
 
 import typer
 
-from skyfacet import quantities
 from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import wording
 from skyfacet.client.cycles import cycle_text
+from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
 
 _NOT_OPTIONS = ("kind", "owner", "observation", "combined")

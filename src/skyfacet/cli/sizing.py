@@ -9,7 +9,7 @@ import typer
 from skyfacet.cli.selecting import Names
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, wording
-from skyfacet.sky import ImageGeometry
+from skyfacet.data.sky import ImageGeometry
 
 Size = Annotated[
     int | None, typer.Option(help="Pixels along each side of the image. Default: suggested.")

@@ -4,12 +4,12 @@ from typing import Annotated, Any
 
 import typer
 
-from skyfacet import quantities
+from skyfacet.api.user_schemas import UserSettings
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, display
+from skyfacet.data import quantities
 from skyfacet.errors import BadInputError, NotFoundError
-from skyfacet.user_schemas import UserSettings
 
 users = typer.Typer(help="Add, list, change and remove users.")
 tokens = typer.Typer(help="Make, list and revoke tokens.")
@@ -41,11 +41,11 @@ def add_user(
     name: Name,
     admin: Admin = None,
     share: Share = None,
-    most_runs: MostRuns = None,
-    most_bytes: MostBytes = None,
+    max_runs: MostRuns = None,
+    max_bytes: MostBytes = None,
 ) -> None:
     """Add a user, and print their first token."""
-    settings = _settings(admin, share, most_runs, most_bytes)
+    settings = _settings(admin, share, max_runs, max_bytes)
     with connect() as client:
         client.users.add(name, settings)
         _hand_over(client.users.issue(name, "first").token)
@@ -67,9 +67,9 @@ def list_users(json: Json = False) -> None:
                 user.name,
                 "admin" if user.admin else "",
                 f"{user.share:g}",
-                "" if user.most_runs is None else user.most_runs,
+                "" if user.max_runs is None else user.max_runs,
                 display.size_text(stored.get(user.name, 0)),
-                "" if user.most_bytes is None else display.size_text(user.most_bytes),
+                "" if user.max_bytes is None else display.size_text(user.max_bytes),
             ]
             for user in found
         ),
@@ -81,11 +81,11 @@ def change_user(
     name: Name,
     admin: Admin = None,
     share: Share = None,
-    most_runs: MostRuns = None,
-    most_bytes: MostBytes = None,
+    max_runs: MostRuns = None,
+    max_bytes: MostBytes = None,
 ) -> None:
     """Change a user's role, share or quotas."""
-    settings = _settings(admin, share, most_runs, most_bytes)
+    settings = _settings(admin, share, max_runs, max_bytes)
     with connect() as client:
         client.users.change(name, settings)
     print(f"{name} is changed.")
@@ -146,13 +146,13 @@ def _hand_over(token: str) -> None:
 
 
 def _settings(
-    admin: bool | None, share: float | None, most_runs: str | None, most_bytes: str | None
+    admin: bool | None, share: float | None, max_runs: str | None, max_bytes: str | None
 ) -> UserSettings:
     given: dict[str, Any] = {"admin": admin, "share": share}
     given = {name: value for name, value in given.items() if value is not None}
     for name, text, read in (
-        ("most_runs", most_runs, str),
-        ("most_bytes", most_bytes, quantities.byte_size),
+        ("max_runs", max_runs, str),
+        ("max_bytes", max_bytes, quantities.byte_size),
     ):
         if text is not None:
             given[name] = None if text == "none" else read(text)

@@ -9,10 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from pydantic import ConfigDict, TypeAdapter
 
-from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, Manner, escape
-from skyfacet.client.users import Users
-from skyfacet.contents import Contents
-from skyfacet.schemas import (
+from skyfacet.api.schemas import (
     AbsentError,
     DrainInfo,
     GainsInfo,
@@ -31,15 +28,18 @@ from skyfacet.schemas import (
     RunStatus,
     Verdict,
 )
+from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
+from skyfacet.client.users import Users
+from skyfacet.data.contents import Contents
 from skyfacet.science.suggestion import Extent
-from skyfacet.storage.store import Bytes
+from skyfacet.store import Bytes
 
 if TYPE_CHECKING:
-    from skyfacet.chunks import Chunk
+    from skyfacet.data.chunks import Chunk
 
 _SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
-_WHOLE_RESULT = Manner(timeout=60, patience=120)
-_PATIENT = Manner(timeout=10, patience=120)  # the service drops work whose client has given up
+_WHOLE_RESULT = RetryPolicy(timeout=60, patience=120)
+_PATIENT = RetryPolicy(timeout=10, patience=120)  # the service drops work whose client has given up
 _RUNS = TypeAdapter(list[RunStatus], config=ConfigDict(defer_build=True))
 _PLANNING_SECONDS = 6e-5  # for each chunk, on a slow machine
 
@@ -100,14 +100,14 @@ class Api:
 
     def put_chunk(self, observation: ObservationInfo, index: int, chunk: "Chunk") -> None:
         """Returns once the chunk is durable."""
-        from skyfacet.storage.chunk_format import encode_chunk
+        from skyfacet.state.chunk_format import encode_chunk
 
         path = f"{_observation(observation.name)}/chunks/{index}?id={observation.id}"
         self._request("PUT", path, BULK, body=encode_chunk(chunk))
 
     def put_chunks(self, observation: ObservationInfo, chunks: Mapping[int, "Chunk"]) -> None:
-        """As `put_chunk`, for up to `MOST_CHUNKS_AT_ONCE` small ones."""
-        from skyfacet.storage.chunk_format import encode_chunk
+        """As `put_chunk`, for up to `MAX_CHUNKS_AT_ONCE` small ones."""
+        from skyfacet.state.chunk_format import encode_chunk
 
         indices = "".join(f"&index={index}" for index in chunks)
         path = f"{_observation(observation.name)}/chunks?id={observation.id}{indices}"
@@ -236,15 +236,15 @@ class Api:
         return self._request("GET", path).json()
 
     def _chunk(self, path: str) -> "Chunk":
-        from skyfacet.storage.chunk_format import decode_chunk
+        from skyfacet.state.chunk_format import decode_chunk
 
         return decode_chunk(self._request("GET", path, BULK).content)
 
 
-def _planning(chunks: int) -> Manner:
+def _planning(chunks: int) -> RetryPolicy:
     """Giving up too soon would only start the same long calculation on another node."""
     longer = 1 + chunks * _PLANNING_SECONDS / LABORIOUS.timeout
-    return Manner(longer * LABORIOUS.timeout, longer * LABORIOUS.patience)
+    return RetryPolicy(longer * LABORIOUS.timeout, longer * LABORIOUS.patience)
 
 
 def _observation(name: str) -> str:

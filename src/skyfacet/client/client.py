@@ -12,6 +12,14 @@ from typing import TYPE_CHECKING, Self
 
 import httpx
 
+from skyfacet.api.schemas import (
+    DrainInfo,
+    NewObservation,
+    NewStreamedObservation,
+    ObservationInfo,
+    RunStatus,
+    SimulationRecipe,
+)
 from skyfacet.client.address import Locator, locator
 from skyfacet.client.connection import Connection
 from skyfacet.client.jobs import Jobs
@@ -21,15 +29,7 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.schemas import (
-    DrainInfo,
-    NewObservation,
-    NewStreamedObservation,
-    ObservationInfo,
-    RunStatus,
-    SimulationRecipe,
-)
-from skyfacet.storage.store import checksum
+from skyfacet.store import checksum
 
 if TYPE_CHECKING:
     import numpy as np
@@ -37,8 +37,8 @@ if TYPE_CHECKING:
     from astropy.table import QTable
     from numpy.typing import NDArray
 
-    from skyfacet.chunks import Chunk
     from skyfacet.client.parallel import Progress
+    from skyfacet.data.chunks import Chunk
     from skyfacet.formats.sorting import Recording
 
 

@@ -17,10 +17,10 @@ import httpx
 import tenacity
 from pydantic import ValidationError
 
+from skyfacet.api.schemas import CHECKSUM_HEADER, ERRORS, GarbledError, Problem
 from skyfacet.client.address import Address, Locator
 from skyfacet.errors import BadInputError, SkyfacetError, UnauthorisedError, UnavailableError
-from skyfacet.schemas import CHECKSUM_HEADER, ERRORS, GarbledError, Problem
-from skyfacet.storage.store import Bytes, checksum
+from skyfacet.store import Bytes, checksum
 
 CONNECT_SECONDS = 2.0
 SHUN_SECONDS = 30.0
@@ -35,7 +35,7 @@ _MALFORMED = (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolEr
 
 
 @dataclass(frozen=True)
-class Manner:
+class RetryPolicy:
     """How a kind of request is made."""
 
     timeout: float  # for an answer to begin; it doubles each time that it runs out
@@ -43,9 +43,9 @@ class Manner:
     spread: bool = False  # take the nodes in turn, instead of staying with one that answers
 
 
-QUICK = Manner(timeout=3, patience=1)
-LABORIOUS = Manner(timeout=10, patience=4)
-BULK = Manner(timeout=10, patience=120, spread=True)
+QUICK = RetryPolicy(timeout=3, patience=1)
+LABORIOUS = RetryPolicy(timeout=10, patience=4)
+BULK = RetryPolicy(timeout=10, patience=120, spread=True)
 
 
 class NoAnswerError(UnavailableError):
@@ -86,7 +86,7 @@ class Connection:
         self,
         method: str,
         path: str,
-        manner: Manner = QUICK,
+        manner: RetryPolicy = QUICK,
         *,
         json: Any = None,
         body: Sequence[Bytes] | None = None,

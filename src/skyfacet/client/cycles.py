@@ -7,14 +7,14 @@ from typing import Any
 
 from pydantic import TypeAdapter, ValidationError
 
-from skyfacet import quantities
+from skyfacet.api.schemas import Parent, explain
 from skyfacet.client.api import Api
+from skyfacet.data import quantities
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.schemas import Parent, explain
 from skyfacet.science.calibration import Calibration
-from skyfacet.science.cleaning import Cleaning
-from skyfacet.science.selfcal import Cycle, default_cycles
-from skyfacet.sky import ImageGeometry
+from skyfacet.science.calibration.selfcal import Cycle, default_cycles
+from skyfacet.science.deconvolution import Cleaning
 
 _METHOD = "niter", "gain", "mgain", "threshold", "multiscale"
 _GROUPS = {

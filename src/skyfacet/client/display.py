@@ -9,7 +9,7 @@ from datetime import datetime
 
 from pydantic import BaseModel
 
-from skyfacet.schemas import RunStatus, StepInfo
+from skyfacet.api.schemas import RunStatus, StepInfo
 
 _WIDE = 10_000
 _CYCLE_COLUMNS = {

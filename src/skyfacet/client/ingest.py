@@ -13,11 +13,18 @@ from typing import TYPE_CHECKING, Any
 import psutil
 from threadpoolctl import threadpool_limits
 
-from skyfacet.chunks import Chunk
+from skyfacet.api.schemas import (
+    MAX_CHUNKS_AT_ONCE,
+    NewObservation,
+    ObservationInfo,
+    SimulationRecipe,
+)
 from skyfacet.client.address import Locator
 from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
 from skyfacet.client.parallel import Progress, in_pool, in_threads, one_ahead, process_pool
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import Stokes, stokes_name
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -25,17 +32,15 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.schemas import MOST_CHUNKS_AT_ONCE, NewObservation, ObservationInfo, SimulationRecipe
-from skyfacet.sky import Stokes, stokes_name
-from skyfacet.storage.chunk_format import encode_chunk
-from skyfacet.storage.store import checksum
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.store import checksum
 
 if TYPE_CHECKING:  # each sending process would pay for importing both
     from skyfacet.formats.sorting import Recording, Spread
     from skyfacet.simulate import Simulation
 
 UPLOADS_PER_PROCESS = 4
-MOST_PROCESSES = 16
+MAX_PROCESSES = 16
 PROCESS_BYTES = 2**30
 VISIBILITIES_PER_PROCESS = 10**7
 """Fewer are sent sooner than a new process starts."""
@@ -105,7 +110,7 @@ def _simulation(preset: str, seed: int, options: tuple[tuple[str, float], ...]) 
 def suitable_processes(visibilities: int) -> int:
     by_memory = psutil.virtual_memory().available // 2 // PROCESS_BYTES
     by_work = visibilities // VISIBILITIES_PER_PROCESS
-    return max(1, min(MOST_PROCESSES, len(os.sched_getaffinity(0)), by_memory, by_work))
+    return max(1, min(MAX_PROCESSES, len(os.sched_getaffinity(0)), by_memory, by_work))
 
 
 def require_unused(api: Api, name: str) -> None:
@@ -245,7 +250,7 @@ def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
     samples = 0
     for index, chunk in chunks:
         samples += chunk.visibilities.size
-        if parcel and (samples > _PARCEL_SAMPLES or len(parcel) == MOST_CHUNKS_AT_ONCE):
+        if parcel and (samples > _PARCEL_SAMPLES or len(parcel) == MAX_CHUNKS_AT_ONCE):
             yield parcel
             parcel, samples = {}, chunk.visibilities.size
         parcel[index] = chunk

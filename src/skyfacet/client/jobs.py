@@ -8,15 +8,7 @@ from typing import TYPE_CHECKING
 
 from pydantic import ValidationError
 
-from skyfacet.client.api import Api, new_id
-from skyfacet.errors import (
-    BadInputError,
-    ConflictError,
-    NotFoundError,
-    SkyfacetError,
-    UnavailableError,
-)
-from skyfacet.schemas import (
+from skyfacet.api.schemas import (
     NewInvert,
     NewPredict,
     NewRun,
@@ -28,13 +20,21 @@ from skyfacet.schemas import (
     RunOptions,
     RunStatus,
 )
+from skyfacet.client.api import Api, new_id
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.data.sky import ImageGeometry, Stokes, stokes_in, stokes_name
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    NotFoundError,
+    SkyfacetError,
+    UnavailableError,
+)
 from skyfacet.science.calibration import Calibration
-from skyfacet.science.cleaning import Cleaning
-from skyfacet.science.selfcal import FINAL_CLEANING, Cycle, default_cycles
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.suggestion import Suggestion, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.selection import EVERYTHING, Selection
-from skyfacet.sky import ImageGeometry, Stokes, stokes_in, stokes_name
 
 if TYPE_CHECKING:
     from skyfacet.client.models import Model

@@ -11,13 +11,13 @@ from typing import TYPE_CHECKING, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.api.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.data.quantities import Written, angle
+from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.quantities import Written, angle
-from skyfacet.schemas import LARGEST_TILE, NewModel, PixelType
-from skyfacet.sky import ImageGeometry, Pointing
-from skyfacet.storage.store import checksum
+from skyfacet.store import checksum
 
 if TYPE_CHECKING:
     from skyfacet.formats.fits import Role

@@ -11,16 +11,16 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
+from skyfacet.data.chunks import Chunk
 from skyfacet.errors import BadInputError, DamagedError
 from skyfacet.formats.output import Label
-from skyfacet.science.gain_table import SOLUTION
-from skyfacet.science.sources import SOURCE
-from skyfacet.storage.images import Overlap, overlaps
-from skyfacet.storage.pyramids import SIDE
-from skyfacet.storage.store import checksum
+from skyfacet.science.calibration.gain_table import SOLUTION
+from skyfacet.science.deconvolution.sources import SOURCE
+from skyfacet.state.images import Overlap, overlaps
+from skyfacet.state.pyramids import SIDE
+from skyfacet.store import checksum
 
 if TYPE_CHECKING:
     import xarray

@@ -1,7 +1,7 @@
 """The routes for users and their tokens, as `client.users`."""
 
+from skyfacet.api.user_schemas import IssuedToken, TokenInfo, UserInfo, UserSettings
 from skyfacet.client.connection import LABORIOUS, Connection, escape
-from skyfacet.user_schemas import IssuedToken, TokenInfo, UserInfo, UserSettings
 
 
 class Users:

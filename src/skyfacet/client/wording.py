@@ -12,13 +12,13 @@ from typing import Any, TypeVar
 
 from pydantic import ValidationError
 
-from skyfacet import quantities
+from skyfacet.api.schemas import RunOptions, explain
+from skyfacet.data import quantities
+from skyfacet.data.quantities import Written
+from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.quantities import Written
-from skyfacet.schemas import RunOptions, explain
-from skyfacet.science.cleaning import Cleaning
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.selection import Selection
 
 T = TypeVar("T")
 

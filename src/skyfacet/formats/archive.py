@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.correlations import Samples, Setup
-from skyfacet.sky import Stokes
 
 Rows = NDArray[np.int64]
 """Row numbers, ascending."""

@@ -6,9 +6,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.contents import Window
+from skyfacet.data.contents import Window
+from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.sky import Stokes
 
 Samples = tuple[NDArray[np.complex64], NDArray[np.float32]]
 """Visibilities and weights, as [row, channel]. Both are 0 wherever a sample is unusable."""

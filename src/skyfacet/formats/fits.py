@@ -16,10 +16,10 @@ from astropy.io import fits
 from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import STOKES, ImageGeometry, Pointing, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
-from skyfacet.sky import STOKES, ImageGeometry, Pointing, separation
 
 Role = Literal["model", "mask"]
 

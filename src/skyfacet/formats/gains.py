@@ -13,7 +13,7 @@ from skyfacet.science.calibration import Flag, Intervals
 
 _MJD_ZERO = np.datetime64("1858-11-17", "us")
 _AXES = "time", "frequency", "antenna"
-_MOST_COLUMNS = 2000  # of the picture
+_MAX_COLUMNS = 2000  # of the picture
 
 
 def gain_dataset(
@@ -97,7 +97,7 @@ def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:
     from matplotlib.figure import Figure
 
     times, bands, antennas = (gains.sizes[axis] for axis in _AXES)
-    shown = gains.isel(time=slice(None, None, 1 + times * bands // _MOST_COLUMNS))
+    shown = gains.isel(time=slice(None, None, 1 + times * bands // _MAX_COLUMNS))
     table = shown.gain.where(shown.flag == Flag.GOOD).transpose("antenna", "frequency", "time")
     values = table.to_numpy().reshape(antennas, -1)
     figure = Figure(figsize=(10, 7), layout="constrained")

@@ -11,8 +11,8 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Beam
 from skyfacet.errors import BadInputError
-from skyfacet.sky import Beam
 
 Piece = tuple[int, int, NDArray]
 """(y, x, pixels): part of an image, and where its first pixel lies."""

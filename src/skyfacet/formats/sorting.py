@@ -11,12 +11,12 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.chunks import channel_blocks, partition_rows, rows_per_chunk
-from skyfacet.contents import Window
+from skyfacet.data.chunks import channel_blocks, partition_rows, rows_per_chunk
+from skyfacet.data.contents import Window
+from skyfacet.data.sky import Stokes, stokes_in
 from skyfacet.formats.archive import Archive, Rows, split
 from skyfacet.formats.staging import HEAD, Bundle, ScratchFile, Section, Stretch, set_down
 from skyfacet.formats.survey import Survey
-from skyfacet.sky import Stokes, stokes_in
 
 BLOCK_SAMPLES = 2**28
 """What is in scratch files at once, at 8 bytes each, or 12 if weights vary along a row."""
@@ -25,7 +25,7 @@ PART_SAMPLES = 2**21
 """What one process reads at a time, and about what it sends at a time."""
 
 _BLOCK_ROWS = 2**20
-_FEWEST_ROWS = 2**16  # sorting fewer together costs each pass more than it saves the ingest
+_MIN_ROWS = 2**16  # sorting fewer together costs each pass more than it saves the ingest
 
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, perhaps over other processes."""
@@ -134,7 +134,7 @@ class Recording:
 def _runs_of_bands(frequencies: NDArray[np.float64]) -> list[Bands]:
     """Which of a window's bands are read together: all, unless that leaves too few rows to sort."""
     bands = channel_blocks(frequencies)
-    runs = min(len(bands), math.ceil(len(frequencies) * _FEWEST_ROWS / BLOCK_SAMPLES))
+    runs = min(len(bands), math.ceil(len(frequencies) * _MIN_ROWS / BLOCK_SAMPLES))
     return [tuple(bands[i] for i in run) for run in split(range(len(bands)), runs)]
 
 

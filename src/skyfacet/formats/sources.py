@@ -12,9 +12,9 @@ from astropy.table import QTable
 from astropy.wcs import WCS
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.output import Piece, atomic_output
-from skyfacet.sky import Beam, ImageGeometry, Pointing
 
 _COLUMNS = (
     "Name, Type, Ra, Dec, {fluxes}, SpectralIndex, LogarithmicSI, "

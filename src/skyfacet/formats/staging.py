@@ -18,7 +18,7 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.errors import SkyfacetError
 from skyfacet.formats.archive import LABEL
 from skyfacet.formats.correlations import Samples

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 import xxhash
 
-from skyfacet.contents import MOST_DUMPS, Contents, band
+from skyfacet.data.contents import MAX_DUMPS, Contents, band
+from skyfacet.data.sky import Pointing, Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Archive, Rows
-from skyfacet.sky import Pointing, Stokes
 
 PROBE_SAMPLES = 2**19
 """How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
@@ -40,7 +40,7 @@ class Survey:
             )
         self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
         self._dumps = np.union1d(self._dumps, archive.times(setup, rows))
-        if len(self._dumps) > MOST_DUMPS:
+        if len(self._dumps) > MAX_DUMPS:
             self._dumps, self._too_many_dumps = self._dumps[[0, -1]], True
         self._probe(setup, rows)
 

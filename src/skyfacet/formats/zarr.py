@@ -10,9 +10,9 @@ import zarr
 from zarr.codecs import BytesCodec
 from zarr.storage import MemoryStore, StoreLike
 
+from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.formats.fits import label_keywords, sky_keywords
 from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
-from skyfacet.sky import ImageGeometry, Pointing
 
 if TYPE_CHECKING:
     import xarray

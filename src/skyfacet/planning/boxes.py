@@ -6,13 +6,13 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import MOST_CHANNELS
+from skyfacet.data.chunks import MAX_CHANNELS
 from skyfacet.errors import BadInputError
 from skyfacet.transform import condense
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice
 
-MOST_SLABS = 2**16
+MAX_SLABS = 2**16
 
 Floats = NDArray[np.float64]
 
@@ -82,7 +82,7 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     # With an odd number of cells, the grid begins in the middle of the cell at -edge.
     on_grid = ((low[:2] < edge) & (high[:2] >= -((lattice.cells + 1) // 2))).all(axis=0)
     low, high = low * on_grid, high * on_grid
-    if max(-low[2].min(), high[2].max()) > MOST_SLABS:
+    if max(-low[2].min(), high[2].max()) > MAX_SLABS:
         raise BadInputError(
             "The baselines reach too far in w for a field this wide: "
             "image a smaller field, or check the uvw coordinates."
@@ -91,7 +91,7 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     low[:2], high[:2] = low[:2].clip(-edge, edge), high[:2].clip(-edge, edge)
 
     rows, channels = footprints["rows"].astype(float), footprints["channels"].astype(float)
-    blocks = np.ceil(channels / MOST_CHANNELS)
+    blocks = np.ceil(channels / MAX_CHANNELS)
     across = footprints["track"] * lattice.cells_per_wavelength[0]  # cells, along a mean row
     longest = np.abs(ends).max(axis=0) * footprints["span"]  # a bound on any row's, along each axis
     up = longest[2]
@@ -105,7 +105,7 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
         most_nodes(longest[0] + longest[1]) < condense.WORTHWHILE * channels
     )
     nodes = most_nodes(across) / np.where(all_condense, 1, condense.WORTHWHILE)
-    plain = crosses_edge | (rows < condense.FEWEST_ROWS)
+    plain = crosses_edge | (rows < condense.MIN_ROWS)
     nodes = np.where(plain, channels, np.minimum(channels, nodes))
     nodes = nodes * on_grid
     runs = np.minimum(nodes, blocks + 3 + across / TILE + up + nodes / 16)

@@ -7,7 +7,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Resources
-from skyfacet.science.minor_cycles import MARGIN, widest_box
+from skyfacet.science.deconvolution.minor_cycles import MARGIN, widest_box
 from skyfacet.transform.layout import FACET_QUANTA, Layout
 
 MIN_FACET = 128

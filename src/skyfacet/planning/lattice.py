@@ -6,17 +6,17 @@ from dataclasses import replace
 from functools import cache
 from itertools import count
 
+from skyfacet.data.sky import ImageGeometry, field_too_wide
 from skyfacet.errors import BadInputError
 from skyfacet.planning.request import Options, Resources
-from skyfacet.sky import ImageGeometry, field_too_wide
 from skyfacet.transform._native import GROUP, WIDEST
 from skyfacet.transform.kernel import Kernel
-from skyfacet.transform.layout import EDITION, FACET_QUANTA, Lattice, fast_size
+from skyfacet.transform.layout import FACET_QUANTA, FORMAT_VERSION, Lattice, fast_size
 
 FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
-MOST_FACETS_PER_AXIS = 32
+MAX_FACETS_PER_AXIS = 32
 SUPPORTS = (GROUP, WIDEST)
 
 _TINY_FACET = 32  # pixels
@@ -68,7 +68,7 @@ def _as_asked(image: ImageGeometry, facets: int, accuracy: float) -> Lattice:
 
 
 def _usable(image: ImageGeometry, accuracy: float) -> list[Lattice]:
-    sides = range(2, MOST_FACETS_PER_AXIS + 1)
+    sides = range(2, MAX_FACETS_PER_AXIS + 1)
     usable = [found for side in sides if (found := _lattice(image, side, accuracy))]
     if not usable:
         raise field_too_wide(image.size)
@@ -101,7 +101,7 @@ def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None
             w_oversampling=_oversampling(GROUP, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             condensing_error=_CONDENSING_SHARE * allowed,
-            edition=EDITION,
+            format_version=FORMAT_VERSION,
         )
         if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:
             return lattice

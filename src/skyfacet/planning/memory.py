@@ -5,13 +5,13 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import LARGEST_CHUNK
+from skyfacet.data.chunks import LARGEST_CHUNK
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
-from skyfacet.science import factors
-from skyfacet.science.gain_sums import term_type
-from skyfacet.sky import ImageGeometry
+from skyfacet.science.calibration.gain_sums import term_type
+from skyfacet.science.weighting import factors
 from skyfacet.transform._native import BLOCK_BYTES
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
@@ -31,7 +31,7 @@ GAIN_CACHE_BYTES = 32 * MIB
 FOLD_THREADS = 8
 """Of a facet worker. They share out the blocks of every fold."""
 
-MOST_SCRATCH = 640 * MIB
+MAX_SCRATCH = 640 * MIB
 """For a tower, however much room a gridder has."""
 
 SLACK = 0.92

@@ -9,6 +9,7 @@ from operator import itemgetter
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import Boxes, chunk_boxes
@@ -18,7 +19,6 @@ from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Duties, Options, Resources
 from skyfacet.planning.sheaves import Sheaves
 from skyfacet.planning.units import Cutter, Partition
-from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
 
@@ -198,7 +198,7 @@ class _Search:
             gridders = min(len(units), self._resources.gridders)
             scratch = memory.tower_bytes(layout)
             seconds += gridders * scratch * costs.FRESH_BYTE
-            excess = scratch / min(_TOWER_SHARE * self._room, memory.MOST_SCRATCH)
+            excess = scratch / min(_TOWER_SHARE * self._room, memory.MAX_SCRATCH)
             return max(1, excess, lone_chunk), seconds
 
         ranked = ((rank(layout), layout) for layout in self._layouts())

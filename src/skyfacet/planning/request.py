@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from skyfacet.science.calibration import Intervals
-from skyfacet.science.gain_sums import interval_bytes
+from skyfacet.science.calibration.gain_sums import interval_bytes
 
 
 @dataclass(frozen=True)

@@ -8,10 +8,10 @@ from numpy.typing import NDArray
 
 from skyfacet.planning.units import Partition
 
-MOST_SHEAVES = 2_000_000
+MAX_SHEAVES = 2_000_000
 
 _BLOCK = 2**18
-_MOST_DOUBLINGS = 3  # a sheaf must stay far smaller than a unit
+_MAX_DOUBLINGS = 3  # a sheaf must stay far smaller than a unit
 _GROWTH = 1.5  # in area, for each doubling
 
 
@@ -24,7 +24,7 @@ class Sheaves:
 
     @classmethod
     def tie(cls, footprints: NDArray[np.void]) -> Self:
-        doublings = min(_MOST_DOUBLINGS, ((len(footprints) - 1) // MOST_SHEAVES).bit_length())
+        doublings = min(_MAX_DOUBLINGS, ((len(footprints) - 1) // MAX_SHEAVES).bit_length())
         blocks = []
         for first in range(0, len(footprints), _BLOCK):
             block = footprints[first : first + _BLOCK]

@@ -11,18 +11,18 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling, folded_extent, spread_over_bands
+from skyfacet.data.chunks import Chunk, Sampling, folded_extent, spread_over_bands
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import DamagedError
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
 
 FAR = 3.0
 """Times the grid's edge in u or v, or times the depth that is known to be needed in w."""
 
-MOST_READS = 1024
+MAX_READS = 1024
 _TYPICAL_CHUNKS = 10_000
 
 
-def without_strays(
+def trim_outlier_rows(
     image: ImageGeometry,
     footprints: NDArray[np.void],
     sampling: Callable[[int], Sampling],
@@ -35,7 +35,7 @@ def without_strays(
     needed = min(edge, float(np.quantile(typical, 0.75, method="lower")))
     suspects = np.flatnonzero((depth > FAR * needed) | (breadth > FAR * edge))
     trimmed = footprints.copy() if len(suspects) else footprints
-    for index in suspects[np.argsort(-depth[suspects])][:MOST_READS].tolist():
+    for index in suspects[np.argsort(-depth[suspects])][:MAX_READS].tolist():
         if depth[index] <= FAR * needed and breadth[index] <= FAR * edge:
             continue
         own = trimmed[index : index + 1]

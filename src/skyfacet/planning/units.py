@@ -16,10 +16,10 @@ from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Layout
-from skyfacet.transform.towers import MOST_TO_SORT
+from skyfacet.transform.towers import MAX_TO_SORT
 
 SHORTEST_UNIT = 0.1  # seconds
-MOST_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
+MAX_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
 UNHURRIED_GRIDDERS = 200  # so few stay below that rate in any pass that lasts
 UNITS_PER_GRIDDER = 0.8  # at any price
 
@@ -129,7 +129,7 @@ class Cutter:
         return (
             (memory.track_bytes(units) > self.track_bytes)
             | (self._outbox_bytes(units) > self.image_bytes)
-            | (units.rows * tiles * slabs > MOST_TO_SORT)
+            | (units.rows * tiles * slabs > MAX_TO_SORT)
         )
 
     def _worth_halving(self, seconds: Floats, halved: Floats, total: float) -> NDArray[np.bool_]:
@@ -139,7 +139,7 @@ class Cutter:
         for part, longest, price in _WORTH_HALVING:
             worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
         crowd = self.gridders - UNHURRIED_GRIDDERS
-        shortest = max(SHORTEST_UNIT, min(crowd / MOST_UNITS_PER_SECOND, share / 8))
+        shortest = max(SHORTEST_UNIT, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
         return worth & (seconds > 2 * shortest)
 
     def _best_halves(self, units: Partition) -> Partition:

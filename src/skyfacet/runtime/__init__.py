@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from typing import Any, ClassVar, Concatenate, ParamSpec, Protocol, TypeVar
 
-from skyfacet.storage.store import Store
+from skyfacet.store import Store
 
 T = TypeVar("T")
 P = ParamSpec("P")

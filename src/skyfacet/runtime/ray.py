@@ -24,8 +24,8 @@ from skyfacet.runtime import (
     pool_of,
     use,
 )
-from skyfacet.storage.backends import open_store
-from skyfacet.storage.identity import IdentifiedStore
+from skyfacet.state.backends import open_store
+from skyfacet.state.identity import IdentifiedStore
 
 
 class RayRuntime:

@@ -4,9 +4,9 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from skyfacet.data.quantities import angle
+from skyfacet.data.sky import SMALLEST_IMAGE, ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.quantities import angle
-from skyfacet.sky import SMALLEST_IMAGE, ImageGeometry
 
 PIXELS_PER_FRINGE = 4
 SIZES = (256, 65_536)  # the least and the most that are suggested

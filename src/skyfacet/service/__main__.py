@@ -11,8 +11,8 @@ from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
 from skyfacet.service.traffic import reset_shared_counts
-from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.identity import open_cluster_store
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.identity import open_cluster_store
 
 
 def main() -> None:

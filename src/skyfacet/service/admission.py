@@ -4,11 +4,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
-from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
-from skyfacet.planning.cleaning import for_cleaning
-from skyfacet.planning.strays import without_strays
-from skyfacet.schemas import (
+from skyfacet.api.schemas import (
     NewInvert,
     NewPredict,
     NewRun,
@@ -18,7 +14,12 @@ from skyfacet.schemas import (
     Priority,
     RunOptions,
 )
-from skyfacet.science.cleaning import Cleaning
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
+from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
+from skyfacet.planning.cleaning import for_cleaning
+from skyfacet.planning.strays import trim_outlier_rows
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service.calibrating import cycle_solving, gains_to_apply, solving_step
 from skyfacet.service.cleaning import Cleaner
 from skyfacet.service.context import Context
@@ -28,15 +29,14 @@ from skyfacet.service.quotas import Usage, record_bytes, require_place
 from skyfacet.service.selfcal import finest, selfcal_steps
 from skyfacet.service.steps import duties_of, provenance
 from skyfacet.service.thinning import thin_cleaner
-from skyfacet.sky import ImageGeometry
-from skyfacet.storage.drains import all_drains
-from skyfacet.storage.nodes import all_nodes, live_nodes
-from skyfacet.storage.records import Node, Observation, Run, StoredImage
-from skyfacet.storage.retention import room_for
-from skyfacet.storage.sources import ChunkSource
-from skyfacet.storage.steps import Draft
-from skyfacet.storage.store import Ref
-from skyfacet.storage.users import User
+from skyfacet.state.drains import all_drains
+from skyfacet.state.nodes import all_nodes, live_nodes
+from skyfacet.state.records import Node, Observation, Run, StoredImage
+from skyfacet.state.retention import room_for
+from skyfacet.state.sources import ChunkSource
+from skyfacet.state.steps import Draft
+from skyfacet.state.users import User
+from skyfacet.store import Ref
 
 
 def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
@@ -172,7 +172,7 @@ def _plan(
     """
     weights_only = partial(source.chunk, visibilities=False)
     chunk = weights_only if duties and not duties.subtracting else None
-    footprints = without_strays(image, source.footprints(), source.sampling, chunk)
+    footprints = trim_outlier_rows(image, source.footprints(), source.sampling, chunk)
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = [node for node in all_nodes(context.catalog) if node.cores]

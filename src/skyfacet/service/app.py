@@ -3,8 +3,15 @@
 from fastapi import APIRouter, FastAPI
 
 from skyfacet import __version__
-from skyfacet.schemas import NodeInfo, Problem
-from skyfacet.service import (
+from skyfacet.api.schemas import NodeInfo, Problem
+from skyfacet.catalog import Catalog
+from skyfacet.service import viewer
+from skyfacet.service.callers import Callers
+from skyfacet.service.context import BackendUrls, Context, Shared
+from skyfacet.service.gatekeeper import Gatekeeper
+from skyfacet.service.limits import Limits
+from skyfacet.service.problems import answer_errors_with_problems
+from skyfacet.service.routes import (
     deletion,
     drains,
     extents,
@@ -13,22 +20,15 @@ from skyfacet.service import (
     metrics,
     models,
     observations,
-    page,
     results,
     runs,
     users,
-    viewer,
 )
-from skyfacet.service.callers import Callers
-from skyfacet.service.context import BackendUrls, Context, Shared
-from skyfacet.service.gatekeeper import Gatekeeper
-from skyfacet.service.limits import Limits
-from skyfacet.service.problems import answer_errors_with_problems
 from skyfacet.service.traffic import Meter, Traffic
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.nodes import all_nodes
-from skyfacet.storage.store import Store
-from skyfacet.storage.users import Users
+from skyfacet.service.viewer import page
+from skyfacet.state.nodes import all_nodes
+from skyfacet.state.users import Users
+from skyfacet.store import Store
 
 _PROBLEM = {"model": Problem, "description": "A refusal. Retry if it carries Retry-After."}
 

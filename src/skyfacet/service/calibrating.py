@@ -3,18 +3,18 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from skyfacet.contents import Contents
+from skyfacet.api.schemas import NewSolve
+from skyfacet.data.contents import Contents
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Duties, Plan
-from skyfacet.schemas import NewSolve
 from skyfacet.science.calibration import Calibration, Solving, common_antennas
-from skyfacet.science.selfcal import Cycle
+from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import Portion
-from skyfacet.storage.gains import gains_of
-from skyfacet.storage.records import Observation, StoredImage
-from skyfacet.storage.steps import Draft
-from skyfacet.storage.store import Ref
+from skyfacet.state.gains import gains_of
+from skyfacet.state.records import Observation, StoredImage
+from skyfacet.state.steps import Draft
+from skyfacet.store import Ref
 
 
 def _solving(context: Context, observation: Observation, calibration: Calibration) -> Solving:

@@ -9,7 +9,7 @@ import anyio
 from fastapi import Depends, Request
 
 from skyfacet.errors import UnauthorisedError
-from skyfacet.storage.users import CLUSTER, User, Users, name_in
+from skyfacet.state.users import CLUSTER, User, Users, name_in
 
 TRUST_SECONDS = 2.0
 """For so long a user's record lets in reads and uploads, so that these seldom ask the catalog.

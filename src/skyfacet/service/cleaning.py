@@ -5,9 +5,9 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from skyfacet.planning import Plan
-from skyfacet.science.cleaning import Cleaning
-from skyfacet.storage.records import StoredImage
-from skyfacet.storage.steps import Draft
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.state.records import StoredImage
+from skyfacet.state.steps import Draft
 
 _CHANCE_OF_ANOTHER = 0.8  # major cycle, for the run's progress
 

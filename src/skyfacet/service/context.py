@@ -6,22 +6,22 @@ from typing import Annotated, Any, TypeVar
 
 from fastapi import Depends, Request
 
+from skyfacet.catalog import Catalog
 from skyfacet.service.children import Children
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.service.listing import Listing
 from skyfacet.service.quotas import Holdings
-from skyfacet.storage.backends import open_catalog
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.deletion import Deletion
-from skyfacet.storage.identity import open_cluster_store
-from skyfacet.storage.models import Models
-from skyfacet.storage.observations import Observations
-from skyfacet.storage.pyramids import Pyramids
-from skyfacet.storage.records import Observation
-from skyfacet.storage.runs import Runs
-from skyfacet.storage.sources import WholeSource, whole_source
-from skyfacet.storage.store import Store
-from skyfacet.storage.users import Users
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.deletion import Deletion
+from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.models import Models
+from skyfacet.state.observations import Observations
+from skyfacet.state.pyramids import Pyramids
+from skyfacet.state.records import Observation
+from skyfacet.state.runs import Runs
+from skyfacet.state.sources import WholeSource, whole_source
+from skyfacet.state.users import Users
+from skyfacet.store import Store
 
 T = TypeVar("T")
 

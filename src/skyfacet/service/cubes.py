@@ -8,17 +8,17 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
 
-from skyfacet.chunks import Tally
+from skyfacet.api.schemas import PlanRequest
+from skyfacet.data.chunks import Tally
+from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Duties, Plan
-from skyfacet.schemas import PlanRequest
-from skyfacet.selection import Selection
 from skyfacet.service.inputs import Inputs, Portion
 from skyfacet.service.steps import duties_of, imaging_steps
-from skyfacet.storage.records import StoredImage
-from skyfacet.storage.sources import ChunkSource
-from skyfacet.storage.steps import Draft
-from skyfacet.storage.store import Ref
+from skyfacet.state.records import StoredImage
+from skyfacet.state.sources import ChunkSource
+from skyfacet.state.steps import Draft
+from skyfacet.store import Ref
 
 Planner = Callable[[ChunkSource, Duties], Plan]
 

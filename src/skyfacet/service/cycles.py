@@ -2,8 +2,8 @@
 
 from itertools import groupby, takewhile
 
-from skyfacet.schemas import CycleInfo
-from skyfacet.storage.records import Run, Step
+from skyfacet.api.schemas import CycleInfo
+from skyfacet.state.records import Run, Step
 
 
 def cycle_infos(run: Run) -> list[CycleInfo]:

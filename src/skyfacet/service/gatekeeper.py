@@ -11,14 +11,14 @@ from starlette.exceptions import HTTPException
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from skyfacet.api.schemas import BusyError
 from skyfacet.errors import BadInputError, SkyfacetError
-from skyfacet.schemas import BusyError
 from skyfacet.service.callers import Callers
 from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
-from skyfacet.service.page import is_public
 from skyfacet.service.problems import problem
-from skyfacet.storage.chunk_format import LARGEST_ENCODED
-from skyfacet.storage.users import CLUSTER
+from skyfacet.service.viewer.page import is_public
+from skyfacet.state.chunk_format import LARGEST_ENCODED
+from skyfacet.state.users import CLUSTER
 
 LARGEST_JSON = MIB // 4
 LARGEST_OPENING = 8 * MIB  # it lists an observation's channels and times

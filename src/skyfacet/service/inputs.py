@@ -3,15 +3,15 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
+from skyfacet.api.schemas import PlanRequest
+from skyfacet.data.selection import Selection
+from skyfacet.data.sky import STOKES, Pointing, Stokes, separation
 from skyfacet.errors import BadInputError
-from skyfacet.schemas import PlanRequest
 from skyfacet.science.calibration import Span
-from skyfacet.selection import Selection
 from skyfacet.service.context import Context
-from skyfacet.sky import STOKES, Pointing, Stokes, separation
-from skyfacet.storage.records import Observation
-from skyfacet.storage.sources import ChunkSource, whole_source
-from skyfacet.storage.views import View
+from skyfacet.state.records import Observation
+from skyfacet.state.sources import ChunkSource, whole_source
+from skyfacet.state.views import View
 
 LARGEST_OFFSET = 1e-3
 """Pixels between two centres, of observations or of a model, that still count as the same."""

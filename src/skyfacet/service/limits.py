@@ -15,7 +15,7 @@ from typing import TypeVar
 
 import anyio
 
-from skyfacet.schemas import BusyError
+from skyfacet.api.schemas import BusyError
 
 T = TypeVar("T")
 MIB = 2**20

@@ -7,8 +7,8 @@ import logging
 from collections.abc import Iterable
 
 from skyfacet.service.views import place_of, run_status
-from skyfacet.storage.records import Run
-from skyfacet.storage.runs import Runs
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs
 
 log = logging.getLogger(__name__)
 

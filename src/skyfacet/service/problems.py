@@ -7,6 +7,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse
 from starlette.exceptions import HTTPException
 
+from skyfacet.api.schemas import ERRORS, Problem, explain
 from skyfacet.errors import (
     BadInputError,
     NotFoundError,
@@ -14,7 +15,6 @@ from skyfacet.errors import (
     UnauthorisedError,
     UnavailableError,
 )
-from skyfacet.schemas import ERRORS, Problem, explain
 
 _WIRE = {kind: (name, status) for name, (kind, status) in ERRORS.items()}
 

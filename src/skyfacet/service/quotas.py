@@ -6,15 +6,15 @@ from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from skyfacet.api.schemas import BusyError
+from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
-from skyfacet.schemas import BusyError
-from skyfacet.storage.catalog import Catalog
-from skyfacet.storage.models import Models
-from skyfacet.storage.observations import Observations
-from skyfacet.storage.records import Ticket, encode
-from skyfacet.storage.runs import Runs
-from skyfacet.storage.store import Store
-from skyfacet.storage.users import CLUSTER, User
+from skyfacet.state.models import Models
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import Ticket, encode
+from skyfacet.state.runs import Runs
+from skyfacet.state.users import CLUSTER, User
+from skyfacet.store import Store
 
 QUEUE_RETRY_SECONDS = 5.0
 RECOUNT_SECONDS = 2.0
@@ -28,8 +28,8 @@ RECORD_OVERHEAD = 500
 def require_place(queue: Collection[Ticket], most: int, user: User) -> None:
     """A user with nothing queued is let into a full queue, or a few could shut out the rest."""
     own = sum(ticket.owner == user.name for ticket in queue)
-    if user.most_runs is not None and own >= user.most_runs:
-        sentence = f"You may queue {user.most_runs} runs at once: submit this one later."
+    if user.max_runs is not None and own >= user.max_runs:
+        sentence = f"You may queue {user.max_runs} runs at once: submit this one later."
         raise BusyError(sentence, QUEUE_RETRY_SECONDS)
     if len(queue) >= most and (own or user is CLUSTER):
         raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
@@ -101,7 +101,7 @@ class Holdings:
         A recent count is used for the catalog's share, and unless `afresh` also for the user's
         quota. Nothing is refused without a new count. Data of a user with no quota cost no read.
         """
-        has_quota = user.most_bytes is not None
+        has_quota = user.max_bytes is not None
         if not has_quota and (user.admin or not wanted.catalog):
             return
         account = self._accounts.setdefault(user.name, _Account())
@@ -117,9 +117,9 @@ class Holdings:
             account.usage += wanted
 
     def _refusal(self, user: User, held: Usage, wanted: Usage) -> str | None:
-        if user.most_bytes is not None and held.total + wanted.total > user.most_bytes:
+        if user.max_bytes is not None and held.total + wanted.total > user.max_bytes:
             return (
-                f"You store {held.total:,} bytes of the {user.most_bytes:,} that you may, which "
+                f"You store {held.total:,} bytes of the {user.max_bytes:,} that you may, which "
                 "leaves no room for this: use `skyfacet delete`, or ask an admin for more."
             )
         over = held.catalog + wanted.catalog > self._catalog_share

@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 from dataclasses import replace
 
+from skyfacet.api.schemas import NewSelfcal
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.schemas import NewSelfcal
 from skyfacet.science.calibration import Intervals, Solving
-from skyfacet.science.selfcal import FINAL, HURRIED, Cycle, hurried
+from skyfacet.science.calibration.selfcal import FINAL, HURRIED, Cycle, hurried
 from skyfacet.service.cleaning import Cleaner
-from skyfacet.storage.records import Run, Step
-from skyfacet.storage.steps import Draft
+from skyfacet.state.records import Run, Step
+from skyfacet.state.steps import Draft
 
 
 def finest(solvings: list[Solving]) -> Intervals | None:

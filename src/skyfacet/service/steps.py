@@ -4,12 +4,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from skyfacet import __version__
+from skyfacet.api.schemas import NewRun, PlanRequest
 from skyfacet.planning import Duties, Plan
-from skyfacet.schemas import NewRun, PlanRequest
 from skyfacet.science.weighting import NATURAL
-from skyfacet.storage.records import Observation, Provenance, StoredImage, encode
-from skyfacet.storage.steps import Draft
-from skyfacet.storage.store import Ref, checksum
+from skyfacet.state.records import Observation, Provenance, StoredImage, encode
+from skyfacet.state.steps import Draft
+from skyfacet.store import Ref, checksum
 
 
 def duties_of(new: PlanRequest) -> Duties:

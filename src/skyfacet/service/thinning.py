@@ -3,15 +3,15 @@
 from collections.abc import Callable
 from dataclasses import replace
 
+from skyfacet.api.schemas import NewSelfcal
 from skyfacet.planning import Plan
-from skyfacet.schemas import NewSelfcal
 from skyfacet.science.calibration import Solving
-from skyfacet.science.thinning import LEAST_PER_PIXEL, LEAST_THINNING, MOST_THINNING
+from skyfacet.science.calibration.thinning import LEAST_PER_PIXEL, LEAST_THINNING, MAX_THINNING
 from skyfacet.service.cleaning import Cleaner
 from skyfacet.service.inputs import Inputs
-from skyfacet.storage.sources import ChunkSource
+from skyfacet.state.sources import ChunkSource
 
-_FEWEST_MAJOR_CYCLES = 4  # that are worth thinning
+_MIN_MAJOR_CYCLES = 4  # that are worth thinning
 
 
 def thin_cleaner(
@@ -27,9 +27,9 @@ def thin_cleaner(
     """
     chosen = [pair for pair in zip(new.cycles, solvings, strict=True) if pair[0].thin]
     visibilities = inputs.whole.observation.accepted.visibilities
-    most = min(MOST_THINNING, visibilities // (LEAST_PER_PIXEL * new.image.size**2))
+    most = min(MAX_THINNING, visibilities // (LEAST_PER_PIXEL * new.image.size**2))
     major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
-    if most < LEAST_THINNING or major_cycles < _FEWEST_MAJOR_CYCLES:
+    if most < LEAST_THINNING or major_cycles < _MIN_MAJOR_CYCLES:
         return None
     bands = {band for _, solving in chosen for band in solving.intervals.bands}
     observation, source, picks = inputs.thinned(bands, most)

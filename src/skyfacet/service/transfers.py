@@ -9,10 +9,10 @@ from fastapi import Header, Request, Response
 from starlette.requests import ClientDisconnect
 from starlette.types import Receive, Scope, Send
 
-from skyfacet.chunks import LARGEST_CHUNK
-from skyfacet.schemas import CHECKSUM_HEADER, Checksum, GarbledError
+from skyfacet.api.schemas import CHECKSUM_HEADER, Checksum, GarbledError
+from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.service.limits import Budget
-from skyfacet.storage.store import Bytes, checksum
+from skyfacet.store import Bytes, checksum
 
 CHUNK_COST = 8 * LARGEST_CHUNK
 """What a chunk's download is charged, before its size is known."""

@@ -1,10 +1,17 @@
 """The catalog's records as users see them: no store keys, and nothing that is not theirs to use."""
 
-from skyfacet.chunks import Tally
-from skyfacet.schemas import Counts, ImageInfo, ManifestInfo, ObservationInfo, RunStatus, StepInfo
+from skyfacet.api.schemas import (
+    Counts,
+    ImageInfo,
+    ManifestInfo,
+    ObservationInfo,
+    RunStatus,
+    StepInfo,
+)
+from skyfacet.data.chunks import Tally
 from skyfacet.service.cycles import cycle_infos
-from skyfacet.storage.records import Live, Manifest, Observation, Run, Standing, StoredImage
-from skyfacet.storage.runs import ACTIVE
+from skyfacet.state.records import Live, Manifest, Observation, Run, Standing, StoredImage
+from skyfacet.state.runs import ACTIVE
 
 
 def counts(tally: Tally) -> Counts:

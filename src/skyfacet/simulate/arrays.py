@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial import ConvexHull
 
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.simulate.presets import Preset
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
 
 LATITUDE, LONGITUDE = math.radians(-30.7), math.radians(21.4)
 EARTH_RADIUS = 6_373_600.0  # at the site, metres

@@ -9,7 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Sampling
+from skyfacet.data.chunks import Sampling
 from skyfacet.simulate.presets import Preset
 
 _WAVES = 32

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
-from skyfacet.chunks import fold_signs, partition_rows
+from skyfacet.data.chunks import fold_signs, partition_rows
 from skyfacet.simulate.arrays import Tracks, convex_hull
 
 # In grid cells. Turned by 45 degrees and drifting, a patch stays within about 2,000 a side.

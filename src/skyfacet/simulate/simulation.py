@@ -10,7 +10,7 @@ from itertools import product
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import (
+from skyfacet.data.chunks import (
     SUMMARY,
     Chunk,
     Sampling,
@@ -20,7 +20,8 @@ from skyfacet.chunks import (
     rows_per_chunk,
     spread_over_bands,
 )
-from skyfacet.contents import Contents, Window
+from skyfacet.data.contents import Contents, Window
+from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
 from skyfacet.simulate.gains import GainErrors
@@ -28,16 +29,15 @@ from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups, Square
 from skyfacet.simulate.presets import configure
 from skyfacet.simulate.receivers import Receivers
 from skyfacet.simulate.skies import Sky
-from skyfacet.sky import SPEED_OF_LIGHT, Pointing
 
 # The field crosses the meridian at the middle of the observation, 2000-03-21 00:00 UT.
 _TRANSIT = 51624 * 86400.0  # seconds since MJD 0
 _GREENWICH_SIDEREAL_TIME = math.radians(178.82)
 
-_MOST_ROWS_TO_SORT = 2**22
+_MAX_ROWS_TO_SORT = 2**22
 # Squares take time for each row, and memory for each square of each dump.
-_MOST_ROWS_TO_COUNT = 2 * 10**8
-_MOST_PIXEL_DUMPS = 100 * 65536**2
+_MAX_ROWS_TO_COUNT = 2 * 10**8
+_MAX_PIXEL_DUMPS = 100 * 65536**2
 _DUMP_VISIBILITIES = 2**22
 _SUMMARIES_AT_ONCE = 2**18
 _OUTLINE = np.dtype([("box", float, (2, 3)), ("length", float), ("rows", int), ("dumps", int, 2)])
@@ -184,10 +184,10 @@ class Simulation:
     @cached_property
     def _groups(self) -> Groups:
         tracks, size = self.tracks, self.image.size
-        if not self.preset.streams and tracks.rows <= _MOST_ROWS_TO_SORT:
+        if not self.preset.streams and tracks.rows <= _MAX_ROWS_TO_SORT:
             return RowGroups(tracks, self._most_rows)
-        countable = _MOST_ROWS_TO_SORT < tracks.rows <= _MOST_ROWS_TO_COUNT
-        by_squares = countable and size**2 * tracks.dumps <= _MOST_PIXEL_DUMPS
+        countable = _MAX_ROWS_TO_SORT < tracks.rows <= _MAX_ROWS_TO_COUNT
+        by_squares = countable and size**2 * tracks.dumps <= _MAX_PIXEL_DUMPS
         cell = SPEED_OF_LIGHT / self.frequencies[-1] / (size * self.image.pixel)
         return (SquareGroups if by_squares else BaselineGroups)(tracks, self._most_rows, cell)
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 
 SOURCE = np.dtype(
     [

@@ -17,8 +17,8 @@ import numpy as np
 import scipy.linalg
 from numpy.typing import NDArray
 
-FEWEST_CHANNELS = 8
-FEWEST_ROWS = 16
+MIN_CHANNELS = 8
+MIN_ROWS = 16
 WORTHWHILE = 0.8
 """Condensing pays if it leaves no more than this share of the channels."""
 

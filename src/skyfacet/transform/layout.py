@@ -17,12 +17,12 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import ConflictError
-from skyfacet.sky import ImageGeometry
 from skyfacet.transform._native import GROUP, TILE, Screen
 from skyfacet.transform.kernel import Kernel
 
-EDITION = 1
+FORMAT_VERSION = 1
 """Raise this with any change to what a plan, a contribution or a checkpoint means. A run outlives
 an upgrade, and pixels summed under one kernel would be silently wrong under another."""
 
@@ -77,10 +77,10 @@ class Lattice:
     w_oversampling: float
     window_bins: int  # the width of the facet window's main lobe
     condensing_error: float  # allowed in replacing a row's channels by fewer; 0 forbids it
-    edition: int  # of the code that planned it
+    format_version: int  # of the code that planned it
 
     def check_edition(self) -> None:
-        if self.edition != EDITION:
+        if self.format_version != FORMAT_VERSION:
             raise ConflictError(
                 "This run was planned by another version of Skyfacet: submit it again."
             )

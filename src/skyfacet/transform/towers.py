@@ -20,7 +20,7 @@ from skyfacet.transform.layout import Band, Layout, Subgrid
 
 Image = NDArray[np.complex128]
 
-MOST_TO_SORT = 2**49
+MAX_TO_SORT = 2**49
 """Tracks times the tiles and slabs of their box: a run's place and track share one word."""
 
 

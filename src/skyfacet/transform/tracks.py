@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import MOST_CHANNELS, Chunk, Sampling, fold_signs
-from skyfacet.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.chunks import MAX_CHANNELS, Chunk, Sampling, fold_signs
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform import _native, condense
 from skyfacet.transform.layout import Lattice
 
@@ -80,8 +80,8 @@ class ChunkTracks:
 
         signs = fold_signs(sampling.uvw)
         self._bundles: list[Bundle] = []
-        for first in range(0, len(waves), MOST_CHANNELS):
-            channels = slice(first, first + MOST_CHANNELS)
+        for first in range(0, len(waves), MAX_CHANNELS):
+            channels = slice(first, first + MAX_CHANNELS)
             block = waves[channels]
             counts = np.clip(self._on_grid - first, 0, len(block)) * wanted
             for rows, found in _group_rows(lattice, sampling.uvw, block, counts):
@@ -144,8 +144,8 @@ def _group_rows(
     plain = counts > 0
     if (
         lattice.condensing_error
-        and len(waves) >= condense.FEWEST_CHANNELS
-        and len(uvw) >= condense.FEWEST_ROWS
+        and len(waves) >= condense.MIN_CHANNELS
+        and len(uvw) >= condense.MIN_ROWS
     ):
         image = lattice.image
         field = image.size * image.pixel

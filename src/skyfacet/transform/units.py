@@ -8,7 +8,7 @@ from fractions import Fraction
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Chunk, Sampling, Tally
+from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.errors import BadInputError
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.towers import Image, Towers, Workspace

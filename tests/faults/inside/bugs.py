@@ -6,11 +6,11 @@ from typing import Any
 
 import numpy as np
 
-from skyfacet.cluster.decisions.invert import InvertSchedule
-from skyfacet.cluster.resident import ResidentFacet
+from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.service import views
-from skyfacet.storage import runs
-from skyfacet.storage.store import Bytes
+from skyfacet.state import runs
+from skyfacet.store import Bytes
+from skyfacet.workers.resident import ResidentFacet
 
 LATE_SECONDS = 4.0
 

@@ -77,8 +77,8 @@ def plan_many_units() -> None:
 
 
 def _backend(name: str) -> type:
-    module = importlib.import_module(f"skyfacet.storage.{name.partition('.')[0]}")
-    return getattr(module, name.partition(".")[2])
+    module = importlib.import_module(f"skyfacet.{name.rpartition('.')[0]}")
+    return getattr(module, name.rpartition(".")[2])
 
 
 def _wrap(backend: type, method: str, control: Path, describe: Callable[..., str]) -> None:

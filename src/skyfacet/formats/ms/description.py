@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from skyfacet.contents import Window
+from skyfacet.data.contents import Window
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import Setup
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments

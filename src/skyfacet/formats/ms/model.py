@@ -15,7 +15,7 @@ import numpy as np
 from casacore.tables import makearrcoldesc, maketabdesc
 from numpy.typing import NDArray
 
-from skyfacet.chunks import Sampling
+from skyfacet.data.chunks import Sampling
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import Setup

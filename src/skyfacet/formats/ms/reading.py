@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import ALL_CHANNELS, Archive, Field, Rows, choose_field
 from skyfacet.formats.correlations import Samples
@@ -24,7 +25,6 @@ from skyfacet.formats.ms.tables import (
     select,
 )
 from skyfacet.formats.sorting import Recording
-from skyfacet.sky import Stokes
 
 _SEARCH_ROWS = 2**14
 _REQUIRED_COLUMNS = [

@@ -5,10 +5,10 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, Setup, empty_samples
 from skyfacet.formats.ms.tables import Table, filled, read_rows
-from skyfacet.sky import Stokes
 
 _PIECE_SAMPLES = 2**16
 

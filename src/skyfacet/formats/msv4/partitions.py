@@ -12,7 +12,7 @@ import numpy as np
 import zarr
 from numpy.typing import NDArray
 
-from skyfacet.contents import Window
+from skyfacet.data.contents import Window
 from skyfacet.errors import BadInputError, SkyfacetError
 
 LARGEST_ZARR_CHUNK = 2**31

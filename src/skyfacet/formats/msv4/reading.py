@@ -11,14 +11,14 @@ import xxhash
 import zarr
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import ALL_CHANNELS, LABEL, Archive, Field, Rows, choose_field, split
 from skyfacet.formats.correlations import Samples, Setup, empty_samples
 from skyfacet.formats.msv4.partitions import Partition, chunk_bytes, numbered, plain_errors
-from skyfacet.sky import Stokes
 
 _SEGMENT_ROWS = 2**21
-_MOST_SAMPLES = 2**22  # read at once, even if a Zarr chunk must then be decompressed many times
+_MAX_SAMPLES = 2**22  # read at once, even if a Zarr chunk must then be decompressed many times
 _DECODING_BYTES = 2**27  # of Zarr chunks that are decompressed at once, if they are smaller
 _PIECE_SAMPLES = 2**16
 
@@ -118,7 +118,7 @@ class ProcessingSet(Archive):
     def least_read(self, setup: int) -> int:
         with plain_errors(self.path):
             dumps, baselines, *_ = self._partitions[setup].array("correlated_data").chunks
-        return min(dumps * baselines * self.setups[setup].cell_shape[0], _MOST_SAMPLES)
+        return min(dumps * baselines * self.setups[setup].cell_shape[0], _MAX_SAMPLES)
 
     def check_unchanged(self) -> None:
         if self._file_stamp() != self._stamp:

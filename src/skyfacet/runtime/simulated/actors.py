@@ -15,7 +15,7 @@ from skyfacet.runtime import Method, P, Role, T, TransportError, pool_of
 from skyfacet.runtime.simulated.library import ThreadPool
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Process, this_thread
-from skyfacet.storage.store import Store
+from skyfacet.store import Store
 
 HEALTH_CHECK_SECONDS = 1.0
 NODE_TIMEOUT = 8.0

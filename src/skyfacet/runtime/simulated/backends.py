@@ -4,13 +4,13 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
+from skyfacet.catalog import Entry, check_commit
+from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import UnavailableError
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Machine, Process, this_thread
-from skyfacet.storage.catalog import Entry, check_commit
-from skyfacet.storage.memory_catalog import MemoryCatalog
-from skyfacet.storage.memory_store import MemoryStore
-from skyfacet.storage.store import Bytes, check_key
+from skyfacet.store import Bytes, check_key
+from skyfacet.store.memory import MemoryStore
 
 T = TypeVar("T")
 

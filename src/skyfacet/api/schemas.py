@@ -1,0 +1,426 @@
+"""What the HTTP API says and hears: the one vocabulary that the service and its client share."""
+
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Any, Literal, Self
+
+from pydantic import BaseModel, ConfigDict, Field, model_validator
+
+from skyfacet import errors
+from skyfacet.data.contents import Contents
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.data.sky import Beam, ImageGeometry, Pointing, Stokes
+from skyfacet.science.calibration import Calibration, GainSummary, Solving
+from skyfacet.science.calibration.selfcal import (
+    FINAL_CLEANING,
+    MAX_CYCLES,
+    MAX_SOLVES,
+    Cycle,
+    default_cycles,
+)
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.weighting import NATURAL, Weighting
+
+CHECKSUM_HEADER = "Skyfacet-Checksum"
+"""XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
+
+MAX_CHUNKS_AT_ONCE = 48  # in one request, and so in one stored object and one commit
+
+LARGEST_TILE = 2048
+"""Pixels along the side of a model's tile."""
+
+CHECKPOINT_SECONDS = 300.0
+
+MAX_PORTIONS = 256
+"""Observations times sub-bands, in one run. Its record lists them, and every commit writes it."""
+
+Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
+Index = Annotated[int, Field(ge=0, lt=2**31)]
+Checksum = Annotated[str, Field(pattern=r"^[0-9a-f]{32}$")]
+Owner = Annotated[
+    str, Field(min_length=1, max_length=64, description="Heeded only with the cluster's token.")
+]
+Priority = Literal["low", "normal", "high", "urgent"]
+TileSide = Annotated[int, Field(ge=1, le=LARGEST_TILE)]
+NodeState = Literal["active", "draining", "drained"]
+PixelType = Literal["float32", "float64"]
+
+
+class BusyError(errors.UnavailableError):
+    """The service has all the work of this kind that it can hold."""
+
+
+class GarbledError(errors.UnavailableError):
+    """A body was cut short or changed on its way."""
+
+
+class AbsentError(errors.NotFoundError):
+    """The run exists, and has not written this predicted chunk."""
+
+
+ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {
+    "bad_input": (errors.BadInputError, 400),
+    "garbled": (GarbledError, 400),
+    "unauthorised": (errors.UnauthorisedError, 401),
+    "forbidden": (errors.ForbiddenError, 403),
+    "not_found": (errors.NotFoundError, 404),
+    "absent": (AbsentError, 404),
+    "conflict": (errors.ConflictError, 409),
+    "busy": (BusyError, 429),
+    "damaged": (errors.DamagedError, 500),
+    "unavailable": (errors.UnavailableError, 503),
+}
+"""Each error's name on the wire, its class and its HTTP status."""
+
+
+def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
+    """The first of pydantic's complaints, as one sentence."""
+    fault = faults[0]
+    cause = fault.get("ctx", {}).get("error")
+    if isinstance(cause, errors.BadInputError):
+        return cause
+    field = next((part for part in reversed(fault["loc"]) if isinstance(part, str)), "the request")[
+        :100
+    ]
+    return errors.BadInputError(f"Correct {field}: {fault['msg'][0].lower()}{fault['msg'][1:]}.")
+
+
+class RequestBody(BaseModel):
+    """A limit on text also keeps out half surrogate pairs, which JSON has and UTF-8 has not."""
+
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, str_max_length=4096)
+
+
+class Answer(BaseModel):
+    """Unknown fields are ignored, so that an old client can talk to a newer service."""
+
+    model_config = ConfigDict(from_attributes=True, frozen=True)
+
+
+class Problem(Answer):
+    error: str = Field(examples=list(ERRORS))
+    message: str = Field(description="One sentence that says what to do.")
+
+
+class NodeInfo(Answer):
+    name: str
+    host: str
+    pid: int = Field(description="The supervisor, from which all the node's processes descend.")
+    cores: int
+    gridder_memory: int
+    facet_memory: int
+    url: str | None
+    leader: bool
+    state: NodeState = "active"
+    alive: bool = Field(default=True, description="Whether it has reported lately.")
+    reaches_store: bool = True
+    workers: int = Field(default=0, description="Gridders and facet workers now running.")
+    memory_kills: int = Field(default=0, description="Workers killed for passing their cap.")
+    gridder_resident: int = Field(default=0, description="Bytes held by its largest gridder.")
+    facet_resident: int = Field(default=0, description="Bytes held by its facet worker.")
+    memory: int = Field(default=0, description="Of the machine, in bytes.")
+    memory_available: int = 0
+    load: float = Field(default=0.0, description="Of the machine, over the last minute.")
+
+
+class DrainInfo(Answer):
+    node: str
+    state: NodeState
+    warnings: list[str] = Field(default=[], description="The objections that were overruled.")
+
+
+class SimulationRecipe(RequestBody):
+    model_config = ConfigDict(from_attributes=True)
+
+    preset: str
+    seed: int = Field(ge=0, lt=2**63)
+    options: dict[Annotated[str, Field(max_length=64)], float] = Field(default={}, max_length=64)
+
+
+class NewObservation(RequestBody):
+    owner: Owner
+    pointing: Pointing
+    fingerprint: str = Field(
+        min_length=1,
+        max_length=256,
+        description="Names the source. An ingest can be resumed only with the same fingerprint.",
+    )
+    recipe: SimulationRecipe | None = None
+    contents: Contents | None = Field(
+        default=None, description="Needed for selecting. Every chunk must agree with it."
+    )
+
+
+class NewStreamedObservation(RequestBody):
+    owner: Owner
+    recipe: SimulationRecipe
+
+
+class Seal(RequestBody):
+    chunks: int = Field(ge=1, lt=2**31, description="Chunks 0 to chunks - 1 must have arrived.")
+
+
+class Counts(Answer):
+    chunks: int
+    visibilities: int = Field(description="Rows x channels, flagged and off-grid ones included.")
+    weight_sum: float
+    exact_weight_sum: str = Field(description="As a fraction, which no order of adding changes.")
+    off_grid: int
+
+
+class ObservationInfo(Answer):
+    name: str
+    id: str
+    owner: str
+    state: Literal["open", "sealed"]
+    pointing: Pointing
+    fingerprint: str
+    accepted: Counts = Field(description="All zero until the observation is sealed.")
+    recipe: SimulationRecipe | None
+    streamed: bool
+    created: float | None = None
+
+
+class NewModel(RequestBody):
+    geometry: ImageGeometry
+    pointing: Pointing
+    tile: TileSide
+    dtype: PixelType
+    tiles: list[Checksum | None] = Field(
+        max_length=4096, description="Row by row, each uploaded tile's checksum; null for zeros."
+    )
+
+
+class ImageInfo(Answer):
+    geometry: ImageGeometry
+    pointing: Pointing
+    tile: int
+    dtype: PixelType
+    tiles: list[str | None] = Field(description="Row by row, each tile's checksum; null for zeros.")
+    beam: Beam | None = Field(default=None, description="Fitted to the run's PSF, if it has one.")
+    unit: str = Field(default="Jy/beam", examples=["Jy/beam", "Jy/pixel"])
+
+
+class ModelInfo(Answer):
+    id: str
+    owner: str
+    created: float | None
+
+
+class RunOptions(RequestBody):
+    accuracy: float = Field(default=1e-6, gt=0, lt=1)
+    facets: int | None = Field(default=None, ge=1, le=2**16, description="In all; a square.")
+    subgrids: int | None = Field(default=None, ge=1, le=2**24, description="In all; a square.")
+    checkpoint_seconds: float = Field(default=CHECKPOINT_SECONDS, gt=0)
+    priority: Priority = Field(
+        default="normal", description="Among the owner's runs. Urgent, for admins, is above all."
+    )
+
+
+class PlanRequest(RequestBody):
+    observation: str
+    image: ImageGeometry
+    options: RunOptions = Field(default_factory=RunOptions)
+    weighting: Weighting = NATURAL
+    psf: bool = Field(default=False, description="Make the product `psf` too, and fit its beam.")
+    subtract: Identifier | None = Field(
+        default=None,
+        description="A model or invert run to take from the data. A plan needs no real one.",
+    )
+    gains: Identifier | None = Field(default=None, description="Correct by this run's gains.")
+    combined: list[str] = Field(default=[], description="More observations to image with it.")
+    selection: Selection = EVERYTHING
+    channels_out: int = Field(default=1, ge=1, description="Sub-bands, each imaged by itself.")
+    stokes: list[Stokes] = Field(
+        default=[], description="An image for each, from the observations that hold it."
+    )
+
+    @property
+    def observations(self) -> list[str]:
+        return [self.observation, *self.combined]
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if len(set(self.observations)) < len(self.observations):
+            raise errors.BadInputError("An observation would count twice: name each only once.")
+        if len(self.observations) * self.channels_out > MAX_PORTIONS:
+            raise errors.BadInputError(
+                f"Observations times sub-bands may be at most {MAX_PORTIONS}: "
+                "share them between several runs."
+            )
+        if self.subtract and len(self.stokes) > 1:
+            raise errors.BadInputError("A model has one Stokes parameter: subtract it from that.")
+        return self
+
+
+class NewInvert(PlanRequest):
+    kind: Literal["invert"] = "invert"
+    owner: Owner
+    cleaning: Cleaning | None = Field(default=None, description="`image` is then the restored one.")
+    mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
+
+    @model_validator(mode="after")
+    def _check_cleaning(self) -> Self:
+        if self.cleaning and (self.channels_out > 1 or len(self.stokes) > 1):
+            raise errors.BadInputError(
+                "A run cleans one image: give each sub-band or Stokes parameter a run of its own."
+            )
+        if self.mask and not self.cleaning:
+            raise errors.BadInputError("A mask is for cleaning: give --niter too.")
+        return self
+
+
+class NewPredict(RequestBody):
+    kind: Literal["predict"] = "predict"
+    owner: Owner
+    observation: str
+    model: Identifier = Field(description="The id of a model, or of a complete invert run.")
+    options: RunOptions = Field(default_factory=RunOptions)
+
+
+class NewSolve(RequestBody):
+    kind: Literal["solve"] = "solve"
+    owner: Owner
+    observation: str
+    model: Identifier = Field(description="The id of a model, or of a complete invert run.")
+    calibration: Calibration = Calibration()
+    selection: Selection = EVERYTHING
+    residual: bool = Field(default=False, description="Image the data minus the model as well.")
+    gains: Identifier | None = Field(default=None, description="A run whose gains correct that.")
+    options: RunOptions = Field(default_factory=RunOptions)
+
+
+class Parent(RequestBody):
+    run: Identifier
+    cycle: int = Field(ge=1, description="The branch begins with the model and gains of its end.")
+
+
+class NewSelfcal(PlanRequest):
+    kind: Literal["selfcal"] = "selfcal"
+    owner: Owner
+    cycles: list[Cycle] = Field(default=default_cycles(), max_length=MAX_CYCLES)
+    cleaning: Cleaning = Field(default=FINAL_CLEANING, description="After the last cycle.")
+    mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
+    parent: Parent | None = None
+
+    @model_validator(mode="after")
+    def _check_cycles(self) -> Self:
+        if self.channels_out > 1 or self.stokes or self.subtract or self.gains:
+            raise errors.BadInputError(
+                "Self-calibration makes one image, with its own model and gains: "
+                "leave out channels_out, stokes, subtract and gains."
+            )
+        if sum(each.cleaning.nmiter for each in self.cycles) > MAX_SOLVES:
+            raise errors.BadInputError(
+                f"The cycles may have {MAX_SOLVES} major cycles in all: "
+                "lower their nmiter, and go on with --from."
+            )
+        return self
+
+
+NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal
+
+
+class LiveInfo(Answer):
+    """How a pass is going. None of it is durable, and a fault may set it back."""
+
+    streamed: float
+    rate: float
+    gridded: int
+    waiting_for: str
+    updated: float
+    placement: dict[str, list[int]]
+
+
+class StepInfo(Answer):
+    """One pass of a run. They are done in order."""
+
+    name: str
+    kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
+    psf: str | None = Field(default=None, description="The step that makes its PSF.")
+    discarded: bool = Field(default=False, description="It diverged, so nothing builds on it.")
+    thin: bool = Field(default=False, description="It works on a part of the data.")
+    expired: bool = Field(default=False, description="Its image is kept no longer.")
+    share: float = Field(description="Of the run's progress.")
+    progress: float = Field(description="0 to 1, durable work only. It is 1 only once done.")
+    statistics: dict[str, float]
+
+
+class CycleInfo(Answer):
+    """Its figures are those of its latest residual and solve, once they are known."""
+
+    name: str = Field(examples=["dirty", "1", "2", "final"])
+    steps: list[str]
+    passes: int = Field(description="Over the data, so far.")
+    data_read: float = Field(default=0.0, description="By those, where all the data once are 1.")
+    ended: bool
+    diverged: bool = Field(description="Some or all of its steps are left out.")
+    residual: str | None = Field(description="The product.")
+    noise: float | None = Field(default=None, description="Jy/beam, by the median deviation.")
+    dynamic_range: float | None = Field(default=None, description="Restored peak over noise.")
+    model_flux: float | None = None
+    times: int | None = Field(default=None, description="Solution intervals, in each band.")
+    flagged_fraction: float | None = None
+    phase_rms: float | None = Field(default=None, description="Of the gains, in degrees.")
+    amplitude_rms: float | None = None
+
+
+class ProvenanceInfo(Answer):
+    version: str = Field(default="", description="Of the software that accepted the run.")
+    settings: dict[str, Any] = Field(default={}, description="The request that was submitted.")
+    inputs: dict[str, str] = Field(default={}, description="Names, each with its fingerprint.")
+
+
+class RunStatus(Answer):
+    id: str
+    owner: str
+    kind: Literal["invert", "predict", "solve", "selfcal"]
+    observation: str
+    state: Literal["queued", "running", "complete", "failed", "cancelled"]
+    progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
+    priority: Priority = "normal"
+    paused: bool = Field(default=False, description="If so, the state is queued.")
+    place: int | None = Field(default=None, description="Among the runs that wait, from 1.")
+    lost_progress: float = Field(
+        default=0.0, description="The part of it that the store has damaged, and is being redone."
+    )
+    chunks: int
+    visibilities: int
+    submitted: float
+    started: float | None
+    finished: float | None
+    error: str | None
+    warnings: list[str]
+    statistics: dict[str, float]
+    live: LiveInfo | None = None
+    off_grid: int | None = Field(description="Visibilities left out; known once complete.")
+    seconds: float | None = Field(default=None, description="From submit to complete.")
+    visibilities_per_second: float | None = None
+    steps: list[StepInfo] = []
+    cycles: list[CycleInfo] = Field(default=[], description="Of a run that cleans.")
+    products: list[str] = Field(default=[], description="The images that can be read by now.")
+    gain_tables: list[str] = Field(default=[], description="The steps whose gains can be read.")
+    chief_gains: str | None = Field(default=None, description="The one that is meant by default.")
+    provenance: ProvenanceInfo = ProvenanceInfo()
+
+    @property
+    def ended(self) -> bool:
+        return self.state not in ("queued", "running")
+
+
+class ManifestInfo(Answer):
+    product: str = Field(description="The step's own name. Read its tiles under this name.")
+    accepted: Counts = Field(description="By ingest.")
+    counted: list[Counts] = Field(description="Invert: by each facet. Predict: one, over all.")
+    image: ImageInfo | None
+
+
+class GainsInfo(Answer):
+    product: str = Field(description="The step that solved for them.")
+    solving: Solving
+    summary: GainSummary
+    tiles: int
+    direction: tuple[float, float] = Field(description="The phase centre: J2000, in radians.")
+
+
+class Verdict(Answer):
+    problems: list[str] = Field(description="Empty if every count and checksum is right.")

@@ -1,0 +1,89 @@
+"""The catalog's contract: a small, linearisable key-value map with compare-and-swap."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from skyfacet.errors import BadInputError
+
+ABSENT = 0
+"""The version of a key that does not exist."""
+
+MAX_KEYS = 100
+"""Keys that one commit may expect, keys that it may change, and keys that one call may get."""
+
+LARGEST_COMMIT = 8 * 2**20
+"""Bytes in all the values of one commit."""
+
+
+Change = tuple[dict[str, int], dict[str, bytes], list[str]]
+"""What a commit is to expect, put and delete."""
+
+
+@dataclass(frozen=True)
+class Entry:
+    value: bytes
+    version: int  # of the commit that last wrote the key; never used again
+
+
+class Catalog(Protocol):
+    """Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever."""
+
+    def get(self, key: str) -> Entry | None: ...
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        """Those of the keys that exist, as of one moment, for the price of one."""
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        """Every key that starts with `prefix`, in order, as of one moment."""
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        """As `scan`, without the values."""
+
+    def commit(
+        self,
+        expect: Mapping[str, int],
+        put: Mapping[str, bytes],
+        delete: Iterable[str] = (),
+    ) -> int | None:
+        """Durably make all the changes if each key in `expect` has that version, or else none.
+
+        Returns the new version of the keys put, or None if an expectation failed. After an
+        `UnavailableError` the commit may have happened, or may yet happen.
+        """
+
+
+def check_keys(keys: Collection[str]) -> None:
+    if len(keys) > MAX_KEYS:
+        raise ValueError(f"A call may get {MAX_KEYS} keys.")
+
+
+def check_commit(
+    expect: Mapping[str, int], put: Mapping[str, bytes], delete: Collection[str]
+) -> None:
+    """Hold every backend to etcd's limits, so that what works on a laptop works on a cluster."""
+    if max(len(expect), len(put) + len(delete)) > MAX_KEYS:
+        raise ValueError(f"A commit may expect {MAX_KEYS} keys, and change as many.")
+    if not put.keys().isdisjoint(delete):
+        raise ValueError("A commit may not both put and delete a key.")
+    if sum(map(len, put.values())) > LARGEST_COMMIT:
+        raise BadInputError("This is too large for the catalog: use fewer tiles or facets.")
+
+
+def get_all(catalog: Catalog, keys: Sequence[str]) -> dict[str, Entry]:
+    """In as many calls as it takes, and so not as of one moment."""
+    entries: dict[str, Entry] = {}
+    for start in range(0, len(keys), MAX_KEYS):
+        entries |= catalog.get_many(keys[start : start + MAX_KEYS])
+    return entries
+
+
+def delete_all(catalog: Catalog, keys: Sequence[str]) -> None:
+    """In order, and in as many commits as it takes."""
+    for start in range(0, len(keys), MAX_KEYS):
+        catalog.commit({}, {}, keys[start : start + MAX_KEYS])
+
+
+def key_range(prefix: str) -> tuple[bytes, bytes]:
+    """Bounds on the encoded keys that start with `prefix`. UTF-8 never has the byte 0xff."""
+    return prefix.encode(), prefix.encode() + b"\xff"

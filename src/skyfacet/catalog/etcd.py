@@ -1,0 +1,152 @@
+"""A catalog in etcd, through the JSON gateway of its v3 API.
+
+A key's version is its `mod_revision`. Reads are linearisable, and are repeated on other members.
+A commit is sent once: a second copy could fail on the first one's changes and so report that
+nothing happened, or the first could land after the second was acknowledged.
+
+A cluster that is restored from a backup gives out versions for a second time. It has a new cluster
+id, and a process that has known another id refuses it, so no version from before is ever expected.
+"""
+
+import ssl
+import weakref
+from base64 import b64decode, b64encode
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import httpx
+
+from skyfacet.catalog import Entry, check_commit, check_keys, key_range
+from skyfacet.errors import UnavailableError
+from skyfacet.failover import Failover
+
+Json = dict[str, Any]
+
+GET_SECONDS = 1.5
+"""A member that takes longer over one key is paused or cut off."""
+
+WORK_SECONDS = 5.0
+"""For a commit, one page of a scan, or several keys."""
+
+PATIENCE_SECONDS = 6.0
+"""Enough for an election."""
+
+PAGE_KEYS = 2000
+
+
+class EtcdCatalog:
+    def __init__(
+        self, members: Sequence[str], namespace: str, tls: ssl.SSLContext | None = None
+    ) -> None:
+        self._scheme = "https" if tls else "http"
+        self._cluster_id: str | None = None
+        self._namespace = f"/{namespace}/"
+        self._members = Failover(members, PATIENCE_SECONDS)
+        self._http = httpx.Client(
+            # A member with no leader then refuses at once, instead of waiting for one.
+            headers={"Grpc-Metadata-Hasleader": "true"},
+            verify=tls or False,
+            trust_env=False,
+        )
+        weakref.finalize(self, self._http.close).atexit = False
+
+    def get(self, key: str) -> Entry | None:
+        found = self._read("range", {"key": self._key(key)}, GET_SECONDS).get("kvs")
+        return _entry(found[0]) if found else None
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        """A transaction that only reads is linearisable too, and may be repeated."""
+        check_keys(keys)
+        reads = {"success": [{"request_range": {"key": self._key(key)}} for key in keys]}
+        reply = self._read_much("txn", reads)
+        found = (each["response_range"].get("kvs") for each in reply.get("responses", []))
+        return {key: _entry(items[0]) for key, items in zip(keys, found, strict=True) if items}
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._scan(prefix, keys_only=False)
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return {key: entry.version for key, entry in self._scan(prefix, keys_only=True).items()}
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
+    ) -> int | None:
+        delete = set(delete)
+        check_commit(expect, put, delete)
+        compare = [
+            {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": version}
+            for key, version in expect.items()
+        ]
+        puts = [
+            {"request_put": {"key": self._key(key), "value": _text(value)}}
+            for key, value in put.items()
+        ]
+        deletes = [{"request_delete_range": {"key": self._key(key)}} for key in delete]
+        transaction = {"compare": compare, "success": puts + deletes}
+        self._find_working_member()
+        reply = self._members.once(partial(self._post, "txn", transaction, WORK_SECONDS))
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+
+    def _scan(self, prefix: str, keys_only: bool) -> dict[str, Entry]:
+        start, end = key_range(self._namespace + prefix)
+        request: Json = {"range_end": _text(end), "limit": PAGE_KEYS, "keys_only": keys_only}
+        entries = {}
+        while True:
+            page = self._read_much("range", request | {"key": _text(start)})
+            request.setdefault("revision", page["header"]["revision"])
+            for item in page.get("kvs", []):
+                key = b64decode(item["key"])
+                entries[key.decode().removeprefix(self._namespace)] = _entry(item)
+            if not page.get("more"):
+                return entries
+            start = key + b"\0"
+
+    def _find_working_member(self) -> None:
+        """Let a cheap read, which may be repeated, be what meets a dead member or an election."""
+        self.get("")
+
+    def _read_much(self, method: str, request: Json) -> Json:
+        """Most are as quick as a get. One that is not may be large, or its member may be dead."""
+        with suppress(UnavailableError):
+            return self._members.once(partial(self._post, method, request, GET_SECONDS))
+        self._find_working_member()
+        return self._read(method, request, WORK_SECONDS)
+
+    def _read(self, method: str, request: Json, timeout: float) -> Json:
+        return self._members.repeat(partial(self._post, method, request, timeout))
+
+    def _post(self, method: str, request: Json, timeout: float, member: str) -> Json:
+        try:
+            url = f"{self._scheme}://{member}/v3/kv/{method}"
+            response = self._http.post(url, json=request, timeout=timeout)
+            reply: Json = response.json()
+        except (httpx.HTTPError, ValueError) as error:
+            raise _unavailable(member, f"{type(error).__name__} {error}".strip()) from error
+        if response.is_error:
+            raise _unavailable(member, reply.get("message", response.reason_phrase))
+        self._cluster_id = self._cluster_id or reply["header"]["cluster_id"]
+        if reply["header"]["cluster_id"] != self._cluster_id:
+            raise UnavailableError(
+                f"The catalog at {member} has been restored or replaced since this process "
+                "started: restart the node."
+            )
+        return reply
+
+    def _key(self, key: str) -> str:
+        return _text((self._namespace + key).encode())
+
+
+def _unavailable(member: str, reason: str) -> UnavailableError:
+    return UnavailableError(
+        f"The catalog is out of reach ({member}: {reason}): check that most etcd members are up."
+    )
+
+
+def _text(data: bytes) -> str:
+    return b64encode(data).decode()
+
+
+def _entry(item: Json) -> Entry:
+    return Entry(b64decode(item.get("value", "")), int(item["mod_revision"]))

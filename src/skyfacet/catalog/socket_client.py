@@ -1,0 +1,153 @@
+"""A catalog that another process on this machine serves over a Unix socket: see `catalog_server`.
+
+A call is one request and one reply, each a length and then MessagePack. Connections are kept,
+because on a busy machine every system call may cost a wait for the GIL and another for a core.
+"""
+
+import os
+import socket
+import struct
+import weakref
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from skyfacet.catalog import Entry, check_commit, check_keys
+from skyfacet.errors import UnavailableError
+
+TIMEOUT_SECONDS = 30.0
+LENGTH = struct.Struct("<Q")
+
+_IDLE_CONNECTIONS = 4  # each is also an open file of the server's
+_PIECE = 2**18
+
+
+class Get(msgspec.Struct, tag=True):
+    keys: list[str]
+
+
+class Scan(msgspec.Struct, tag=True):
+    prefix: str
+
+
+class Versions(msgspec.Struct, tag=True):
+    prefix: str
+
+
+class Commit(msgspec.Struct, tag=True):
+    expect: dict[str, int]
+    put: dict[str, bytes]
+    delete: set[str]
+
+
+class Reply(msgspec.Struct):
+    entries: dict[str, Entry] = {}
+    versions: dict[str, int] = {}
+    version: int | None = None
+    failure: str | None = None
+
+
+Request = Get | Scan | Versions | Commit
+
+
+class SocketCatalog:
+    """A fork must open its own."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._idle = deque[socket.socket]()
+        weakref.finalize(self, _close_all, self._idle).atexit = False
+
+    def get(self, key: str) -> Entry | None:
+        return self.get_many([key]).get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        check_keys(keys)
+        return self._call(Get(list(keys))).entries
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._call(Scan(prefix)).entries
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return self._call(Versions(prefix)).versions
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
+    ) -> int | None:
+        delete = set(delete)
+        check_commit(expect, put, delete)
+        return self._call(Commit(dict(expect), dict(put), delete)).version
+
+    def _call(self, request: Request) -> Reply:
+        try:
+            reply = msgspec.msgpack.decode(self._exchange(framed(request)), type=Reply)
+        except (OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(
+                f"The catalog at {self._path} does not answer: check that the cluster is up."
+            ) from error
+        if reply.failure:
+            raise UnavailableError(reply.failure)
+        return reply
+
+    def _exchange(self, request: bytes) -> memoryview:
+        """A request is sent again only if it was not taken whole, so no commit is made twice."""
+        while peer := self._take_idle():
+            with suppress(BrokenPipeError), self._using(peer):  # its server has ended
+                peer.sendall(request)
+                return _receive(peer)
+        with self._using(socket.socket(socket.AF_UNIX)) as peer:
+            peer.settimeout(TIMEOUT_SECONDS)
+            with short_address(self._path) as address:
+                peer.connect(address)
+            peer.sendall(request)
+            return _receive(peer)
+
+    def _take_idle(self) -> socket.socket | None:
+        with suppress(IndexError):
+            return self._idle.pop()
+        return None
+
+    @contextmanager
+    def _using(self, peer: socket.socket) -> Iterator[socket.socket]:
+        """After any failure a reply may yet come, which the next caller must not take for its."""
+        try:
+            yield peer
+        except BaseException:
+            peer.close()
+            raise
+        if len(self._idle) < _IDLE_CONNECTIONS:
+            self._idle.append(peer)
+        else:
+            peer.close()
+
+
+def framed(message: msgspec.Struct) -> bytes:
+    data = msgspec.msgpack.encode(message)
+    return LENGTH.pack(len(data)) + data
+
+
+@contextmanager
+def short_address(path: Path) -> Iterator[str]:
+    """A socket's address is limited to 107 bytes, and the folder's path may be longer."""
+    folder = os.open(path.parent, os.O_PATH)
+    try:
+        yield f"/proc/self/fd/{folder}/{path.name}"
+    finally:
+        os.close(folder)
+
+
+def _receive(peer: socket.socket) -> memoryview:
+    data = bytearray()
+    while len(data) < LENGTH.size or len(data) < LENGTH.size + LENGTH.unpack_from(data)[0]:
+        if not (piece := peer.recv(_PIECE)):
+            raise ConnectionResetError
+        data += piece
+    return memoryview(data)[LENGTH.size :]
+
+
+def _close_all(peers: Iterable[socket.socket]) -> None:
+    for peer in peers:
+        peer.close()

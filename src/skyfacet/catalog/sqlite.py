@@ -1,0 +1,177 @@
+"""A catalog in one SQLite file, on a local disk.
+
+Many processes may open it, but one that is paused in mid-commit blocks every other writer.
+Processes that may be paused should go through `catalog_socket` instead.
+
+Commits that wait for the same fsync go into one transaction. Each is still judged on its own, in
+order, and none is answered until all are durable.
+"""
+
+import sqlite3
+import threading
+import weakref
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import CancelledError, Future
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tenacity import retry, retry_if_exception, stop_after_delay, wait_random
+
+from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys, key_range
+from skyfacet.errors import UnavailableError
+
+BUSY_SECONDS = 10.0
+
+_SETUP = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB, version INTEGER);
+CREATE TABLE IF NOT EXISTS latest (id INTEGER PRIMARY KEY, version INTEGER);
+"""
+_IN_RANGE = "key >= ? AND key < ? ORDER BY key"
+_NEXT_VERSION = """
+INSERT INTO latest VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET version = version + 1
+RETURNING version
+"""
+
+
+@dataclass(frozen=True)
+class _Change:
+    expect: Mapping[str, int]
+    put: Mapping[str, bytes]
+    delete: set[str]
+
+
+@dataclass(frozen=True)
+class _Batch:
+    changes: list[_Change] = field(default_factory=list)
+    versions: Future[list[int | None]] = field(default_factory=Future)  # cancelled if it fails
+
+
+class SqliteCatalog:
+    def __init__(self, path: Path) -> None:
+        # Two connections, so that reads do not queue behind a commit's fsync.
+        self._writer = _Connection(path)
+        self._reader = _Connection(path)
+        self._gathering = _Batch()
+        self._joining = threading.Lock()
+
+    def get(self, key: str) -> Entry | None:
+        return self.get_many([key]).get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        check_keys(keys)
+        with self._reader.held() as database:
+            return _look_up(database, keys)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        with self._reader.held() as database:
+            return _select(database, _IN_RANGE, key_range(prefix))
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        with self._reader.held() as database:
+            query = f"SELECT key, version FROM entries WHERE {_IN_RANGE}"
+            rows = database.execute(query, key_range(prefix))
+            return {key.decode(): version for key, version in rows}
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
+    ) -> int | None:
+        delete = set(delete)
+        check_commit(expect, put, delete)
+        with self._joining:
+            batch, place = self._gathering, len(self._gathering.changes)
+            batch.changes.append(_Change(expect, put, delete))
+        if place == 0:
+            self._write(batch)
+        with suppress(CancelledError, TimeoutError):
+            return batch.versions.result(BUSY_SECONDS)[place]
+        raise self._writer.unavailable("a commit failed or is slow")
+
+    def _write(self, batch: _Batch) -> None:
+        """Others may join the batch until it has the database."""
+        try:
+            with self._writer.held() as database, database:
+                database.execute("BEGIN IMMEDIATE")
+                self._close(batch)
+                versions = [_apply(database, change) for change in batch.changes]
+            batch.versions.set_result(versions)
+        finally:
+            self._close(batch)
+            batch.versions.cancel()
+
+    def _close(self, batch: _Batch) -> None:
+        with self._joining:
+            if self._gathering is batch:
+                self._gathering = _Batch()
+
+
+class _Connection:
+    """A connection that threads take turns at."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._database = sqlite3.connect(
+                path, timeout=BUSY_SECONDS, isolation_level=None, check_same_thread=False
+            )
+            weakref.finalize(self, self._database.close).atexit = False
+            _set_up(self._database)
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise self.unavailable(error) from error
+
+    @contextmanager
+    def held(self) -> Iterator[sqlite3.Connection]:
+        if not self._lock.acquire(timeout=BUSY_SECONDS):
+            raise self.unavailable("it is too busy")
+        try:
+            yield self._database
+        except sqlite3.DatabaseError as error:
+            raise self.unavailable(error) from error
+        finally:
+            self._lock.release()
+
+    def unavailable(self, reason: object) -> UnavailableError:
+        return UnavailableError(f"The catalog at {self._path} failed ({reason}): check its disk.")
+
+
+@retry(
+    retry=retry_if_exception(lambda error: "locked" in str(error)),
+    stop=stop_after_delay(BUSY_SECONDS),
+    wait=wait_random(0, 0.05),
+    reraise=True,
+)
+def _set_up(database: sqlite3.Connection) -> None:
+    """SQLite does not wait for the lock that a change to WAL needs."""
+    database.executescript(_SETUP)
+
+
+def _apply(database: sqlite3.Connection, change: _Change) -> int | None:
+    found = _look_up(database, change.expect)
+    for key, expected in change.expect.items():
+        if (found[key].version if key in found else ABSENT) != expected:
+            return None
+    [(version,)] = database.execute(_NEXT_VERSION)
+    database.executemany(
+        "REPLACE INTO entries VALUES (?, ?, ?)",
+        [(key.encode(), value, version) for key, value in change.put.items()],
+    )
+    database.executemany(
+        "DELETE FROM entries WHERE key = ?", [(key.encode(),) for key in change.delete]
+    )
+    return version
+
+
+def _look_up(database: sqlite3.Connection, keys: Collection[str]) -> dict[str, Entry]:
+    marks = ",".join("?" * len(keys))
+    return _select(database, f"key IN ({marks})", [key.encode() for key in keys])
+
+
+def _select(
+    database: sqlite3.Connection, condition: str, keys: Sequence[bytes]
+) -> dict[str, Entry]:
+    rows = database.execute(f"SELECT key, value, version FROM entries WHERE {condition}", keys)
+    return {key.decode(): Entry(value, version) for key, value, version in rows}

@@ -1,0 +1,184 @@
+"""Where a notebook submits its jobs."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self, TypeAlias, Unpack
+
+from skyfacet.api.schemas import ObservationInfo
+from skyfacet.client import Client, display, wording
+from skyfacet.client import cycles as cycling
+from skyfacet.client.models import Model, model_named
+from skyfacet.client.notebook import options
+from skyfacet.client.notebook.runs import Run
+from skyfacet.data.quantities import Written
+from skyfacet.formats.fits import Role
+from skyfacet.formats.recordings import open_recording
+from skyfacet.science.suggestion import Suggestion
+
+Sky: TypeAlias = Run | Model | Path | str
+"""A complete run or its id, a model, or the path of a FITS file."""
+
+
+class Cluster:
+    """A connection to a cluster. Its jobs return at once, with a `Run` to wait for.
+
+    Whatever has a unit may be an astropy quantity or text, such as `"2.5asec"`.
+    """
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        """For all that is not here, such as users and predicted chunks."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.client.close()
+
+    def __repr__(self) -> str:
+        nodes = self.client.nodes()
+        cores = sum(node.cores for node in nodes)
+        return f"<Cluster: {len(nodes)} nodes, {cores} cores, as {self.client.users.me().name}>"
+
+    def ingest(
+        self,
+        path: str | Path,
+        name: str,
+        *,
+        column: str = "DATA",
+        field: str | None = None,
+        stokes: str = "I",
+    ) -> ObservationInfo:
+        """Send a Measurement Set or an MSv4, and wait. After an interruption, call it again."""
+        recording = open_recording(path, column, field, stokes)
+        with display.progress_bar("Ingesting") as update:
+            return self.client.ingest(recording, name, progress=update)
+
+    def suggest(
+        self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
+    ) -> Suggestion:
+        """The size and scale that suit the data, and why. Give one to have the other fit it."""
+        return self.client.suggest(names, size, wording.pixel(scale))
+
+    def invert(
+        self,
+        names: str | Sequence[str],
+        size: int | None = None,
+        scale: "Written | None" = None,
+        *,
+        channels_out: int = 1,
+        stokes: str | None = None,
+        make_psf: bool = False,
+        subtract: Sky | None = None,
+        gains: Run | str | None = None,
+        mask: Sky | None = None,
+        **keywords: Unpack[options.Imaging],
+    ) -> Run:
+        """Image one or more observations, and with `niter` clean the image.
+
+        A size or a scale that is left out is as `suggest` gives it.
+        """
+        selecting, weighing, deconvolving, running = options.grouped(
+            keywords, options.Selecting, options.Weighing, options.Deconvolving, options.Running
+        )
+        with display.progress_bar("Sending the model") as update:
+            status = self.client.invert(
+                names,
+                self.client.suggest(names, size, wording.pixel(scale), stokes).image,
+                wording.run_options(**running),
+                selection=wording.selection(**selecting),
+                channels_out=channels_out,
+                stokes=stokes,
+                weighting=wording.weighting(**weighing),
+                psf=make_psf,
+                subtract=None if subtract is None else _model(subtract),
+                gains=gains.id if isinstance(gains, Run) else gains,
+                cleaning=options.cleaning(deconvolving),
+                mask=None if mask is None else _model(mask, "mask"),
+                progress=update,
+            )
+        return Run(self.client, status.id)
+
+    def predict(self, name: str, model: Sky, **keywords: Unpack[options.Running]) -> Run:
+        """Predict the visibilities that a model in Jy/pixel would give in an observation."""
+        [running] = options.grouped(keywords, options.Running)
+        with display.progress_bar("Sending the model") as update:
+            status = self.client.predict(
+                name, _model(model), wording.run_options(**running), update
+            )
+        return Run(self.client, status.id)
+
+    def solve(self, name: str, model: Sky, **keywords: Unpack[options.Solving]) -> Run:
+        """Find the antennas' gains, taking a model for the true sky."""
+        selecting, calibrating, running = options.grouped(
+            keywords, options.Selecting, options.Fitting, options.Running
+        )
+        settings = options.calibration(calibrating), wording.run_options(**running)
+        with display.progress_bar("Sending the model") as update:
+            status = self.client.solve(
+                name,
+                _model(model),
+                *settings,
+                selection=wording.selection(**selecting),
+                progress=update,
+            )
+        return Run(self.client, status.id)
+
+    def selfcal(
+        self,
+        names: str | Sequence[str],
+        size: int | None = None,
+        scale: "Written | None" = None,
+        *,
+        cycles: int | None = None,
+        cycle: str | Sequence[str] = (),
+        parent: Run | str | None = None,
+        solve_min_uv: "Written | None" = None,
+        mask: Sky | None = None,
+        **keywords: Unpack[options.SelfCalibrating],
+    ) -> Run:
+        """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
+
+        Each text in `cycle` changes one cycle, as in `"2:seconds=5min"`. `parent` is the command's
+        `--from`: a run, or `"RUN:CYCLE"`, to go on from.
+        """
+        groups = options.Selecting, options.Weighing, options.Deconvolving, options.Calibrating
+        selecting, weighing, deconvolving, solving, running = options.grouped(
+            keywords, *groups, options.Running
+        )
+        final, solving["min_uv"] = options.final_cleaning(deconvolving), solve_min_uv
+        cycle = [cycle] if isinstance(cycle, str) else cycle
+        origin = parent.id if isinstance(parent, Run) else parent
+        start = cycling.parent_named(self.client, origin) if origin else None
+        if start:
+            image = cycling.image_of(self.client, start, size, wording.pixel(scale))
+        else:
+            image = self.suggest(names, size, scale).image
+        with display.progress_bar("Sending the mask") as update:
+            status = self.client.selfcal(
+                names,
+                image,
+                wording.run_options(**running),
+                cycles=cycling.cycles(cycles, final, solving, cycle, start.cycle if start else 0),
+                cleaning=final,
+                selection=wording.selection(**selecting),
+                weighting=wording.weighting(**weighing),
+                mask=None if mask is None else _model(mask, "mask"),
+                parent=start,
+                progress=update,
+            )
+        return Run(self.client, status.id)
+
+    def run(self, id: str) -> Run:
+        """A run that was submitted earlier, by anyone and in any way."""
+        return Run(self.client, self.client.status(id).id)
+
+    def runs(self) -> list[Run]:
+        """The queue and the last 100 runs to end, oldest first."""
+        return [Run(self.client, each.id) for each in self.client.runs(recent=True)]
+
+
+def _model(sky: Sky, role: Role = "model") -> Model | str:
+    if isinstance(sky, Run):
+        return sky.id
+    return sky if isinstance(sky, Model) else model_named(sky, role)

@@ -1,0 +1,86 @@
+"""An image that stays on the cluster, and the parts of it that come to a notebook."""
+
+from pathlib import Path
+
+import numpy as np
+import xarray
+from astropy import units
+from astropy.coordinates import SkyCoord
+from astropy.io.fits import Header
+from astropy.nddata import CCDData
+from astropy.nddata.utils import NoOverlapError, overlap_slices
+from astropy.wcs import WCS
+
+from skyfacet.client import Client, display
+from skyfacet.client.results import RemoteImage
+from skyfacet.data import quantities
+from skyfacet.data.quantities import Written
+from skyfacet.errors import BadInputError
+from skyfacet.formats.fits import image_header
+
+_ALONE = ("BTYPE", "TELESCOP", "DATE-OBS", "BMAJ", "BMIN", "BPA")
+"""The keywords that a WCS does not carry."""
+
+
+class Image:
+    """One product of a run. `image[y0:y1, x0:x1]` cuts out by pixels, and `cutout` on the sky.
+
+    A cut-out is astropy's `CCDData`, with its own `wcs` and `unit`. If the run fitted a beam,
+    its `meta` has BMAJ, BMIN and BPA, in degrees. Its `write` method makes a FITS file.
+    """
+
+    def __init__(self, client: Client, run: str, product: str) -> None:
+        self._remote = RemoteImage(client, run, product)
+        self._client, self._run, self._product = client, run, self._remote.product
+        info = self._remote.info
+        self.shape: tuple[int, int] = (info.geometry.size,) * 2
+        """As [y, x]."""
+        self.header: Header = image_header(
+            info.geometry, info.pointing, info.dtype, self._remote.label()
+        )
+        """That of the whole image's FITS file."""
+        self.wcs: WCS = WCS(self.header, fix=False).celestial
+        """Between right ascension and declination, and pixels of the whole image."""
+        self.unit: units.UnitBase = units.Unit(info.unit)
+
+    def __repr__(self) -> str:
+        scale = quantities.angle.text(self._remote.info.geometry.pixel, "asec", digits=6)
+        size = self.shape[0]
+        return (
+            f"<{self._product} of run {self._run}: {size} x {size} pixels of {scale}, {self.unit}>"
+        )
+
+    def __getitem__(self, where: tuple[slice, slice]) -> CCDData:
+        """The pixels under two slices, y first."""
+        if not (isinstance(where, tuple) and [type(each) for each in where] == [slice, slice]):
+            raise BadInputError("Give two slices, y first, as in image[100:200, 300:400].")
+        y, x = (range(self.shape[0])[each] for each in where)
+        if not (y and x and y.step == x.step == 1):
+            raise BadInputError("Give slices that hold some pixels, and have no step.")
+        where = slice(y.start, y.stop), slice(x.start, x.stop)
+        meta = Header([card for card in self.header.cards if card.keyword in _ALONE])
+        return CCDData(self._remote.region(*where), unit=self.unit, wcs=self.wcs[where], meta=meta)
+
+    def cutout(self, centre: SkyCoord, width: Written) -> CCDData:
+        """A square of this angular width, less whatever of it lies beyond the image's edge."""
+        pixels = round(quantities.angle(width) / self._remote.info.geometry.pixel)
+        x, y = self.wcs.world_to_pixel(centre)
+        if pixels < 1 or not centre.isscalar:
+            raise BadInputError("Give one position, and a width of at least a pixel.")
+        beyond = BadInputError("That region lies outside the image: check its centre.")
+        if not np.isfinite([x, y]).all():  # it is on the far side of the sky
+            raise beyond
+        try:
+            where, _ = overlap_slices(self.shape, (pixels, pixels), (y, x), mode="trim")
+        except NoOverlapError:
+            raise beyond from None
+        return self[where]
+
+    def open(self) -> xarray.DataArray:
+        """The whole image over the direction cosines `m` and `l`. Only what is used is fetched."""
+        return self._client.open_image(self._run, self._product)["image"]
+
+    def write(self, path: str | Path) -> None:
+        """The whole image as FITS, or as Zarr if the path ends in .zarr, a tile at a time."""
+        with display.progress_bar(f"Writing the {self._product}") as update:
+            self._client.export_image(self._run, path, update, self._product)

@@ -1,0 +1,70 @@
+"""A run, as a notebook holds it."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+import xarray
+from astropy.table import QTable
+
+from skyfacet.client import Client, RunStatus, display
+from skyfacet.client.notebook.images import Image
+from skyfacet.data import quantities
+from skyfacet.data.quantities import Written
+
+
+@dataclass(frozen=True)
+class Run:
+    """Only a name for the run, which goes on whatever becomes of the notebook."""
+
+    client: Client = field(compare=False)
+    id: str
+
+    def __repr__(self) -> str:
+        now = self.status()
+        text = f"<Run {self.id}: {now.kind} of {now.observation}, {display.state(now)}"
+        if now.state != "complete":
+            text += f", {display.saved(now)} saved"
+        results = [*now.products, *(f"gains of {step}" for step in now.gain_tables)]
+        if now.cycles and now.state == "complete":  # and so has dozens
+            results = ["image", "dirty", "psf", "model", "residual"]
+            results += ["gains"] * bool(now.chief_gains)
+        if results:
+            text += f"; has {', '.join(results)}"
+        return f"{text}; {now.error}>" if now.error else f"{text}>"
+
+    def status(self) -> RunStatus:
+        """Its state, progress, steps, products and provenance, as they are now."""
+        return self.client.status(self.id)
+
+    def wait(self, timeout: "Written | None" = None) -> Self:
+        """Show a progress bar until the run is complete. Interrupting this leaves the run going.
+
+        Raises `RunEndedError` if it fails or is cancelled, and `TimeoutError` after `timeout`.
+        """
+        seconds = None if timeout is None else quantities.duration(timeout)
+        with display.watching(self.id) as watch:
+            ended = self.client.wait(self.id, seconds, watch)
+        display.print_warnings(ended)
+        return self
+
+    def cancel(self) -> None:
+        """End the run, if it is queued or running."""
+        self.client.cancel(self.id)
+
+    def image(self, product: str = "image") -> Image:
+        """One of the run's products, such as `"psf"`. No pixel is fetched yet."""
+        return Image(self.client, self.id, product)
+
+    def sources(self) -> QTable:
+        """The catalogue of sources of a run that has cleaned, brightest first."""
+        return self.client.sources(self.id)
+
+    def gains(self, product: str | None = None) -> xarray.Dataset:
+        """One of the run's tables of gains, by default the last, as [time, frequency, antenna]."""
+        return self.client.gains(self.id, product)
+
+    def to_ms(self, path: str | Path) -> None:
+        """Write a prediction to MODEL_DATA of the Measurement Set that was ingested."""
+        with display.progress_bar("Writing MODEL_DATA") as update:
+            self.client.export_to_ms(self.id, path, update)

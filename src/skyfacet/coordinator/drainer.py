@@ -1,0 +1,52 @@
+"""The coordinator's part in draining nodes.
+
+A new leader means a new epoch, in which every node's workers start afresh. So to drain the leader
+is to drain them all, until every facet is in a checkpoint and the leader can stand down.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection, Iterable
+
+from skyfacet.catalog import Catalog
+from skyfacet.scheduler.draining import occupied_nodes, vacate
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.schedule import Schedule
+from skyfacet.state.drains import advance_drain, heirs
+from skyfacet.state.records import Drain, Node
+
+log = logging.getLogger(__name__)
+
+
+class Drainer:
+    def __init__(self, catalog: Catalog, node: str, fence: int) -> None:
+        self.leaving: set[str] = set()
+        """Nodes that must be given no units and no facets."""
+        self.handing_over = False
+        self._catalog, self._node, self._fence = catalog, node, fence
+        self._drains: dict[str, tuple[Drain, int]] = {}
+
+    def staying(self, workers: Iterable[Worker]) -> set[Worker]:
+        return {worker for worker in workers if worker.node not in self.leaving}
+
+    def heed(self, drains: dict[str, tuple[Drain, int]], live: Collection[Node]) -> None:
+        self._drains = drains
+        self.handing_over = self._node in drains and bool(heirs(live, drains))
+        self.leaving = drains.keys() | {node.name for node in live if self.handing_over}
+
+    def vacate(self, schedule: Schedule, now: float) -> None:
+        if self.leaving:
+            vacate(schedule, self.leaving, now)
+
+    async def report(self, schedules: Iterable[Schedule]) -> None:
+        """Record which nodes are clear of these, which must be all that hold any."""
+        if not self._drains:
+            return
+        occupied = [occupied_nodes(schedule) for schedule in schedules]
+        saved = self.handing_over and not any(occupied)
+        for node, (was, version) in self._drains.items():
+            drain = Drain(True, self._fence if saved and node == self._node else was.stand_down)
+            if drain != was and not any(node in nodes for nodes in occupied):
+                change = self._catalog, node, drain, version, self._fence
+                if await asyncio.to_thread(advance_drain, *change) and not was.vacated:
+                    log.info("Node %s holds no more work", node)

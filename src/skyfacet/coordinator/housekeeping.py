@@ -1,0 +1,61 @@
+"""Freeing the space of what nothing names. The leader does it, though any process safely could."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import Any
+
+from skyfacet.coordinator.passes.base import retry_until_available
+from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.state.deletion import Deletion
+from skyfacet.state.models import Models
+from skyfacet.state.runs import Runs
+
+log = logging.getLogger(__name__)
+
+SWEEP_SECONDS = 5.0
+"""Between an end or a deletion and its sweep, by when the writes and reads under way are over."""
+
+IDLE_UPLOAD_SECONDS = 3600.0
+"""An upload of a model that sends no tile for so long, or up to twice that, is given up."""
+
+
+def chores(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
+    """Endless loops, apart so that emptying a vast observation delays nothing else."""
+    deletion = Deletion(runs.catalog, runs.store)
+    return [
+        partial(_sweep, runs.unswept, runs.sweep),
+        partial(_sweep, deletion.trash, deletion.empty),
+        partial(_trim_recent, runs),
+        partial(_collect_uploads, Models(runs.catalog, runs.store)),
+    ]
+
+
+async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) -> None:
+    """Try each item once in each round, so that one which always fails holds up no other."""
+    while True:
+        found = await retry_until_available(find)
+        await asyncio.sleep(SWEEP_SECONDS)
+        for each in found:
+            try:
+                await asyncio.to_thread(clear, each)
+            except NotFoundError:
+                pass  # a run that has been deleted since, and is in the trash
+            except UnavailableError as error:
+                log.warning("%s will be swept later: %s", each, error)
+            except Exception:
+                log.exception("%s was not swept", each)
+
+
+async def _trim_recent(runs: Runs) -> None:
+    while True:
+        await asyncio.sleep(SWEEP_SECONDS)
+        await retry_until_available(runs.trim_recent)
+
+
+async def _collect_uploads(models: Models) -> None:
+    seen: dict[str, int] = {}
+    while True:
+        seen = await retry_until_available(models.collect_idle, seen)
+        await asyncio.sleep(IDLE_UPLOAD_SECONDS)

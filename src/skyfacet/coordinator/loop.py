@@ -1,0 +1,500 @@
+"""The coordinator: one for each epoch, on the leader. It admits runs and shares out the workers.
+
+It is a single event loop, and keeps nothing that matters: its successor starts from the catalog.
+What it decides is in `decisions`, and what it commits is in `skyfacet.state.commits`.
+"""
+
+import argparse
+import asyncio
+import gc
+import logging
+import math
+import os
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from skyfacet.coordinator.drainer import Drainer
+from skyfacet.coordinator.fleet import Clock, Fleet
+from skyfacet.coordinator.housekeeping import chores
+from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
+from skyfacet.coordinator.passes.kinds import new_pass
+from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.logs import log_to_stderr
+from skyfacet.planning.memory import MIB, SLACK
+from skyfacet.runtime import Runtime
+from skyfacet.scheduler.dispatch import choose
+from skyfacet.scheduler.messages import Released, Worker, explain
+from skyfacet.scheduler.overflows import Overflows
+from skyfacet.scheduler.placement import Demand, Homes
+from skyfacet.scheduler.run_quarantine import RunQuarantine, Tenant
+from skyfacet.scheduler.schedule import Fail
+from skyfacet.scheduler.sharing import Sharing
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.commits import (
+    DeposedError,
+    FencedRun,
+    RunEndedError,
+    StepEndedError,
+    check_fence,
+    publish_standing,
+)
+from skyfacet.state.drains import all_drains
+from skyfacet.state.identity import establish_store, open_cluster_store
+from skyfacet.state.nodes import live_nodes
+from skyfacet.state.records import Live, Run, Standing
+from skyfacet.state.runs import Runs
+from skyfacet.state.users import Users
+from skyfacet.store import exists
+from skyfacet.workers.facet_worker import FacetWorker
+
+log = logging.getLogger("skyfacet.coordinator.loop")
+
+Delay = Callable[[], Awaitable[None]]
+
+QUEUE_SECONDS = 0.05
+EMPTY_QUEUE_SECONDS = 0.01
+"""With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
+
+TICK_SECONDS = 0.25
+NODES_SECONDS = 0.5
+USE_SECONDS = 10.0
+"""Between commits of what each owner has used, which is all of it that a new leader can lose."""
+
+OVERDUE_SECONDS = 30.0
+RETRY_SECONDS = 30.0
+"""Before a run that could be neither read nor failed is tried again, or a failed chore is."""
+
+MISSING_POLL_SECONDS = 2.0
+MISSING_RETRY_SECONDS = 600.0
+"""A suspended run is tried again this often even so, in case it can now do without the object."""
+
+IO_THREADS = 64
+
+
+@dataclass
+class _Entry:
+    """A run in the queue, during one of its steps."""
+
+    task: asyncio.Task[None] = field(init=False)
+    since: float  # when it last had all the memory that it wants, or none
+    wants: Demand | None = None  # until it is admitted, and once its plan has been read
+    admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
+    active: Pass[Any] | None = None
+    active_since: float = 0.0
+    reserved: Demand | None = None  # kept from others between two steps, until `wants` is known
+
+    def demand(self, now: float) -> Demand | None:
+        if self.active and self.active.streaming:
+            return self.active.schedule.demand(now)
+        return self.wants or self.reserved
+
+    @property
+    def in_transit(self) -> bool:
+        """It is starting or ending, so it has work that no schedule shows."""
+        return not self.active.streaming if self.active else bool(self.wants and self.wants.held)
+
+    @property
+    def reach(self) -> float:
+        """The share of the pass that is known to be done, durably or not."""
+        if self.active is None:
+            return 0.0
+        schedule = self.active.schedule
+        return self.active.progress if schedule.facets.away else schedule.streamed
+
+
+async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    """Run an endless loop that no pass depends on, so that its failure stops no run."""
+    while True:
+        try:
+            await chore()
+        except DeposedError:
+            raise
+        except Exception:
+            log.exception("A background task failed, and will be started again")
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+class Coordinator:
+    def __init__(
+        self, runs: Runs, runtime: Runtime, node: str, fence: int, heartbeat: Path | None
+    ) -> None:
+        self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
+        self._runtime, self._clock = runtime, Clock()
+        self._tasks = asyncio.TaskGroup()
+        self._fleet = Fleet(runtime, self._clock, self._spawn, self._worker_lost, self._overflowed)
+        self._drainer = Drainer(runs.catalog, node, fence)
+        self._overflows, self._quarantine = Overflows(), RunQuarantine()
+        self._sharing = Sharing(Standing(), self._clock.now())
+        self._queue: dict[str, _Entry] = {}
+        self._passes: list[Pass[Any]] = []
+        self._released: dict[Worker, Released] = {}
+        self._context = Context(
+            runs.store, self._fleet, self._clock, self._feed, self._feed_all, self._released
+        )
+
+    async def run(self) -> None:
+        """Ends only by an exception, such as `DeposedError`."""
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
+        self._sharing = Sharing(await retry_until_available(self._runs.standing), self._clock.now())
+        async with self._tasks:
+            for loop in (self._follow_nodes, self._follow_queue, self._tick):
+                self._spawn(loop())
+            for chore in (self._keep_standing, *chores(self._runs)):
+                self._spawn(_restarting(chore))
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        return self._tasks.create_task(work)
+
+    async def _follow_nodes(self) -> None:
+        catalog = self._runs.catalog
+        nodes = await retry_until_available(live_nodes, catalog)
+        self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
+        while True:
+            self._fleet.reconcile(await asyncio.to_thread(self._runtime.nodes), nodes)
+            await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
+            with suppress(UnavailableError):
+                await asyncio.to_thread(check_fence, catalog, self._fence)
+                nodes = await asyncio.to_thread(live_nodes, catalog)
+                self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes)
+                if not any(entry.in_transit for entry in self._queue.values()):
+                    await self._drainer.report([each.schedule for each in self._passes])
+
+    async def _follow_queue(self) -> None:
+        while True:
+            began = time.monotonic()
+            waiting = self._sharing.tickets = await retry_until_available(self._runs.tickets)
+            for id in self._queue.keys() - set(waiting):
+                self._queue.pop(id).task.cancel()
+                self._fleet.announce(FacetWorker.forget, id)
+                self._overflows.forget(id)
+                self._quarantine.forget(id)
+            for id in waiting:
+                if id not in self._queue:
+                    self._enqueue(id)
+            rest = max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000)
+            if not waiting:
+                rest = min(rest, max(EMPTY_QUEUE_SECONDS, 20 * (time.monotonic() - began)))
+            await asyncio.sleep(rest)
+
+    async def _tick(self) -> None:
+        while True:
+            if self._heartbeat:
+                self._heartbeat.touch()
+            self._fleet.enforce_deadlines()
+            self._share()
+            self._admit()
+            self._move_facets()
+            for each in self._passes:
+                with each.isolated():
+                    each.tick()
+            self._feed_all()
+            await asyncio.sleep(TICK_SECONDS)
+
+    async def _keep_standing(self) -> None:
+        catalog, told, due = self._runs.catalog, Standing(), 0.0
+        while True:
+            users = await retry_until_available(Users(catalog).all)
+            self._sharing.shares.entitled = {user.name: user.share for user in users}
+            standing, now = self._sharing.standing(self._admitted()), self._clock.now()
+            if standing.waiting != told.waiting or (now >= due and standing != told):
+                await retry_until_available(publish_standing, catalog, self._fence, standing)
+                told, due = standing, now + USE_SECONDS
+            await asyncio.sleep(1.0)
+
+    # The life of a run
+
+    def _enqueue(self, id: str, reserved: Demand | None = None, delay: Delay | None = None) -> None:
+        """Begin the run's present step, after awaiting `delay`, during which it holds nothing."""
+        entry = self._queue[id] = _Entry(self._clock.now(), reserved=reserved)
+        entry.task = self._spawn(self._conduct(id, entry, delay))
+
+    async def _conduct(self, id: str, entry: _Entry, delay: Delay | None) -> None:
+        """Contain every error of one run, which would end this coordinator and each successor."""
+        try:
+            if delay:
+                await delay()
+            await self._take_step(id, entry)
+        except DeposedError:
+            raise
+        except Exception as error:
+            unforeseen = not isinstance(error, SkyfacetError)
+            log.error("Run %s is set aside: %s", id, error, exc_info=unforeseen, extra={"run": id})
+            self._enqueue(id, delay=partial(asyncio.sleep, RETRY_SECONDS))
+
+    async def _take_step(self, id: str, entry: _Entry) -> None:
+        """Take the run through a step. For the next it asks for memory afresh, in its old place."""
+        with suppress(RunEndedError, NotFoundError):  # it may even have been deleted by now
+            fenced = FencedRun(
+                self._runs, await retry_until_available(self._runs.get, id), self._fence
+            )
+            delay = None
+            try:
+                await self._succeed_or_fail(fenced, entry)
+            except StepEndedError:
+                pass
+            except MissingObjectError as error:
+                entry.reserved, delay = None, partial(self._await_object, fenced, error.key)
+            if not fenced.run.finished:
+                self._overflows.forget(id)
+                self._quarantine.forget(id)
+                self._enqueue(id, entry.reserved, delay)
+
+    async def _succeed_or_fail(self, fenced: FencedRun, entry: _Entry) -> None:
+        try:
+            await self._carry_out(fenced, entry)
+        except (DeposedError, RunEndedError, StepEndedError, MissingObjectError):
+            raise
+        except Exception as error:
+            id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
+            log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
+            await retry_until_available(fenced.fail, explain(error))
+
+    async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
+        demand, gridder_bytes = await retry_until_available(self._needs_of, fenced.run)
+        entry.reserved = None
+        await self._await_gridder(fenced, gridder_bytes)
+        await self._rest(fenced)
+        entry.wants = demand
+        try:
+            homes = await self._await_admission(fenced, entry)
+            if not await retry_until_available(fenced.start):
+                return  # it has just been paused, and queues again
+            if fenced.run.step is not fenced.run.steps[-1]:
+                entry.reserved = entry.wants
+            entry.active = active = await new_pass(self._context, self._runs, fenced)
+            entry.active_since = self._clock.now()
+        finally:
+            entry.wants = None
+        id, step = fenced.run.id, fenced.run.step.name
+        log.info("Run %s starts its %s on %d nodes", id, step, len(homes), extra={"run": id})
+        active.schedule.place(homes)
+        self._passes.append(active)
+        try:
+            self._feed_all()
+            await active.run()
+        finally:
+            self._passes.remove(active)
+            self._admit()
+
+    def _needs_of(self, run: Run) -> tuple[Demand, int]:
+        """The plan is read again on admission, because a long queue's plans would fill memory."""
+        plan = self._runs.plan(run)
+        facets = range(plan.layout.facet_count)
+        demand = Demand(plan.facet_bytes, plan.overhead_bytes, facets, {})
+        return demand, plan.gridder_bytes
+
+    async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
+        """A run that was planned for larger gridders than any here holds nothing while it waits."""
+        told = False
+        while not any(each.memory >= size for each in self._fleet.gridders):
+            if self._fleet.gridders and not told:
+                wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
+                await self._say_waiting(fenced, wanted)
+                told = True
+            await asyncio.sleep(0.2)
+
+    async def _await_object(self, fenced: FencedRun, key: str) -> None:
+        """Keep a run suspended, with its checkpoints, while the store lacks one of its inputs."""
+        warning = (
+            f"The store has lost {key}, so the run was suspended with its saved work: "
+            "it resumes by itself once that object is restored or sent again."
+        )
+        log.warning("Run %s: %s", fenced.run.id, warning, extra={"run": fenced.run.id})
+        with suppress(RunEndedError, StepEndedError):
+            await retry_until_available(fenced.warn, warning)
+        retry_at = self._clock.now() + MISSING_RETRY_SECONDS
+        await self._say_waiting(fenced, f"the lost object {key} to be restored")
+        while self._clock.now() < retry_at:
+            await asyncio.sleep(MISSING_POLL_SECONDS)
+            if await retry_until_available(exists, self._runs.store, key):
+                return
+
+    async def _rest(self, fenced: FencedRun) -> None:
+        if self._quarantine.is_resting(fenced.run.id, self._clock.now()):
+            await self._say_waiting(fenced, "a sign that facet workers die without it too")
+        while self._quarantine.is_resting(fenced.run.id, self._clock.now()):
+            await asyncio.sleep(TICK_SECONDS)
+
+    async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
+        await retry_until_available(
+            fenced.publish, Live(fenced.run.progress, 0.0, 0, reason, time.time())
+        )
+
+    async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
+        self._admit()
+        if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
+            await self._say_waiting(fenced, "memory on the facet workers, or its turn")
+        return await asyncio.shield(entry.admitted)
+
+    # Sharing the workers
+
+    def _demands(self, now: float) -> dict[str, Demand]:
+        demands, sluggish = {}, self._fleet.speeds.sluggish
+        for id, entry in self._queue.items():
+            if demand := entry.demand(now):
+                alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
+                alone = alone or self._quarantine.is_suspect(id, entry.reach)
+                shunned = {*demand.shunned, *sluggish}
+                demand = self._sharing.classified(id, demand, len(self._fleet.gridders))
+                demands[id] = replace(demand, shunned=shunned, alone=alone)
+        return demands
+
+    def _admitted(self) -> set[str]:
+        return {id for id, entry in self._queue.items() if entry.admitted.done()}
+
+    def _share(self) -> None:
+        passes = {id: entry.active for id, entry in self._queue.items() if entry.active}
+        schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
+        gridders = self._drainer.staying(self._fleet.gridders)
+        for id in self._sharing.tick(schedules, gridders, self._clock.now()):
+            self._suspend(id, "to pause it or to make way")
+
+    def _admit(self) -> None:
+        now = self._clock.now()
+        demands = self._demands(now)
+        for id, demand in demands.items():
+            if not demand.homeless:
+                self._queue[id].since = now
+        if self._fleet.settling or self._drainer.handing_over:
+            return
+        overdue = [
+            id
+            for id, entry in self._queue.items()
+            if entry.active and now > entry.since + OVERDUE_SECONDS
+        ]
+        workers = self._drainer.staying(self._fleet.facet_workers)
+        admission = self._sharing.admit(demands, self._admitted(), workers, overdue, now)
+        for id, homes in admission.homes.items():
+            entry = self._queue[id]
+            if entry.active:
+                with entry.active.isolated():
+                    entry.active.schedule.place(homes)
+                    entry.active.act()
+            else:
+                entry.wants = demands[id].housed(homes)
+                entry.admitted.set_result(homes)
+        if admission.suspend:
+            self._suspend(admission.suspend, "for lack of memory or of a place")
+
+    def _suspend(self, id: str, why: str) -> None:
+        log.warning("Suspending run %s, %s", id, why, extra={"run": id})
+        self._queue[id].task.cancel()
+        self._enqueue(id)
+
+    def _move_facets(self) -> None:
+        now, fleet = self._clock.now(), self._fleet
+        workers, sluggish = self._drainer.staying(fleet.facet_workers), fleet.speeds.sluggish
+        demands = {id: each for id, each in self._demands(now).items() if each.held}
+        for each in self._passes:
+            others = [demand for id, demand in demands.items() if id != each.job.run]
+            with each.isolated():
+                self._drainer.vacate(each.schedule, now)
+                each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
+                if not fleet.settling:
+                    each.schedule.rebalance(others, workers - sluggish, now)
+
+    def _feed_all(self) -> None:
+        """In rounds, so that everyone gets a first unit before anyone gets a second."""
+        hungry = list(self._fleet.gridders) if self._passes else []
+        while hungry:
+            hungry = [gridder for gridder in hungry if self._feed_one(gridder)]
+
+    def _feed(self, gridder: Worker) -> None:
+        while gridder in self._fleet.gridders and self._feed_one(gridder):
+            pass
+
+    def _feed_one(self, gridder: Worker) -> bool:
+        if gridder.node in self._drainer.leaving:
+            return False
+        passes = {each.schedule: each for each in self._passes if each.streaming}
+        barred = self._sharing.backfill.barred(gridder)
+        choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now(), barred)
+        if choice:
+            with passes[choice[0]].isolated():
+                passes[choice[0]].begin(choice[1], gridder)
+        return choice is not None
+
+    def _worker_lost(self, worker: Worker, is_facet_worker: bool) -> None:
+        suspects = self._record_death(worker, is_facet_worker)
+        self._released.pop(worker, None)
+        schedules = [each.schedule for each in self._passes]
+        on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
+        for each in self._passes:
+            with each.isolated():
+                if not on_trial:
+                    each.schedule.quarantine.outside_fault()
+                each.schedule.worker_lost(worker, self._clock.now())
+                each.act()
+        for id, active in suspects.items():
+            if self._quarantine.is_guilty(id):
+                reason = "Its facet workers die every time that it runs: see the nodes' logs."
+                active.schedule.actions.append(Fail(reason))
+            else:
+                self._suspend(id, "to try it alone")
+
+    def _record_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Pass[Any]]:
+        """Returns the runs that may well have killed the worker."""
+        if not is_facet_worker:
+            self._quarantine.outside_fault()
+            return {}
+        now, tenants, passes = self._clock.now(), {}, {}
+        for id, entry in self._queue.items():
+            if entry.active and entry.active.schedule.facets.on(worker):
+                tenants[id], passes[id] = (
+                    Tenant(entry.reach, now - entry.active_since),
+                    entry.active,
+                )
+        return {id: passes[id] for id in self._quarantine.record(tenants, now)}
+
+    def _overflowed(self, worker: Worker) -> None:
+        active = {id: entry.active for id, entry in self._queue.items() if entry.active}
+        tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
+        for id in tenants:
+            self._quarantine.forget(id)  # this death has its explanation
+        if guilty := self._overflows.record({id: each.progress for id, each in tenants.items()}):
+            reason = (
+                f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
+                "raise --facet-memory, or ask for more facets."
+            )
+            tenants[guilty].schedule.actions.append(Fail(reason))
+        for id in list(tenants)[1:]:
+            self._suspend(id, "to try it alone")
+
+
+OBJECTS_BETWEEN_COLLECTIONS = 100_000
+"""Offers live for a second or two. By default, the collector would walk them all several times."""
+
+
+def main() -> None:
+    from skyfacet.runtime.ray import RayRuntime  # the simulation has no use for Ray
+
+    parser = argparse.ArgumentParser(description="Started by the leading node's supervisor.")
+    for name in ("catalog", "store", "engine", "host", "node"):
+        parser.add_argument(f"--{name}", required=True)
+    parser.add_argument("--fence", type=int, required=True, help="the version of `leader`")
+    parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
+    flags = parser.parse_args()
+    log_to_stderr("INFO", "coordinator")
+    gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
+    try:
+        catalog = open_catalog(flags.catalog)
+        runs = Runs(catalog, open_cluster_store(flags.store, catalog))
+        identity = asyncio.run(retry_until_available(establish_store, flags.store, catalog))
+        runtime = RayRuntime.attach(flags.engine, flags.host, flags.store, identity)
+        coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
+        asyncio.new_event_loop().run_until_complete(coordinator.run())
+    except* DeposedError:
+        log.info("The coordinator on %s has been deposed", flags.node)
+    except* Exception:
+        log.exception("The coordinator on %s failed", flags.node)
+    os._exit(1)  # without waiting for threads that are stuck in an outage
+
+
+if __name__ == "__main__":
+    main()

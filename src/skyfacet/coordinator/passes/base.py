@@ -1,0 +1,331 @@
+"""What carrying out any pass involves."""
+
+import asyncio
+import logging
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+
+from skyfacet.coordinator.fleet import Clock, Fleet, WorkerLostError
+from skyfacet.coordinator.passes.report import Report
+from skyfacet.errors import (
+    BadInputError,
+    DamagedError,
+    MissingObjectError,
+    SkyfacetError,
+    UnavailableError,
+)
+from skyfacet.runtime import Method
+from skyfacet.scheduler.messages import (
+    GoneError,
+    Incarnation,
+    Job,
+    Released,
+    UnreachableError,
+    Worker,
+    explain,
+)
+from skyfacet.scheduler.schedule import (
+    STORE_PAUSE,
+    Attempt,
+    Drop,
+    Fail,
+    Load,
+    Release,
+    Schedule,
+)
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.records import Manifest
+from skyfacet.store import Ref, Store
+from skyfacet.workers.actor import Actor
+from skyfacet.workers.facet_worker import FacetWorker
+from skyfacet.workers.gridder import Gridder
+
+S = TypeVar("S", bound=Schedule)
+T = TypeVar("T")
+P = ParamSpec("P")
+log = logging.getLogger(__name__)
+
+PATIENCE = 600.0
+"""Added to the deadline of real work. Pings find a dead worker; this finds a thread that hangs."""
+
+SLOWEST_CORE = 100.0  # times the planner's estimate
+SLOWEST_STORE = 1e6  # bytes/s
+CONTROL_SECONDS = 60.0
+FAREWELL_SECONDS = 0.5
+
+
+class FacetError(Exception):
+    """A facet worker raised something unexpected, which is the cause of this."""
+
+
+async def _twice(step: Callable[[], Awaitable[T]]) -> T:
+    """Damage is believed only when seen twice: an object may have been spoilt on its way."""
+    with suppress(DamagedError):
+        return await step()
+    return await step()
+
+
+async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    """Run a step on the store or catalog, off the loop, again and again through any outage."""
+    while True:
+        try:
+            return await _twice(lambda: asyncio.to_thread(step, *args, **kwargs))
+        except UnavailableError as error:
+            log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
+            await asyncio.sleep(error.retry_after)
+
+
+@dataclass(frozen=True)
+class Context:
+    """What a pass uses of the coordinator."""
+
+    store: Store
+    fleet: Fleet
+    clock: Clock
+    feed: Callable[[Worker], None]  # gives a gridder more units, if it has room
+    feed_all: Callable[[], None]
+    released: dict[Worker, Released]
+    """Goes with each gridder's next unit, of any run: only then is the room needed."""
+
+
+class Pass(ABC, Generic[S]):
+    def __init__(self, context: Context, fenced: FencedRun, schedule: S) -> None:
+        run, plan = fenced.run, schedule.plan
+        self.schedule = schedule
+        self.job = Job(
+            f"{run.id}/{secrets.token_hex(4)}",
+            run.id,
+            run.step.observation,
+            plan.layout,
+            plan.slots,
+            plan.unit_count,
+            plan.credit_bytes,
+            plan.facet_credit_bytes,
+            run.step.kind,
+            run.step.weighting,
+            run.result_of(run.step.density),
+            run.step.gains if isinstance(run.step.gains, Ref) else run.result_of(run.step.gains),
+            run.step.solve,
+            run.step.may_be_empty,
+            any(step.cleaning for step in run.steps[run.steps_done + 1 :]),
+            run.owner,
+        )
+        self._fleet, self._now = context.fleet, context.clock.now
+        self._feed, self._feed_all = context.feed, context.feed_all
+        self._released = context.released
+        self._store, self._fenced = context.store, fenced
+        self._log = logging.LoggerAdapter(log, {"run": run.id})
+        self._committing = asyncio.Lock()
+        self._report = Report(schedule, self._now())
+        self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
+        self._used: set[Worker] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    @abstractmethod
+    async def _compute(self, attempt: Attempt) -> None:
+        """Have the gridder do the attempt, and tell the schedule if it succeeded."""
+
+    @abstractmethod
+    async def _load(self, incarnation: Incarnation) -> None: ...
+
+    @abstractmethod
+    def _manifest(self) -> Manifest:
+        """Once the schedule is done. It is called off the loop, so it may read the store."""
+
+    def _findings(self) -> dict[str, float]:
+        """Figures of the result, for the step's statistics and for what is decided from them."""
+        return {}
+
+    async def run(self) -> None:
+        """Returns when the step is done. However it ends, the workers free what it held."""
+        try:
+            self._spawn(self._publish())
+            self.act()
+            await self._outcome
+        finally:
+            self._outcome.cancel()
+            for task in self._tasks:
+                task.cancel()
+            peaks = await self._end_job()
+        manifest = await retry_until_available(self._manifest)
+        ref = await retry_until_available(self._fenced.write_manifest, manifest)
+        statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
+        statistics |= self._findings()
+        if weight := manifest.counted[0].gridded_weight:
+            statistics["gridded_weight"] = float(weight)
+        await self._discard(await retry_until_available(self._fenced.complete, ref, statistics))
+        self._log.info("Run %s has finished a pass", self.job.run)
+
+    async def _discard(self, garbage: Iterable[Ref]) -> None:
+        with suppress(UnavailableError):  # the sweep will find them
+            await asyncio.to_thread(self._fenced.delete, garbage)
+
+    @property
+    def streaming(self) -> bool:
+        return not self._outcome.done()
+
+    @property
+    def progress(self) -> float:
+        return self._fenced.run.step_progress
+
+    @contextmanager
+    def isolated(self) -> Iterator[None]:
+        """Let an exception end only this pass, when a loop that serves all runs works on it."""
+        try:
+            yield
+        except Exception as error:
+            if self.streaming:
+                self._outcome.set_exception(error)
+            else:
+                self._log.exception("Run %s raised an error after its pass", self.job.run)
+
+    def begin(self, unit: int, gridder: Worker) -> None:
+        self._spawn(self._attempt(self.schedule.begin(unit, gridder, self._now())))
+
+    def tick(self) -> None:
+        self._report.tick(len(self._fleet.gridders), self._now())
+        self.act()
+
+    def act(self) -> None:
+        """Carry out whatever the schedule has decided."""
+        actions = self.schedule.actions
+        while actions and self.streaming:
+            self._spawn(self._perform(actions.popleft()))
+        if self.streaming and self.schedule.done:
+            self._outcome.set_result(None)
+
+    async def _perform(self, action: object) -> None:
+        match action:
+            case Release(attempt):
+                if attempt.id in self.schedule.running:
+                    await self._tell(attempt.gridder, Gridder.release, self.job.id, attempt.id)
+                elif attempt.gridder in self._fleet.gridders:
+                    self._released.setdefault(attempt.gridder, []).append((self.job.id, attempt.id))
+                self._feed(attempt.gridder)
+            case Load(incarnation):
+                await self._tend(incarnation, self._move_in)
+                if not self.schedule.facets.is_current(incarnation):  # its drop came too early
+                    await self._perform(Drop(incarnation))
+                elif not self.schedule.facets.away:
+                    self._feed_all()
+            case Drop(incarnation):
+                await self._tell(incarnation.host, FacetWorker.drop, self.job.id, incarnation)
+            case Fail(reason):
+                causes = (error for text, error in self._missing.items() if reason.endswith(text))
+                raise next(causes, SkyfacetError(reason))
+
+    async def _move_in(self, incarnation: Incarnation) -> None:
+        facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
+        await self._call_host(incarnation, FacetWorker.make_room, self.job.run, facets)
+        await self._load(incarnation)
+
+    async def _attempt(self, attempt: Attempt) -> None:
+        try:
+            await self._compute(attempt)
+        except (WorkerLostError, GoneError):
+            self.schedule.abandoned(attempt)
+        except UnreachableError as error:
+            self.schedule.unreachable(attempt, error.peer, self._now())
+        except UnavailableError:
+            self.schedule.pause(self._now())
+            self.schedule.abandoned(attempt)
+        except Exception as error:
+            self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
+            self.schedule.failed(attempt, self._explain(error), self._now())
+        self.act()
+        self._feed(attempt.gridder)
+
+    async def _tend(
+        self, incarnation: Incarnation, step: Callable[[Incarnation], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Take a facet through a step, repeating it while the store is unavailable."""
+        while self.schedule.facets.is_current(incarnation):
+            try:
+                return await step(incarnation)
+            except UnavailableError:
+                self.schedule.pause(self._now())
+                await asyncio.sleep(STORE_PAUSE)
+            except (WorkerLostError, GoneError):
+                self.schedule.evict(incarnation)
+            except FacetError as error:
+                self._log.warning("%s failed: %s", incarnation, error)
+                self.schedule.broken(incarnation, str(error))
+        return None
+
+    async def _call_gridder(
+        self,
+        attempt: Attempt,
+        method: Callable[Concatenate[Gridder, Job, int, Released, list[int], P], T],
+        *args: P.args,
+        **kwargs: P.kwargs,
+    ) -> T:
+        self._used.add(attempt.gridder)
+        chunks = self.schedule.plan.unit(attempt.unit).tolist()
+        released = self._released.pop(attempt.gridder, [])
+        arguments = self.job, attempt.id, released, chunks
+        seconds = PATIENCE + SLOWEST_CORE * attempt.cost
+        return await self._fleet.call(attempt.gridder, seconds, method, *arguments, *args, **kwargs)
+
+    async def _call_host(
+        self, incarnation: Incarnation, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    ) -> T:
+        host = incarnation.host
+        self._used.add(host)
+        size = self.schedule.plan.facet_bytes * len(self.schedule.facets.on(host))
+        seconds = PATIENCE + size / SLOWEST_STORE
+        try:
+            return await _twice(lambda: self._fleet.call(host, seconds, method, *args, **kwargs))
+        except (WorkerLostError, GoneError, UnavailableError, BadInputError):
+            raise
+        except Exception as error:
+            raise FacetError(self._explain(error)) from error
+
+    def _explain(self, error: Exception) -> str:
+        """Word a worker's error. If the schedule gives up over a missing object, the pass raises
+        that error itself, so that the coordinator suspends the run and does not fail it."""
+        if isinstance(error, MissingObjectError):
+            self._missing[str(error)] = error
+        return explain(error)
+
+    async def _tell(
+        self, worker: Worker, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    ) -> T | None:
+        with suppress(WorkerLostError):
+            return await self._fleet.call(worker, CONTROL_SECONDS, method, *args, **kwargs)
+        return None
+
+    async def _end_job(self) -> dict[Worker, int]:
+        """Returns the peak memory of each worker that answers promptly."""
+        ends = {
+            worker: asyncio.create_task(self._tell(worker, Actor.end, self.job.id))
+            for worker in self._used
+        }
+        if ends:
+            await asyncio.wait(ends.values(), timeout=FAREWELL_SECONDS)
+        return {worker: end.result() or 0 for worker, end in ends.items() if end.done()}
+
+    async def _publish(self) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            with suppress(UnavailableError):
+                live = self._report.live(self._fleet.gridders, self._now())
+                live = replace(live, streamed=min(self._fenced.run.worth(live.streamed), 1.0))
+                await asyncio.to_thread(self._fenced.publish, live)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        """An exception that no step expected ends the pass."""
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if error and self.streaming:
+            self._outcome.set_exception(error)
+        self.act()

@@ -1,0 +1,104 @@
+"""How a pass is going and how it went, for people. No decision depends on any of this."""
+
+import time
+from collections import Counter, deque
+from collections.abc import Collection
+
+import numpy as np
+
+from skyfacet import allocator
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.schedule import STORE_PAUSE, Schedule
+from skyfacet.state.records import Live
+
+RATE_SAMPLES = 5
+COUNTS = (
+    "units_replayed",
+    "units_speculated",
+    "units_called_off",
+    "facets_moved",
+    "facets_restored",
+    "checkpoints",
+    "saving_seconds",
+    "contributions",
+    "exchanged_bytes",
+)
+
+
+class Report:
+    def __init__(self, schedule: Schedule, now: float) -> None:
+        self._schedule = schedule
+        self._started = self._last = now
+        self._cpu = time.process_time()
+        self._gridder_seconds = 0.0
+        self._history = deque([(now, 0)], RATE_SAMPLES)
+
+    def tick(self, gridders: int, now: float) -> None:
+        self._gridder_seconds += gridders * (now - self._last)
+        self._last = now
+
+    def live(self, gridders: Collection[Worker], now: float) -> Live:
+        schedule = self._schedule
+        gridded = schedule.counts["visibilities"]
+        then, before = self._history[0]
+        self._history.append((now, gridded))
+        placement = {
+            host.node: [incarnation.facet for incarnation in facets]
+            for host, facets in schedule.facets.by_host().items()
+        }
+        rate = (gridded - before) / max(now - then, 1e-3)
+        _, sampled_units = schedule.plan.sample()
+        return Live(
+            min(schedule.streamed, 1.0),
+            rate,
+            gridded,
+            self._waiting_for(gridders, now),
+            time.time(),
+            placement,
+            tuple(round(share, 3) for share in schedule.facets_streamed),
+            np.packbits(schedule.are_streamed(sampled_units)).tobytes(),
+        )
+
+    def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:
+        schedule = self._schedule
+        usable = [each for each in gridders if each.memory >= schedule.plan.gridder_bytes]
+        idle = Counter(not schedule.attempts_on(each) for each in +schedule.held)[True]
+        reasons = {
+            "memory on the facet workers": schedule.facets.homeless,
+            "the store": now < schedule.paused_until + 5 * STORE_PAUSE,
+            "facets to load": schedule.facets.away,
+            "a gridder with enough memory": not usable,
+            "a unit that has failed": schedule.quarantine.accused is not None,
+            "the network": all(schedule.cuts.benched(each, now) for each in usable),
+            "its work to be saved": schedule.winding_down,
+            "its share of the gridders": schedule.crowded and schedule.has_units_left,
+            "the facet workers": not schedule.running or 2 * idle > len(usable),
+        }
+        return next((reason for reason, holds in reasons.items() if holds), "the gridders")
+
+    def statistics(
+        self, peaks: dict[Worker, int], gridders: Collection[Worker], now: float
+    ) -> dict[str, float]:
+        """These cover the coordinator that completed the run, and not those before it."""
+        self.tick(len(gridders), now)
+        schedule = self._schedule
+        first, last = schedule.first_begun or now, schedule.last_succeeded or now
+        whole = max(self._gridder_seconds, 1e-3)
+        shares = {name: seconds / whole for name, seconds in schedule.spent.items()}
+        shares["between_units"] = max(0.0, 1 - sum(shares.values()))
+        return {
+            **{name: schedule.counts[name] for name in COUNTS},
+            "load_seconds": first - self._started,
+            "stream_seconds": last - first,
+            "finish_seconds": now - last,
+            "gridders": len(gridders),
+            "gridder_busy_seconds": schedule.spent["busy"],
+            **{f"gridder_{name}_fraction": share for name, share in shares.items()},
+            "gridded_visibilities": schedule.counts["visibilities"],
+            "gridder_peak_bytes": max((v for w, v in peaks.items() if w in gridders), default=0),
+            "facet_worker_peak_bytes": max(
+                (v for w, v in peaks.items() if w not in gridders), default=0
+            ),
+            "coordinator_cpu_seconds": time.process_time() - self._cpu,
+            "coordinator_peak_bytes": allocator.peak_memory(),
+        }

@@ -1,0 +1,70 @@
+"""What an observation holds: its spectral windows, its times and its antennas."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import pairwise
+
+from skyfacet.errors import BadInputError
+
+MAX_ANTENNAS = 2**16
+MAX_DUMPS = 2**17
+"""That are listed. Data whose baselines were averaged unevenly may have a time for each row."""
+
+
+@dataclass(frozen=True)
+class Window:
+    number: int  # as in the source: a Measurement Set's SPECTRAL_WINDOW_ID
+    frequencies: tuple[float, ...]  # [channel], Hz, in any order
+    widths: tuple[float, ...]
+
+    def __post_init__(self) -> None:
+        sound = all(0 < each < math.inf for each in self.frequencies)
+        if not (self.frequencies and sound and 0 <= self.number < 2**31):
+            raise BadInputError(
+                f"Spectral window {self.number} needs a number of 0 or more, and frequencies "
+                "that are finite and positive: repair it."
+            )
+        sound = all(0 <= each < math.inf for each in self.widths)
+        if not (sound and len(self.widths) == len(self.frequencies)):
+            raise BadInputError(f"Give each channel of window {self.number} a finite width.")
+
+    @property
+    def channels(self) -> Iterable[tuple[float, float]]:
+        """Each one's frequency and width."""
+        return zip(self.frequencies, self.widths, strict=True)
+
+
+@dataclass(frozen=True)
+class Contents:
+    """Times are in seconds since MJD 0, as in a Measurement Set."""
+
+    windows: tuple[Window, ...]
+    times: tuple[float, float]  # of the first row and the last
+    dumps: tuple[float, ...]  # each distinct time, ascending; none if there are too many
+    antennas: tuple[str, ...]  # names, by number
+    field: str = ""  # its name
+    dish: float = 0.0  # the smallest antenna's diameter, in metres; 0 if it is not known
+
+    def __post_init__(self) -> None:
+        if not 0 < len({window.number for window in self.windows}) == len(self.windows):
+            raise BadInputError("Give at least one spectral window, each with its own number.")
+        first, last = self.times
+        ascending = all(one < other for one, other in pairwise(self.dumps))
+        ends = (self.dumps[0], self.dumps[-1]) if self.dumps else (first, last)
+        if not (-math.inf < first <= last < math.inf and ascending and ends == (first, last)):
+            raise BadInputError("Give finite times, with dumps that ascend from first to last.")
+        if not 0 < len(self.antennas) <= MAX_ANTENNAS:
+            raise BadInputError(f"Name from 1 to {MAX_ANTENNAS} antennas.")
+        if not 0 <= self.dish < math.inf:
+            raise BadInputError("Give the dishes' diameter in metres, or 0.")
+
+    def window(self, number: int) -> Window | None:
+        return next((window for window in self.windows if window.number == number), None)
+
+
+def band(channels: Iterable[tuple[float, float]]) -> tuple[float, float]:
+    """The middle and the width of the band that covers these, each given in the same way."""
+    edges = [middle + side * width / 2 for middle, width in channels for side in (-1, 1)]
+    low, high = min(edges), max(edges)
+    return (low + high) / 2, high - low

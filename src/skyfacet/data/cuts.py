@@ -1,0 +1,126 @@
+"""A selection applied to one observation's chunks, and to what is known of them unread."""
+
+from dataclasses import replace
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.contents import Contents
+from skyfacet.data.selection import Selection
+
+
+class _Share(NamedTuple):
+    """What is left of a chunk's band. Ratios are of the new figure to the old."""
+
+    channels: int = 0
+    lowest: float = 1.0  # ratio of frequencies
+    highest: float = 1.0
+    breadth: float = 1.0  # ratio of highest - lowest
+    span: float = 0.0
+
+
+class Cut:
+    """Channels are cut from a chunk's ends. Other samples that are not wanted get weight 0.
+
+    Rows are never removed, because a chunk's footprint holds only for the fold of all its rows.
+    """
+
+    def __init__(self, selection: Selection, contents: Contents) -> None:
+        self._selection, self._contents = selection, contents
+        self._first, self._last = selection.times_of(contents)
+        self._numbers = np.sort([window.number for window in contents.windows])
+        self._share = cache(self._find_share)
+
+    def touches(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
+        """Which of these chunks have to be read."""
+        shares, bands = self._shares(summaries)
+        return self._in_time(summaries) & (shares[0] > 0)[bands]
+
+    def footprints(self, summaries: NDArray[np.void]) -> NDArray[np.void]:
+        """Of what `chunk` leaves of each that is touched."""
+        shares, bands = self._shares(summaries)
+        touched = self._in_time(summaries) & (shares[0] > 0)[bands]
+        out, bands = summaries["footprint"].compress(touched), bands[touched]
+        narrower = shares[0][bands] < out["channels"]
+        own = out[narrower]
+        own["channels"], lowest, highest, breadth, own["span"] = shares[:, bands[narrower]]
+        own["track"] *= breadth
+        for side, outwards in (("low", -np.inf), ("high", np.inf)):
+            far = np.signbit(own[side]) == np.signbit(outwards)  # set by the highest frequency
+            scaled = own[side] * np.where(far, highest[:, None], lowest[:, None])
+            own[side] = np.nextafter(scaled.astype(np.float32), outwards)
+        out[narrower] = own
+        return out
+
+    def sampling(self, sampling: Sampling) -> Sampling:
+        """Give the sampling of what `chunk` leaves, with its rows at other times unweighted."""
+        in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows
+        if not in_time.all():
+            weighted = in_time if weighted is None else in_time & weighted
+        narrowed = _narrowed(sampling, _ends(self._wanted(sampling)))
+        return replace(narrowed, weighted_rows=weighted)
+
+    def chunk(self, chunk: Chunk) -> Chunk:
+        """It still counts as the whole chunk, since that is what ingest accepted."""
+        sampling, weights = chunk.sampling, chunk.weights
+        wanted, in_time = self._wanted(sampling), self._rows_in_time(sampling)
+        if wanted.all() and in_time.all():
+            return chunk
+        kept = _ends(wanted)
+        weights = weights[:, kept] if weights.shape[1] > 1 else weights
+        if not wanted[kept].all():
+            weights = weights * wanted[kept]
+        if not in_time.all():
+            weights = weights * in_time[:, None]
+        return Chunk(self.sampling(sampling), chunk.visibilities[:, kept], weights, chunk.tally)
+
+    def _wanted(self, sampling: Sampling) -> NDArray[np.bool_]:
+        frequencies = sampling.frequencies.tolist()
+        return np.array(
+            self._selection.wanted(sampling.window, sampling.first_channel, frequencies)
+        )
+
+    def _rows_in_time(self, sampling: Sampling) -> NDArray[np.bool_]:
+        assert sampling.times is not None, "ingest checks every chunk against the contents"
+        return (self._first <= sampling.times) & (sampling.times <= self._last)
+
+    def _in_time(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
+        earliest, latest = summaries["times"].T
+        return np.maximum(earliest, self._first) <= np.minimum(latest, self._last)
+
+    def _shares(self, summaries: NDArray[np.void]) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
+        """[field of `_Share`, band] for the few distinct bands, and which each chunk has."""
+        windows = self._numbers.searchsorted(summaries["window"])
+        columns = windows, summaries["first_channel"], summaries["footprint"]["channels"]
+        shape = [int(each.max()) + 1 for each in columns]
+        keys = np.ravel_multi_index(columns, shape)
+        distinct = np.unique(keys)
+        windows, firsts, counts = np.unravel_index(distinct, shape)
+        bands = self._numbers[windows].tolist(), firsts.tolist(), counts.tolist()
+        return np.array(list(map(self._share, *bands)), float).T, distinct.searchsorted(keys)
+
+    def _find_share(self, number: int, first: int, count: int) -> _Share:
+        window = self._contents.window(number)
+        assert window is not None, "ingest checks every chunk against the contents"
+        whole = window.frequencies[first : first + count]
+        wanted = np.array(self._selection.wanted(number, first, whole))
+        if not wanted.any():
+            return _Share()
+        kept = whole[_ends(wanted)]
+        low, high = min(kept), max(kept)
+        breadth = (high - low) / (max(whole) - min(whole) or 1)
+        return _Share(len(kept), low / min(whole), high / max(whole), breadth, 1 - low / high)
+
+
+def _ends(wanted: NDArray[np.bool_]) -> slice:
+    """From the first that is wanted to the last."""
+    places = np.flatnonzero(wanted)
+    return slice(int(places[0]), int(places[-1]) + 1)
+
+
+def _narrowed(sampling: Sampling, kept: slice) -> Sampling:
+    first = sampling.first_channel + kept.start
+    return replace(sampling, frequencies=sampling.frequencies[kept], first_channel=first)

@@ -1,0 +1,88 @@
+"""Which of an observation's samples a run sees."""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import Self
+
+from skyfacet.data.contents import Contents
+from skyfacet.errors import BadInputError
+
+ALL_TIMES = -math.inf, math.inf
+
+
+@dataclass(frozen=True)
+class Selection:
+    """A sample must meet every condition that is given. Each observation is judged by itself.
+
+    Ranges of numbers count from 0 and leave out their end, as in WSClean and Python.
+    Ranges of hertz and seconds include both ends.
+    """
+
+    windows: tuple[int, ...] | None = None
+    channels: tuple[int, int] | None = None  # within each window
+    frequencies: tuple[float, float] | None = None  # of the channels' centres, Hz
+    dumps: tuple[int, int] | None = None  # among the observation's distinct times
+    times: tuple[float, float] | None = None  # seconds since MJD 0
+
+    def __post_init__(self) -> None:
+        for name, span in (("channels", self.channels), ("dumps", self.dumps)):
+            if span and not 0 <= span[0] < span[1]:
+                raise BadInputError(
+                    f"Give the first of the {name} and the one after the last, counting from 0."
+                )
+        for name, ends in (("frequencies", self.frequencies), ("times", self.times)):
+            if ends and not -math.inf < ends[0] <= ends[1] < math.inf:
+                raise BadInputError(f"Give two finite {name}, the lesser first.")
+
+    def __bool__(self) -> bool:
+        """Whether there is any condition."""
+        return self != EVERYTHING
+
+    def wanted(self, window: int, first: int, frequencies: Sequence[float]) -> list[bool]:
+        """For each of a run of channels, which starts at channel `first` of the window."""
+        start, stop = self.channels or (0, math.inf)
+        low, high = self.frequencies or (0, math.inf)
+        chosen = self.windows is None or window in self.windows
+        return [
+            chosen and start <= channel < stop and low <= frequency <= high
+            for channel, frequency in enumerate(frequencies, first)
+        ]
+
+    def channels_of(self, contents: Contents) -> list[tuple[float, float]]:
+        """The frequency and width of each channel that is selected."""
+        return [
+            channel
+            for window in contents.windows
+            for channel, wanted in zip(
+                window.channels, self.wanted(window.number, 0, window.frequencies), strict=True
+            )
+            if wanted
+        ]
+
+    def times_of(self, contents: Contents) -> tuple[float, float]:
+        """The earliest and latest time that is selected. If none is, they are in reverse."""
+        first, last = self.times or ALL_TIMES
+        if not self.dumps:
+            return first, last
+        if not contents.dumps:
+            raise BadInputError("These data have too many distinct times to count: select by time.")
+        dumps = contents.dumps[slice(*self.dumps)] or ALL_TIMES[::-1]
+        return max(first, dumps[0]), min(last, dumps[-1])
+
+    def split(self, contents: Iterable[Contents], count: int) -> list[Self]:
+        """Sub-bands of near-equal numbers of distinct channels, cut where WSClean cuts them."""
+        channels = sorted({middle for each in contents for middle, _ in self.channels_of(each)})
+        if count > len(channels):
+            raise BadInputError(
+                f"{len(channels)} channels cannot fill {count} sub-bands: ask for fewer."
+            )
+        cuts = (len(channels) * index // count for index in range(count + 1))
+        return [
+            replace(self, frequencies=(channels[start], channels[stop - 1]))
+            for start, stop in pairwise(cuts)
+        ]
+
+
+EVERYTHING = Selection()

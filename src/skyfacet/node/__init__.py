@@ -1,0 +1,1 @@
+"""One node of a cluster: its supervisor, its part in the election, and its processes."""

@@ -1,0 +1,310 @@
+"""A whole cluster on one machine, listening on loopback only. Its home folder holds:
+
+cluster.json      {"urls": [...], "pid": ...}, while the cluster is up
+token             for the API
+engine-secret     from which Ray's token is derived
+ports.json        the API ports, to be used again if they are free
+catalog.sqlite    opened by this process alone, and served to the nodes on catalog.sock
+store/
+logs/NAME.log     each supervisor's
+nodes/NAME/       each node's scratch folder and logs
+"""
+
+import json
+import math
+import os
+import secrets
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from threading import Event
+from typing import Any
+
+from skyfacet import errors
+from skyfacet.catalog import Catalog
+from skyfacet.catalog.socket_server import serve_catalog
+from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.logs import log_to_stderr
+from skyfacet.machine import (
+    LOOPBACK,
+    affordable_cores,
+    memory_caps,
+    usable_cores,
+    usable_memory,
+)
+from skyfacet.node.health_checks import Reply
+from skyfacet.node.logs import trim_logs
+from skyfacet.node.membership import read_view
+from skyfacet.node.processes import (
+    ONE_BLAS_THREAD,
+    Launch,
+    ManagedProcess,
+    guardianship,
+    kill_strays,
+    python_module,
+    sole_use,
+)
+from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
+from skyfacet.node.tether import tethered
+from skyfacet.node.tls import Tls
+from skyfacet.planning.memory import SLACK
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.nodes import all_nodes, withdraw
+from skyfacet.state.records import decode, encode
+from skyfacet.state.runs import Runs
+
+_START_SECONDS = 180.0
+_WARM_SECONDS = 10.0
+_STOP_SECONDS = 4.0
+_TRIM_SECONDS = 30.0
+
+
+@dataclass(frozen=True)
+class LocalSettings:
+    """What is None is derived from the machine, or is put in the home folder."""
+
+    nodes: int = 4
+    cores_per_node: int | None = None
+    port: int | None = None  # of the first node's API
+    gridder_memory: int | None = None
+    facet_memory: int | None = None
+    store: str | None = None
+    catalog: str | None = None
+    tls: Tls | None = None
+
+
+def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]], None]) -> None:
+    """Run a cluster until Ctrl-C or SIGTERM. This takes over the process's signals and children.
+
+    `on_ready` gets the URL of every node's API, once all have joined.
+    """
+    home = home.absolute()
+    address_file = home / "cluster.json"
+    refusal = f"A cluster is already up in {home}: use it, stop it, or set another SKYFACET_HOME."
+    with sole_use(home, refusal), ExitStack() as stack:
+        address_file.unlink(missing_ok=True)
+        stopping = stack.enter_context(guardianship())
+        catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
+        nodes = _lay_out(home, settings, catalog, catalog_url, stack)
+        open_cluster_store(nodes[0].store, catalog).check()  # or no node would ever join
+        cluster = _Supervisors(home, nodes)
+        stack.callback(cluster.stop)
+        stack.callback(address_file.unlink, missing_ok=True)
+        if _await_ready(cluster, catalog, stopping):
+            urls = [node.url for node in nodes if node.url]
+            _write_private(address_file, json.dumps({"urls": urls, "pid": os.getpid()}))
+            on_ready(urls)
+        while not stopping.wait(0.25):
+            cluster.tend()
+
+
+@contextmanager
+def temporary_cluster(home: Path, **settings: Any) -> Iterator[list[str]]:
+    """A cluster that lasts as long as the block, or the calling thread. Gives its APIs' URLs.
+
+    The keywords are the fields of `LocalSettings`.
+    """
+    options = encode(LocalSettings(**settings)).decode()
+    command = tethered(python_module("skyfacet.node.local", home, options))
+    with subprocess.Popen(
+        command,
+        env=os.environ | ONE_BLAS_THREAD,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        process_group=0,
+    ) as process:
+        try:
+            assert process.stdout is not None
+            line = process.stdout.readline()
+            if not line:
+                raise UnavailableError(f"The local cluster did not start: see {home / 'logs'}.")
+            outcome = json.loads(line)
+            if "error" in outcome:
+                raise getattr(errors, outcome["error"], SkyfacetError)(outcome["message"])
+            yield outcome["urls"]
+        finally:
+            process.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(30.0)
+            process.kill()
+
+
+class _Supervisors:
+    """Restarts any node whose supervisor dies. One that is only paused is left to wake."""
+
+    def __init__(self, home: Path, nodes: list[NodeSettings]) -> None:
+        self.home = home
+        self.nodes = nodes
+        environment = os.environ | ONE_BLAS_THREAD
+        environment[API_TOKEN] = _secret(home / "token")
+        environment[ENGINE_SECRET] = _secret(home / "engine-secret")
+        self.managed_processes = [
+            ManagedProcess(node.name, home / "logs", environment) for node in nodes
+        ]
+        self._launches = [
+            Launch(python_module("skyfacet.node.supervisor", encode(node).decode()))
+            for node in nodes
+        ]
+        self._trimmed = time.monotonic()
+
+    def tend(self) -> None:
+        for managed, launch in zip(self.managed_processes, self._launches, strict=True):
+            with suppress(OSError):  # no room for another process: try again next time
+                managed.keep(launch)
+        kill_strays(self.managed_processes)
+        if time.monotonic() - self._trimmed > _TRIM_SECONDS:
+            trim_logs(self.home / "logs")
+            self._trimmed = time.monotonic()
+
+    def stop(self) -> None:
+        for managed in self.managed_processes:
+            managed.ask_to_stop()
+        deadline = time.monotonic() + _STOP_SECONDS
+        for managed in self.managed_processes:
+            managed.stop(grace=max(deadline - time.monotonic(), 0))
+
+
+def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bool:
+    """Wait for every API and raylet, and a little longer for the workers. False if stopped."""
+    silent = [Reply(node.host, node.api_port or 0, node.greeting) for node in cluster.nodes]
+    give_up = time.monotonic() + _START_SECONDS
+    cold_is_enough = float("inf")
+    while not stopping.wait(0.05):
+        cluster.tend()
+        silent = [health_check for health_check in silent if not health_check()]
+        now = time.monotonic()
+        with suppress(UnavailableError):
+            leader = read_view(catalog).leader
+            ours = {(managed.name, managed.pid) for managed in cluster.managed_processes}
+            joined = [
+                node
+                for node in all_nodes(catalog)
+                if (node.name, node.pid) in ours and leader and node.epoch == leader.epoch
+            ]
+            if len(joined) == len(ours) and not silent:
+                cold_is_enough = min(cold_is_enough, now + _WARM_SECONDS)
+                if now > cold_is_enough or all(node.workers > node.cores for node in joined):
+                    return True
+        if now > give_up:
+            raise UnavailableError(
+                f"The cluster did not start in time: see the logs under {cluster.home}."
+            )
+    return False
+
+
+def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catalog, str]:
+    """The catalog, and its URL for the nodes. A paused node must not hold SQLite's lock."""
+    url = url or f"sqlite://{home / 'catalog.sqlite'}"
+    catalog = open_catalog(url)
+    if not url.startswith("sqlite:"):
+        return catalog, url
+    for node in all_nodes(catalog):  # left by a cluster that was killed
+        withdraw(catalog, node.name)
+    return catalog, stack.enter_context(serve_catalog(catalog, home / "catalog.sock"))
+
+
+def _lay_out(
+    home: Path, settings: LocalSettings, catalog: Catalog, catalog_url: str, stack: ExitStack
+) -> list[NodeSettings]:
+    """Divide the machine between the nodes. Their ports stay reserved as long as the stack."""
+
+    def reserve(port: int = 0) -> int:
+        return stack.enter_context(reserve_port(LOOPBACK, port)).getsockname()[1]
+
+    def reserve_again(port: int) -> int:
+        try:
+            return reserve(port)
+        except BadInputError:
+            return reserve()
+
+    store = settings.store or str(home / "store")
+    runs = Runs(catalog, open_cluster_store(store, catalog))  # a bad URL is refused here
+    cores, gridder_memory, facet_memory = _size_nodes(settings, runs)
+    api_ports = [reserve(settings.port)] if settings.port else []
+    earlier = _earlier_ports(home / "ports.json")
+    for index in range(len(api_ports), settings.nodes):
+        port = earlier[index] if index < len(earlier) else 0
+        api_ports.append(reserve_again(0 if port in api_ports else port))
+    _write_private(home / "ports.json", json.dumps(api_ports))
+    return [
+        NodeSettings(
+            name=f"node{index}",
+            catalog=catalog_url,
+            store=store,
+            scratch=str(home / "nodes" / f"node{index}"),
+            host=LOOPBACK,
+            api_port=api_port,
+            ports=Ports(head=reserve(), raylet=reserve()),
+            cores=cores,
+            gridder_memory=gridder_memory,
+            facet_memory=facet_memory,
+            tls=settings.tls,
+        )
+        for index, api_port in enumerate(api_ports)
+    ]
+
+
+def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
+    """Each node's cores, and its caps on a gridder and on the facet worker.
+
+    A run keeps its plan for life, and may have been planned for a cluster with fewer, larger
+    gridders. Unless the user says otherwise, this one gets gridders that can finish it.
+    """
+    memory = usable_memory() // settings.nodes
+    given = settings.gridder_memory, settings.facet_memory
+    share = usable_cores() // settings.nodes
+    cores = settings.cores_per_node or affordable_cores(memory, share, *given)
+    gridder, facet = memory_caps(memory, cores, *given)
+    needed = 0
+    with suppress(UnavailableError):
+        for id in runs.waiting():
+            with suppress(DamagedError):  # the coordinator will deal with that run
+                run = runs.get(id)
+                for step in run.steps[run.steps_done :]:
+                    needed = max(needed, math.ceil(runs.plan(run, step).gridder_bytes / SLACK))
+    if settings.gridder_memory or needed <= gridder:
+        return cores, gridder, facet
+    cores = settings.cores_per_node or max(cores * gridder // needed, 1)
+    return cores, *memory_caps(memory, cores, needed, settings.facet_memory)
+
+
+def _earlier_ports(path: Path) -> list[int]:
+    try:
+        return json.loads(path.read_text())
+    except (FileNotFoundError, ValueError):
+        return []
+
+
+def _secret(path: Path) -> str:
+    if not path.exists() or not path.read_text().strip():
+        _write_private(path, secrets.token_urlsafe(32))
+    return path.read_text().strip()
+
+
+def _write_private(path: Path, text: str) -> None:
+    """The file appears whole, and only its owner can read it."""
+    draft = path.with_suffix(".draft")
+    draft.touch(mode=0o600)
+    draft.write_text(text)
+    draft.replace(path)
+
+
+def _tell_parent(**outcome: object) -> None:
+    print(json.dumps(outcome), flush=True)
+
+
+if __name__ == "__main__":
+    log_to_stderr("WARNING", "up")
+    try:
+        run_local(
+            Path(sys.argv[1]),
+            decode(LocalSettings, sys.argv[2].encode()),
+            lambda urls: _tell_parent(urls=urls),
+        )
+    except SkyfacetError as error:
+        _tell_parent(error=type(error).__name__, message=str(error))

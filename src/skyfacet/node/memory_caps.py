@@ -1,0 +1,50 @@
+"""Holding each worker to its cap, so that the kernel never has to choose a victim."""
+
+import logging
+from contextlib import suppress
+
+import psutil
+
+from skyfacet.node.processes import children_of
+
+log = logging.getLogger(__name__)
+
+
+class MemoryCaps:
+    """Ray titles a worker's process `ray::Class` or `ray::Class.method`, which gives its role."""
+
+    def __init__(self, gridder: int, facet: int) -> None:
+        self._caps = {"ray::Gridder": gridder, "ray::FacetWorker": facet}
+        self._killed: set[int] = set()  # a large process takes a while to go
+        self.workers = 0
+        self.kills = 0
+        self.overflowed = 0
+        """The process id of the last facet worker that was killed."""
+        self.gridder_resident = self.facet_resident = 0
+        """Bytes that the largest worker of each role held, when last looked at."""
+
+    def enforce(self, raylet: int | None) -> None:
+        pids = set(children_of(raylet)) if raylet else set()
+        self._killed &= pids
+        sizes: dict[str, list[int]] = {role: [] for role in self._caps}
+        for pid in pids - self._killed:
+            with suppress(psutil.Error):
+                self._weigh(psutil.Process(pid), sizes)
+        self.workers = sum(map(len, sizes.values()))
+        self.gridder_resident, self.facet_resident = (max(s, default=0) for s in sizes.values())
+
+    def _weigh(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
+        """Note a worker's size, or kill it."""
+        role = " ".join(process.cmdline()).strip().split(".")[0]
+        if role not in self._caps:
+            return
+        resident, cap = process.memory_info().rss, self._caps[role]
+        if resident <= cap:
+            sizes[role].append(resident)
+            return
+        process.kill()
+        self._killed.add(process.pid)
+        self.kills += 1
+        if role == "ray::FacetWorker":
+            self.overflowed = process.pid
+        log.error("killed %s %d: it held %d bytes, capped at %d", role, process.pid, resident, cap)

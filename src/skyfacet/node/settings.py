@@ -1,0 +1,103 @@
+"""How one node is set up: its addresses, its share of the machine, and its secrets."""
+
+import hmac
+import os
+import re
+import socket
+from dataclasses import dataclass
+
+from skyfacet.errors import BadInputError
+from skyfacet.node.health_checks import HTTP_GREETING
+from skyfacet.node.tls import Tls, client_hello
+
+API_TOKEN = "SKYFACET_TOKEN"
+ENGINE_SECRET = "SKYFACET_ENGINE_SECRET"
+
+_NAME = re.compile(r"[A-Za-z0-9]([\w.-]{0,61}[A-Za-z0-9])?", re.ASCII)  # a valid Ray label
+_SPARE_PORTS = 16  # for the facet worker, the coordinator, and workers being replaced
+
+
+@dataclass(frozen=True)
+class Ports:
+    """Every port that a node listens on, apart from its API's. Ray picks any that is 0."""
+
+    head: int
+    raylet: int
+    objects: int = 0
+    first_worker: int = 0
+    last_worker: int = 0
+
+    @classmethod
+    def above(cls, base: int, cores: int) -> "Ports":
+        """The ports from `base` + 1 to `base` + `cores` + 19."""
+        ports = cls(base + 1, base + 2, base + 3, base + 4, base + 3 + cores + _SPARE_PORTS)
+        if base < 1024 or ports.last_worker > 65535:
+            raise BadInputError(
+                f"Choose a port base from 1024 to {65535 - (ports.last_worker - base)}."
+            )
+        return ports
+
+
+@dataclass(frozen=True)
+class NodeSettings:
+    """Secrets are not here, but in the environment, so that `ps` does not show them."""
+
+    name: str
+    catalog: str
+    store: str
+    scratch: str
+    host: str
+    api_port: int | None  # None: this node serves no API
+    ports: Ports
+    cores: int
+    gridder_memory: int
+    facet_memory: int
+    may_lead: bool = True
+    tls: Tls | None = None
+
+    def __post_init__(self) -> None:
+        if not _NAME.fullmatch(self.name):
+            raise BadInputError(
+                f"Name the node with up to 63 letters, digits, dots and dashes, not {self.name!r}."
+            )
+
+    @property
+    def url(self) -> str | None:
+        place = f"https://{self.tls.name or self.host}" if self.tls else f"http://{self.host}"
+        return None if self.api_port is None else f"{place}:{self.api_port}"
+
+    @property
+    def greeting(self) -> bytes:
+        """What the API answers for as long as it is well."""
+        return client_hello() if self.tls else HTTP_GREETING
+
+    @property
+    def engine(self) -> str:
+        """Where the Ray head listens when this node leads."""
+        return f"{self.host}:{self.ports.head}"
+
+
+def engine_token() -> str:
+    """Ray's token, which lets its holder run any code on any node."""
+    if not os.environ.get(API_TOKEN):
+        raise BadInputError(f"Set {API_TOKEN} to the cluster's token, the same on every node.")
+    secret = os.environ.get(ENGINE_SECRET) or os.environ[API_TOKEN]
+    return hmac.new(secret.encode(), b"skyfacet engine", "sha256").hexdigest()
+
+
+def reserve_port(host: str, port: int = 0) -> socket.socket:
+    """A socket that is bound but does not listen.
+
+    While it is open the kernel gives its port to nobody who asks for any port, yet a server that
+    asks for it by number can come and go.
+    """
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    try:
+        holder.bind((host, port))
+    except OSError as error:
+        holder.close()
+        raise BadInputError(
+            f"Cannot listen on {host}:{port} ({error.strerror}): choose another address or port."
+        ) from None
+    return holder

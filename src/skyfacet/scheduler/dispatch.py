@@ -1,0 +1,64 @@
+"""Sharing the gridders between the runs that are active."""
+
+from collections import Counter
+from collections.abc import Collection
+
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.schedule import Schedule
+
+DEPTH = 2
+"""Units given to a gridder at once: one computes while the other reads."""
+
+
+def choose(
+    gridder: Worker,
+    schedules: Collection[Schedule],
+    gridders: int,
+    now: float,
+    barred: Collection[Schedule] = (),
+) -> tuple[Schedule, int] | None:
+    """The run and unit that a gridder should take next.
+
+    The owner with least under way for their weight goes first, and likewise among their runs.
+    If that run's unit must wait for the gridder to drain, nothing is chosen: giving the turn to
+    another run could keep it waiting for ever.
+    """
+    attempts = [attempt for schedule in schedules for attempt in schedule.attempts_on(gridder)]
+    if len(attempts) >= DEPTH or any(attempt.trial for attempt in attempts):
+        return None
+    # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
+    sharing_the_tail = gridders if len(schedules) == 1 else 0
+    for schedule in _in_turn(schedules):
+        if schedule in barred or schedule.plan.gridder_bytes > gridder.memory:
+            continue
+        unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)
+        if unit is None:
+            continue
+        needs_solitude = unit == schedule.quarantine.accused and bool(attempts)
+        if needs_solitude or peak_bytes(gridder, schedule, schedules) > gridder.memory:
+            return None
+        return schedule, unit
+    return None
+
+
+def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
+    """Whoever has nothing under way comes first whatever their weight, so nobody is stopped."""
+    units, served = Counter[str | None](), dict[str | None, float]()
+    for each in schedules:
+        owner = each.portion.owner
+        units[owner] += each.on_cores
+        served[owner] = max(served.get(owner, each.last_served), each.last_served)
+
+    def turn(schedule: Schedule) -> tuple[float, ...]:
+        owner, of_owner, of_run = schedule.portion
+        own_turn = schedule.on_cores / of_run, schedule.last_served
+        return units[owner] / of_owner, served[owner], *own_turn
+
+    return sorted(schedules, key=turn)
+
+
+def peak_bytes(gridder: Worker, taker: Schedule, schedules: Collection[Schedule]) -> int:
+    """A gridder's peak if it takes one more unit: all its outboxes, and one unit's workspace."""
+    computing = [each for each in schedules if each is taker or each.attempts_on(gridder)]
+    workspace = max(each.plan.gridder_bytes - each.plan.outbox_bytes for each in computing)
+    return workspace + sum(each.held[gridder] for each in schedules) + taker.unit_bytes

@@ -1,0 +1,29 @@
+"""Taking a run's work off some nodes, so that they can be stopped at no cost."""
+
+from collections.abc import Collection
+
+from skyfacet.scheduler.schedule import Schedule
+
+
+def vacate(schedule: Schedule, leaving: Collection[str], now: float) -> None:
+    """Call this often, and give the leaving nodes nothing new.
+
+    Their gridders empty first, and then their facets move. The other way round, a facet that found
+    no new home would keep the outboxes full for ever.
+    """
+    if _gridding_nodes(schedule).isdisjoint(leaving):
+        for host, facets in schedule.facets.by_host().items():
+            if host.node in leaving:
+                schedule.move(list(filter(schedule.facets.is_serving, facets)), now)
+
+
+def occupied_nodes(schedule: Schedule) -> set[str]:
+    """Those whose loss would set the run back."""
+    return _gridding_nodes(schedule) | {host.node for host in schedule.facets.counts()}
+
+
+def _gridding_nodes(schedule: Schedule) -> set[str]:
+    """What is kept for a homeless facet is not waited for: there may be no room for it all day."""
+    keeping = () if schedule.facets.homeless else +schedule.held
+    computing = (attempt.gridder for attempt in schedule.running.values())
+    return {gridder.node for gridder in (*computing, *keeping)}

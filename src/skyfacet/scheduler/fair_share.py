@@ -1,0 +1,91 @@
+"""Fair share: whose turn it is, by what each owner has used of late.
+
+Shares are proportions and not a strict order, so a heavy user is slowed and never stopped.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from skyfacet.state.records import Priority, Ticket
+
+HALF_LIFE = 6 * 3600.0
+"""Seconds in which past use loses half its weight."""
+
+LEAST_FAVOUR = 1 / 16
+AGEING_SECONDS = 120.0
+"""An owner with no run active moves up by one turn in this time."""
+
+_FORGOTTEN = 1e-3  # core-seconds
+_WEIGHTS: dict[Priority, float] = {"low": 1, "normal": 4, "high": 16, "urgent": 64}
+
+
+class Portion(NamedTuple):
+    """A run's claim on the gridders."""
+
+    owner: str | None = None  # urgent runs count as one owner of their own
+    of_owner: float = 1.0  # the weight against other owners
+    of_run: float = 1.0  # against that owner's other runs
+
+
+class Shares:
+    def __init__(self, use: Mapping[str, float]) -> None:
+        self.use = defaultdict(float, use)
+        """Core-seconds, by owner."""
+        self.entitled: Mapping[str, float] = {}
+        """The shares that admins have set. Any other owner has 1."""
+        self._unserved: dict[str, float] = {}  # for how long each has had no run active
+
+    def charge(
+        self, tickets: Mapping[str, Ticket], cores: Mapping[str, float], seconds: float
+    ) -> None:
+        """Let time pass, in which each active run held so many cores."""
+        fading = 0.5 ** (seconds / HALF_LIFE)
+        faded = {owner: used * fading for owner, used in self.use.items() if used > _FORGOTTEN}
+        self.use = defaultdict(float, faded)
+        for run, held in cores.items():
+            self.use[tickets[run].owner] += held * seconds
+        idle = _owners(tickets) - {tickets[run].owner for run in cores}
+        self._unserved = {owner: self._unserved.get(owner, 0.0) + seconds for owner in idle}
+
+    def ranking(self, tickets: Mapping[str, Ticket], active: Collection[str]) -> list[str]:
+        """The runs that are not paused, most deserving first.
+
+        Owners take turns, and one with twice the weight gets two turns for another's one.
+        An owner's own runs go by priority, and then in the order of the queue.
+        """
+        weights, taken = self._weights(tickets), Counter[str]()
+        turns: dict[str, tuple[bool, float, int]] = {}
+        for run in sorted(tickets, key=lambda r: (r not in active, -_WEIGHTS[tickets[r].priority])):
+            if not (ticket := tickets[run]).paused:
+                taken[ticket.owner] += 1
+                turn = taken[ticket.owner] / weights[ticket.owner]
+                turn -= self._unserved.get(ticket.owner, 0.0) / AGEING_SECONDS
+                turns[run] = ticket.priority != "urgent", turn, ticket.accepted
+        return sorted(turns, key=turns.__getitem__)
+
+    def portions(self, tickets: Mapping[str, Ticket], runs: Collection[str]) -> dict[str, Portion]:
+        """More runs or higher priorities win nothing from other owners, except for urgent ones."""
+        weights = self._weights(tickets)
+        urgent = Portion(None, _WEIGHTS["urgent"] * max(weights.values(), default=1.0))
+
+        def portion(ticket: Ticket) -> Portion:
+            if ticket.priority == "urgent":
+                return urgent
+            return Portion(ticket.owner, weights.get(ticket.owner, 1.0), _WEIGHTS[ticket.priority])
+
+        return {run: portion(tickets[run]) for run in runs}
+
+    def _weights(self, tickets: Mapping[str, Ticket]) -> dict[str, float]:
+        """An owner's share, halved for each time that they have had it in full, as in Slurm."""
+        shares = {owner: self.entitled.get(owner, 1.0) for owner in _owners(tickets)}
+        used = max(sum(self.use[owner] for owner in shares), _FORGOTTEN)
+        per_share = used / (sum(shares.values()) or 1)
+        return {
+            owner: share * max(0.5 ** (self.use[owner] / (share * per_share)), LEAST_FAVOUR)
+            for owner, share in shares.items()
+        }
+
+
+def _owners(tickets: Mapping[str, Ticket]) -> set[str]:
+    return {ticket.owner for ticket in tickets.values() if not ticket.paused}

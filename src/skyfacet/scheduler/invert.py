@@ -1,0 +1,311 @@
+"""The invert pass: get every unit into every facet, at least once. Ledgers make that exactly once.
+
+The table of which facet has which unit is only a copy, used to decide what to grid and offer.
+A facet's own ledger is the truth, and replaces the copy whenever the facet is loaded.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.planning import Plan
+from skyfacet.scheduler.messages import Delivery, Gridded, Incarnation, Offer, Worker
+from skyfacet.scheduler.schedule import Attempt, Drop, Release, Schedule
+from skyfacet.state.records import Checkpoint
+from skyfacet.store import Ref
+
+REST = 2.0
+"""After a checkpoint, its worker begins no other for this many times as long as that one took.
+A facet takes no units while it is folded, so a short interval could otherwise stop the stream."""
+
+FEW_SAVES = 4
+"""So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
+average. If a slow store were asked for all at once, it would finish none for a long time."""
+
+
+@dataclass(frozen=True)
+class Collect:
+    """The facet worker has offers now, and had none: call it until its `backlog` is empty."""
+
+    host: Worker
+
+
+@dataclass(frozen=True)
+class Save:
+    incarnation: Incarnation
+
+
+@dataclass(frozen=True)
+class Finish:
+    incarnation: Incarnation
+
+
+@dataclass
+class _Gridding:
+    attempt: Attempt
+    result: Gridded
+    awaited: set[int] = field(default_factory=set)  # facets that have been offered it
+
+
+class InvertSchedule(Schedule):
+    def __init__(
+        self, plan: Plan, checkpointed: Collection[int], checkpoint_seconds: float, now: float
+    ) -> None:
+        super().__init__(plan, now)
+        facet_count = plan.layout.facet_count
+        self.tiles: dict[int, tuple[Any, Tally]] = {}
+        """What each finished facet has written: an image's tile, or a shard's tiles."""
+        self.backlog: Counter[Worker] = Counter()
+        """Offers that each facet worker has not answered yet."""
+        # Until a checkpoint has been read, we grid nothing on its account.
+        self._has = np.zeros((plan.unit_count, facet_count), bool)
+        self._has[:, list(checkpointed)] = True
+        self._lacking = facet_count - self._has.sum(axis=1)  # [unit]: how many facets lack it
+        self._units_in = [0] * facet_count
+        self._shares = plan.costs / plan.costs.sum()
+        self._shares_in = [0.0] * facet_count
+        self._gridded_before = np.zeros(plan.unit_count, bool)
+        self._griddings: dict[int, _Gridding] = {}  # by unit
+        self._unsent: defaultdict[Worker, list[Offer]] = defaultdict(list)
+        self._interval = checkpoint_seconds
+        stagger = np.linspace(0.5, 1, facet_count)
+        self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
+        self._saved_at = [now] * facet_count
+        self._units_saved = [0] * facet_count
+        self._saving: dict[Incarnation, float] = {}  # since when
+        self._resting: dict[Worker, float] = {}  # until when
+        self._leaving: dict[Incarnation, float] = {}  # with the time when we stop waiting
+        self._moved: set[int] = set()  # away by our choice, and not by a fault
+        self._last_tick = now
+        self._enqueue(np.flatnonzero(self._lacking).tolist())
+
+    @property
+    def unit_bytes(self) -> int:
+        return self.plan.unit_image_bytes
+
+    @property
+    def streamed(self) -> float:
+        """Only units that are in every facet count, since the rest must be gridded again."""
+        return float(self._shares[self._lacking == 0].sum())
+
+    @property
+    def facets_streamed(self) -> list[float]:
+        away = self.facets.away
+        return [0.0 if facet in away else share for facet, share in enumerate(self._shares_in)]
+
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        return self._lacking[units] == 0
+
+    @property
+    def done(self) -> bool:
+        return len(self.tiles) == self.plan.layout.facet_count
+
+    @property
+    def at_rest(self) -> bool:
+        """A facet that has every unit is not saved, but is about to be finished."""
+        serving = self.facets.current.keys() - self.facets.away - self.tiles.keys()
+        busy = self._saving or any(self._is_unsaved(f) or self._is_whole(f) for f in serving)
+        return self._is_drained() and not busy and not self.done
+
+    def _is_drained(self) -> bool:
+        return not self.running and not any(each.awaited for each in self._griddings.values())
+
+    def _needs(self, unit: int) -> bool:
+        return self._lacking[unit] > 0 and unit not in self._griddings
+
+    # From a gridder's outbox into the facets
+
+    def gridded(self, attempt: Attempt, result: Gridded, now: float) -> None:
+        if not self._succeeded(attempt, result.spent, now):
+            self.actions.append(Release(attempt))
+            return
+        self.counts["units_replayed"] += bool(self._gridded_before[attempt.unit])
+        self.counts["visibilities"] += result.visibilities
+        self._gridded_before[attempt.unit] = True
+        self.held[attempt.gridder] += result.image_bytes
+        gridding = self._griddings[attempt.unit] = _Gridding(attempt, result)
+        self._offer(gridding, sorted(self.facets.current.values()))
+
+    def take_offers(self, host: Worker) -> list[Offer]:
+        return self._unsent.pop(host, [])
+
+    def delivered(self, host: Worker, delivery: Delivery, now: float) -> None:
+        offer = delivery.offer
+        self.backlog[host] -= 1
+        self.pace.record(host, size=offer.contribution_bytes * len(delivery.applied))
+        for incarnation, reason in delivery.broken.items():
+            self.broken(incarnation, reason)
+        for incarnation in filter(self.facets.is_serving, delivery.applied):
+            self._note(offer.unit, incarnation)
+        gridding = self._griddings.get(offer.unit)
+        if gridding and gridding.attempt.id == offer.gridding:
+            answered = {each.facet for each in offer.facets if self.facets.is_current(each)}
+            if delivery.unreachable and answered:
+                self.cuts.report(offer.gridder, host, now)
+            self.counts["exchanged_bytes"] += offer.contribution_bytes * len(delivery.applied)
+            self.counts["contributions"] += gridding.result.subgrids * len(delivery.applied)
+            gridding.awaited -= answered
+            self._settle(gridding)
+
+    def _offer(self, gridding: _Gridding, facets: Iterable[Incarnation]) -> None:
+        attempt = gridding.attempt
+        has = self._has[attempt.unit].tolist()
+        lacking: defaultdict[Worker, list[Incarnation]] = defaultdict(list)
+        for incarnation in facets:
+            if not has[incarnation.facet] and incarnation.facet not in self.facets.away:
+                lacking[incarnation.host].append(incarnation)
+                gridding.awaited.add(incarnation.facet)
+        size = gridding.result.contribution_bytes
+        for host, takers in lacking.items():
+            offer = Offer(attempt.id, attempt.unit, attempt.gridder, size, tuple(takers))
+            self._unsent[host].append(offer)
+            self.backlog[host] += 1
+            if self.backlog[host] == 1:
+                self.actions.append(Collect(host))
+        self._settle(gridding)
+
+    def _note(self, unit: int, incarnation: Incarnation) -> None:
+        facet = incarnation.facet
+        if not self._has[unit, facet]:
+            self._has[unit, facet] = True
+            self._lacking[unit] -= 1
+            self._units_in[facet] += 1
+            self._shares_in[facet] += self._shares.item(unit)
+            self._finish_if_whole(incarnation)
+
+    def _settle(self, gridding: _Gridding) -> None:
+        """A facet that is away may turn out to lack any unit, so nothing is released until then."""
+        if not gridding.awaited and not self.facets.away:
+            self._forget(gridding)
+            self.actions.append(Release(gridding.attempt))
+
+    def _forget(self, gridding: _Gridding) -> None:
+        del self._griddings[gridding.attempt.unit]
+        self.held[gridding.attempt.gridder] -= gridding.result.image_bytes
+        self._enqueue([gridding.attempt.unit])
+
+    # The life of a facet
+
+    def loaded(self, incarnation: Incarnation, ledger: NDArray[np.bool_]) -> None:
+        if not self.facets.is_current(incarnation):
+            return
+        facet = incarnation.facet
+        self.facets.away.remove(facet)
+        self.counts["facets_restored"] += bool(ledger.any()) and facet not in self._moved
+        self._moved.discard(facet)
+        forgotten = np.flatnonzero(self._has[:, facet] & ~ledger)
+        self._lacking += self._has[:, facet].astype(int) - ledger
+        self._has[:, facet] = ledger
+        self._units_in[facet] = self._units_saved[facet] = int(ledger.sum())
+        self._shares_in[facet] = float(self._shares[ledger].sum())
+        self._enqueue(forgotten.tolist())
+        for gridding in list(self._griddings.values()):
+            gridding.awaited.discard(facet)
+            self._offer(gridding, [incarnation])
+        self._finish_if_whole(incarnation)
+
+    def checkpoint(
+        self, incarnation: Incarnation, copies: tuple[Ref, ...], ledger: NDArray[np.bool_]
+    ) -> Checkpoint | None:
+        """What to commit for what a facet has saved; None if it comes from a zombie."""
+        if not self.facets.is_current(incarnation):
+            return None
+        self._units_saved[incarnation.facet] = int(ledger.sum())
+        del self._facet_failures[incarnation.facet]  # it has got further, so they were passing
+        return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
+
+    def saved(self, incarnation: Incarnation, now: float) -> None:
+        """A `Save` is over, whether or not it led to a commit."""
+        seconds = now - self._saving.pop(incarnation)
+        self.counts["saving_seconds"] += round(seconds)
+        self._resting[incarnation.host] = now + REST * seconds
+        facet = incarnation.facet
+        self._saved_at[facet], self._save_due[facet] = now, now + self._interval
+        if incarnation in self._leaving:
+            self._leave(incarnation, now)
+
+    def finished(self, incarnation: Incarnation, tile: object, tally: Tally) -> None:
+        """The facet's tile is durable, so from now on its worker may die at no cost."""
+        if self.facets.is_serving(incarnation):
+            self.tiles[incarnation.facet] = tile, tally
+            self._retire(incarnation)
+            for gridding in list(self._griddings.values()):
+                gridding.awaited.discard(incarnation.facet)
+                self._settle(gridding)
+
+    def _retire(self, incarnation: Incarnation) -> None:
+        self.facets.finish(incarnation.facet)
+        self.actions.append(Drop(incarnation))
+
+    def _finish_if_whole(self, incarnation: Incarnation) -> None:
+        if self._is_whole(incarnation.facet) and incarnation.facet not in self.tiles:
+            self.actions.append(Finish(incarnation))
+
+    def _is_whole(self, facet: int) -> bool:
+        return self._units_in[facet] == self.plan.unit_count
+
+    def _is_unsaved(self, facet: int) -> bool:
+        return self._units_in[facet] > self._units_saved[facet]
+
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        """Wait for a fresh checkpoint, but no longer than it would take to replay instead."""
+        for incarnation in incarnations:
+            if not self._is_whole(incarnation.facet):
+                self.counts["facets_moved"] += 1
+                self._moved.add(incarnation.facet)
+                self.facets.away.add(incarnation.facet)
+                self._leaving[incarnation] = now + (now - self._saved_at[incarnation.facet])
+                self._leave(incarnation, now)
+
+    def _leave(self, incarnation: Incarnation, now: float) -> None:
+        if not (self.facets.is_current(incarnation) and self._is_unsaved(incarnation.facet)):
+            del self._leaving[incarnation]
+            self.evict(incarnation)
+        elif incarnation not in self._saving:
+            self._save(incarnation, now)
+
+    def _save(self, incarnation: Incarnation, now: float) -> None:
+        self._saving[incarnation] = now
+        self.actions.append(Save(incarnation))
+
+    def tick(self, now: float) -> None:
+        elapsed, self._last_tick = now - self._last_tick, now
+        for host in +self.backlog:
+            self.pace.record(host, seconds=elapsed)
+        if not self.facets.away:
+            blocked = sum(not self.attempts_on(gridder) for gridder in +self.held)
+            self.pace.starve(elapsed * blocked)
+        for incarnation in [each for each, until in self._leaving.items() if now > until]:
+            del self._leaving[incarnation]
+            self.evict(incarnation)
+        if self.winding_down and self._is_drained():
+            self._resting.clear()
+            self._save_due = [min(due, now) for due in self._save_due]
+        self._resting = {host: until for host, until in self._resting.items() if now < until}
+        occupied = {incarnation.host for incarnation in self._saving} | self._resting.keys()
+        most = max(FEW_SAVES, len(self.facets.counts()) / (1 + REST))
+        for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
+            if len(self._saving) >= most and not self.winding_down:
+                break
+            incarnation = self.facets.current[facet]
+            wanted = self._is_unsaved(facet) and not self._is_whole(facet)
+            if wanted and now >= self._due(facet) and incarnation.host not in occupied:
+                occupied.add(incarnation.host)
+                self._save(incarnation, now)
+
+    def _due(self, facet: int) -> float:
+        return self._save_due[facet]
+
+    def worker_lost(self, worker: Worker, now: float) -> None:
+        if self.held[worker] or worker in self._by_gridder:
+            for gridding in list(self._griddings.values()):
+                if gridding.attempt.gridder == worker:
+                    self._forget(gridding)
+        self._unsent.pop(worker, None)
+        del self.backlog[worker]
+        super().worker_lost(worker, now)

@@ -1,0 +1,146 @@
+"""What the coordinator, the gridders and the facet workers say to each other."""
+
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import SkyfacetError
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.science.weighting.weight_grid import WeightGrid
+from skyfacet.state.records import Observation, StepKind
+from skyfacet.store import Ref
+from skyfacet.transform import Layout, Subgrid
+
+
+class Worker(NamedTuple):
+    """One process. Its replacement has another name."""
+
+    name: str
+    node: str
+    memory: int  # its cap, bytes
+
+
+class Incarnation(NamedTuple):
+    """One stay of a facet in one worker's memory. What an earlier one reports is ignored."""
+
+    facet: int
+    number: int
+    host: Worker
+
+
+Released = list[tuple[str, int]]
+"""Jobs and attempts whose images a gridder may free."""
+
+
+@dataclass(frozen=True)
+class Job:
+    """What workers need to know of a pass. Every call carries it, so none has to come first."""
+
+    id: str  # new each time that the run is admitted
+    run: str
+    observation: Observation
+    layout: Layout
+    slots: int
+    unit_count: int
+    credit_bytes: int
+    facet_credit_bytes: int
+    kind: StepKind = "image"
+    weighting: Weighting = NATURAL
+    density: Ref | None = None  # the manifest of the step that summed it
+    gains: Ref | None = None  # the manifest of the step that found those to apply
+    solve: Ref | None = None  # the encoded Solving
+    may_be_empty: bool = False
+    keeps: bool = False  # a later step cleans or restores, so tiles stay in the facet workers
+    owner: str = ""  # of the run
+
+    @property
+    def weight_grid(self) -> WeightGrid:
+        """With a shard in the place of each facet."""
+        return WeightGrid(self.layout.image, self.layout.facets_per_axis)
+
+
+@dataclass
+class Spent:
+    """The seconds for which a unit held a gridder's core, by what it was doing."""
+
+    busy: float = 0.0
+    awaiting_store: float = 0.0
+    awaiting_facets: float = 0.0
+
+
+@dataclass(frozen=True)
+class Gridded:
+    """A unit's subgrid images are in the gridder's outbox."""
+
+    image_bytes: int
+    contribution_bytes: int  # for one facet
+    subgrids: int
+    visibilities: int
+    spent: Spent
+
+
+@dataclass(frozen=True)
+class Offer:
+    """Tells a facet worker where it can pull a unit from, and for which of its facets."""
+
+    gridding: int
+    unit: int
+    gridder: Worker
+    contribution_bytes: int  # for one facet
+    facets: tuple[Incarnation, ...]
+
+
+@dataclass(frozen=True)
+class Piece:
+    """Some consecutive subgrids of a gridding, cut for some facets."""
+
+    subgrids: list[Subgrid]
+    contributions: list[Any]  # for each subgrid, [facet, ky, kx]; or patches; then any terms
+    tally: Tally  # of the whole unit
+    last: bool
+
+
+@dataclass
+class Delivery:
+    """What came of an offer. Each offer gets exactly one."""
+
+    offer: Offer
+    applied: list[Incarnation] = field(default_factory=list)
+    broken: dict[Incarnation, str] = field(default_factory=dict)  # with the reason
+    unreachable: bool = False
+
+    @property
+    def flawless(self) -> bool:
+        return len(self.applied) == len(self.offer.facets)
+
+
+MAX_WRITING = 6
+"""A gridder gets no more of a run while so many units have left its core, but lack a receipt."""
+
+
+@dataclass(frozen=True)
+class Predicted:
+    """A unit has left the core. Its chunks are on their way to the store."""
+
+    spent: Spent
+    contributions: int
+    pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
+
+
+class GoneError(Exception):
+    """The job, gridding or facet has been given up, so the call has no purpose any more."""
+
+
+class UnreachableError(Exception):
+    """Another worker does not answer this one, though it may well answer others."""
+
+    def __init__(self, peer: Worker) -> None:
+        super().__init__(peer)
+        self.peer = peer
+
+
+def explain(error: BaseException) -> str:
+    """An error as a sentence for the user."""
+    if isinstance(error, SkyfacetError):
+        return str(error)
+    return f"It raises {type(error).__name__}: {str(error)[:500]}"

@@ -1,0 +1,152 @@
+"""Which facet worker holds which facets, and which runs may start."""
+
+import heapq
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.scheduler.messages import Worker
+
+MAX_RUNS = 8
+"""Large ones active at once, and small ones too. More would only share the gridders more thinly."""
+
+SMALL_SECONDS = 20.0
+"""A run is small if all the gridders together would do it in this time."""
+
+Homes = dict[Worker, Sequence[int]]
+
+
+@dataclass(frozen=True)
+class Demand:
+    """What one run asks of the facet workers' memory."""
+
+    facet_bytes: int
+    overhead_bytes: int  # once on each worker that holds any of its facets
+    homeless: Sequence[int]  # facets that need a place, in order
+    held: Mapping[Worker, int]  # how many of its facets each worker has already
+    shunned: Collection[Worker] = ()  # found slow or cut off
+    alone: bool = False  # it is suspected of using more memory than it states
+    small: bool = False
+    owner: str = ""
+
+    def housed(self, homes: Homes) -> "Demand":
+        placed = Counter({worker: len(facets) for worker, facets in homes.items()})
+        return replace(self, homeless=(), held=Counter(self.held) + placed)
+
+    def bytes_on(self, worker: Worker) -> int:
+        count = self.held.get(worker, 0)
+        return count * self.facet_bytes + self.overhead_bytes if count else 0
+
+
+def is_small(core_seconds: float, gridders: int) -> bool:
+    return core_seconds <= SMALL_SECONDS * gridders
+
+
+def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:
+    """Homes for all of a run's homeless facets, or None if they do not all fit.
+
+    Workers end up with counts as equal as their memory allows, and each gets a block of
+    consecutive facets, which share rows. A shunned worker is used only when the rest are full.
+    """
+    free = {worker: worker.memory - PROCESS_BYTES - demand.overhead_bytes for worker in workers}
+    for other in others:
+        for worker in other.held.keys() & free.keys():
+            free[worker] -= other.bytes_on(worker)
+    emptiest = [(w in demand.shunned, demand.held.get(w, 0), -free[w], w) for w in workers]
+    heapq.heapify(emptiest)
+    counts: dict[Worker, int] = {}
+    unplaced = len(demand.homeless)
+    while unplaced and emptiest:
+        is_shunned, count, tie, worker = heapq.heappop(emptiest)
+        if (count + 1) * demand.facet_bytes <= free[worker]:
+            counts[worker] = counts.get(worker, 0) + 1
+            unplaced -= 1
+            heapq.heappush(emptiest, (is_shunned, count + 1, tie, worker))
+    if unplaced:
+        return None
+    blocks, start = {}, 0
+    for worker, count in sorted(counts.items()):
+        blocks[worker] = demand.homeless[start : start + count]
+        start += count
+    return blocks
+
+
+def fits(demand: Demand, active: Collection[Demand], workers: Collection[Worker]) -> bool:
+    """Whether a new run would find both a place and memory beside these."""
+    return has_place(demand, active) and place(demand, active, workers) is not None
+
+
+def has_place(demand: Demand, active: Collection[Demand]) -> bool:
+    """Whether the run's owner holds fewer places of its kind, large or small, than are free.
+
+    One owner thus gets at most half of the places, and the next at most half of the rest.
+    """
+    return _places_held(demand, active) < _places_free(demand, active)
+
+
+def _places_held(demand: Demand, active: Collection[Demand]) -> int:
+    return sum((each.small, each.owner) == (demand.small, demand.owner) for each in active)
+
+
+def _places_free(demand: Demand, active: Collection[Demand]) -> int:
+    return MAX_RUNS - sum(each.small == demand.small for each in active)
+
+
+@dataclass(frozen=True)
+class Admission:
+    homes: dict[str, Homes]  # by run
+    suspend: str | None = None  # a run that must give up its memory, and queue again
+    blocked: Sequence[str] = ()  # runs that are next, and wait for others to end
+
+
+def admit(
+    queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str] = ()
+) -> Admission:
+    """Find homes for the runs that have lost a worker, and then for new ones, each in queue order.
+
+    No new run overtakes a run that waits for others to end, except that small runs overtake a
+    large one which would have to wait without them too. A run that would not fit even alone waits
+    for more nodes, and nothing waits behind it. Nor does anything wait behind a run whose owner
+    has their share of the places.
+    """
+    demands, homes = dict(queue), {}
+    blocked: list[str] = []
+    barred: set[bool] = set()  # values of `small`
+    for run in sorted(queue, key=lambda name: not queue[name].held):
+        demand = queue[run]
+        if not demand.homeless or (not demand.held and demand.small in barred):
+            continue
+        others = [other for name, other in demands.items() if name != run and other.held]
+        exclusive = others and any(each.alone for each in (demand, *others))
+        if not demand.held and exclusive:
+            break
+        if not demand.held and not has_place(demand, others):
+            if _places_free(demand, others) <= 0:
+                blocked.append(run)
+                barred.add(demand.small)
+        elif found := place(demand, others, workers):
+            homes[run] = found
+            demands[run] = demand.housed(found)
+        elif place(demand, (), workers):
+            blocked.append(run)
+            large = [other for other in others if not other.small]
+            waits_for_large = not (demand.held or demand.small or place(demand, large, workers))
+            barred |= {False} if waits_for_large else {False, True}
+    return Admission(homes, _who_yields(demands, workers, overdue), blocked)
+
+
+def _who_yields(
+    queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str]
+) -> str | None:
+    """An active run that lacks some facets still holds the rest, and fills the gridders' outboxes.
+
+    Others may need either before they can end and make room for it. So once it is overdue, it
+    takes the memory of the last run behind it, or else gives up its own.
+    """
+    names = list(queue)
+    for position, run in enumerate(names):
+        if run in overdue and queue[run].homeless and len(queue) > 1:
+            later = [name for name in names[position + 1 :] if queue[name].held]
+            return later[-1] if later and place(queue[run], (), workers) else run
+    return None

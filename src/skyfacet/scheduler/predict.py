@@ -1,0 +1,118 @@
+"""The predict pass: one receipt for every unit. Facets only serve, so they hold no work."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.planning import Plan
+from skyfacet.scheduler.messages import MAX_WRITING, Incarnation, Predicted, Worker
+from skyfacet.scheduler.schedule import Attempt, Schedule
+from skyfacet.state.commits import MAX_RECEIPTS
+from skyfacet.state.records import Receipt
+
+MAX_CHUNKS = 4000
+"""Named in one commit, which keeps it well below the size of request that etcd accepts."""
+
+
+class PredictSchedule(Schedule):
+    def __init__(self, plan: Plan, committed: Iterable[tuple[int, Receipt]], now: float) -> None:
+        super().__init__(plan, now)
+        self.tally = Tally()
+        """Of the committed receipts."""
+        self.uncommitted: dict[int, Receipt] = {}
+        self._shares = plan.costs / plan.costs.sum()
+        self._written = np.zeros(plan.unit_count, bool)
+        for unit, receipt in committed:
+            self._written[unit] = True
+            self.tally += receipt.tally
+        self._unwritten = int((~self._written).sum())
+        self._committed_share = float(self._shares[self._written].sum())
+        self._enqueue(np.flatnonzero(~self._written).tolist())
+
+    @property
+    def unit_bytes(self) -> int:
+        return 0
+
+    @property
+    def streamed(self) -> float:
+        return self.share_with(self.uncommitted)
+
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        return self._written[units]
+
+    @property
+    def all_written(self) -> bool:
+        return not self._unwritten
+
+    @property
+    def done(self) -> bool:
+        return self.all_written and not self.uncommitted
+
+    @property
+    def at_rest(self) -> bool:
+        return not (self.running or self.uncommitted or self.all_written)
+
+    def _needs(self, unit: int) -> bool:
+        return not self._written[unit]
+
+    def _best_turns(self) -> NDArray[np.float64]:
+        """Give the store its bytes at an even rate, since it may be as scarce as the cores.
+
+        Most bytes are in cheap, dense units. Those denser than the mean are merged with the rest.
+        """
+        costs, sizes = self.plan.costs, self.plan.sizes
+        order = np.argsort(super()._best_turns(), kind="stable")
+        dense = (sizes * costs.sum() > costs * sizes.sum())[order]
+        turns = np.empty(len(order))
+        for units in (order[dense], order[~dense]):
+            turns[units] = (costs[units].cumsum() - costs[units]) / costs[units].sum()
+        return turns
+
+    def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
+        if self.facets.away or self._writing[gridder] >= MAX_WRITING:
+            return None
+        return super().next_unit(gridder, idle, gridders, now)
+
+    def predicted(self, attempt: Attempt, result: Predicted, receipt: Receipt, now: float) -> None:
+        if not self._succeeded(attempt, result.spent, now):
+            return
+        self._written[attempt.unit] = True
+        self._unwritten -= 1
+        self.uncommitted[attempt.unit] = receipt
+        self.counts["visibilities"] += receipt.tally.visibilities
+        self.counts["contributions"] += result.contributions
+        self.pace.starve(result.spent.awaiting_facets)
+        for host, (seconds, size) in result.pulls.items():
+            self.pace.record(host, seconds, size)
+            self.counts["exchanged_bytes"] += size
+
+    def batch(self) -> dict[int, Receipt]:
+        """The receipts to commit next."""
+        batch: dict[int, Receipt] = {}
+        chunks = 0
+        for unit, receipt in self.uncommitted.items():
+            chunks += len(receipt.chunks)
+            if batch and (len(batch) == MAX_RECEIPTS or chunks > MAX_CHUNKS):
+                break
+            batch[unit] = receipt
+        return batch
+
+    def share_with(self, units: Iterable[int]) -> float:
+        """The durable share of the pass, once these units are committed too."""
+        return self._committed_share + float(self._shares[list(units)].sum())
+
+    def committed(self, batch: dict[int, Receipt]) -> None:
+        self._committed_share = self.share_with(batch)
+        for unit in batch:
+            self.tally += self.uncommitted.pop(unit).tally
+
+    def loaded(self, incarnation: Incarnation) -> None:
+        if self.facets.is_current(incarnation):
+            self.facets.away.remove(incarnation.facet)
+
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        for incarnation in incarnations:
+            self.counts["facets_moved"] += 1
+            self.evict(incarnation)

@@ -1,0 +1,49 @@
+"""Where each facet of a run lives, and in which incarnation."""
+
+from collections import Counter
+from itertools import count
+
+from skyfacet.scheduler.messages import Incarnation, Worker
+
+
+class Residency:
+    """homeless -> loading -> serving -> finished, and back to homeless at any fault."""
+
+    def __init__(self, facet_count: int) -> None:
+        self.homeless = set(range(facet_count))
+        self.away = set(range(facet_count))
+        """Homeless, loading, or about to be moved: not serving, and not finished either."""
+        self.current: dict[int, Incarnation] = {}
+        self._numbers = count()
+
+    def place(self, facet: int, host: Worker) -> Incarnation:
+        self.homeless.remove(facet)
+        self.current[facet] = Incarnation(facet, next(self._numbers), host)
+        return self.current[facet]
+
+    def is_current(self, incarnation: Incarnation) -> bool:
+        return self.current.get(incarnation.facet) == incarnation
+
+    def is_serving(self, incarnation: Incarnation) -> bool:
+        return self.is_current(incarnation) and incarnation.facet not in self.away
+
+    def lose(self, facet: int) -> None:
+        del self.current[facet]
+        self.homeless.add(facet)
+        self.away.add(facet)
+
+    def finish(self, facet: int) -> None:
+        del self.current[facet]
+        self.away.discard(facet)
+
+    def by_host(self) -> dict[Worker, list[Incarnation]]:
+        hosts: dict[Worker, list[Incarnation]] = {}
+        for incarnation in sorted(self.current.values()):
+            hosts.setdefault(incarnation.host, []).append(incarnation)
+        return hosts
+
+    def on(self, host: Worker) -> list[Incarnation]:
+        return self.by_host().get(host, [])
+
+    def counts(self) -> Counter[Worker]:
+        return Counter(incarnation.host for incarnation in self.current.values())

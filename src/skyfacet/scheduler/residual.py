@@ -1,0 +1,32 @@
+"""The residual pass: an invert whose facets also serve a model, as those of a predict do.
+
+Any unit needs the model of every facet. So a facet keeps its place after its tile is written,
+and is loaded again if it is lost, for as long as another might need a unit replayed.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.scheduler.invert import InvertSchedule
+from skyfacet.scheduler.messages import Incarnation, Worker
+
+
+class ResidualSchedule(InvertSchedule):
+    def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
+        return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
+
+    def loaded(self, incarnation: Incarnation, ledger: NDArray[np.bool_]) -> None:
+        finished = incarnation.facet in self.tiles
+        super().loaded(incarnation, np.ones_like(ledger) if finished else ledger)
+
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        for incarnation in incarnations:
+            if incarnation.facet in self.tiles:
+                self.evict(incarnation)
+            else:
+                super().move([incarnation], now)
+
+    def _retire(self, incarnation: Incarnation) -> None:
+        """It goes on serving its model."""

@@ -1,0 +1,78 @@
+"""Telling a run that kills its facet workers from one that was merely there when they died.
+
+As for a unit (see `suspicion`), counting cannot do it. A run that loses a facet worker three times,
+and never gets further than the first time, is put on trial: it has the cluster to itself, and after
+each death it rests, holding nothing, for much longer than all its trials have lasted. Any other
+death voids the trials so far, and whatever kills at random would far sooner strike in a rest.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from skyfacet.scheduler.unit_quarantine import TRIALS
+
+STRIKES = 3
+ECHO_SECONDS = 2.0
+"""Every facet gets every unit, so a bad one may kill several workers. That is a single death."""
+
+
+class Tenant(NamedTuple):
+    """A run that had facets on the worker."""
+
+    reach: float  # the share of its pass that it had done, durably or not
+    seconds: float  # since it was last admitted
+
+
+@dataclass
+class _Case:
+    reach: float
+    strikes: int = 0
+    trials: list[float] = field(default_factory=list)  # how long each lasted
+    rests_until: float = -math.inf
+
+
+class RunQuarantine:
+    def __init__(self) -> None:
+        self._cases: dict[str, _Case] = {}
+        self._echoes_until = -math.inf
+
+    def is_suspect(self, run: str, reach: float) -> bool:
+        case = self._cases.get(run)
+        return case is not None and case.strikes >= STRIKES and reach <= case.reach
+
+    def is_resting(self, run: str, now: float) -> bool:
+        return run in self._cases and now < self._cases[run].rests_until
+
+    def is_guilty(self, run: str) -> bool:
+        return len(self._cases[run].trials) >= TRIALS
+
+    def record(self, tenants: Mapping[str, Tenant], now: float) -> list[str]:
+        """A facet worker has died. Returns the suspects among its tenants, which must stop."""
+        if now < self._echoes_until:
+            return []
+        on_trial = len(tenants) == 1 and all(
+            self.is_suspect(r, t.reach) for r, t in tenants.items()
+        )
+        if not on_trial:
+            self.outside_fault()
+        for run, (reach, seconds) in tenants.items():
+            self._echoes_until = now + ECHO_SECONDS
+            if run not in self._cases or reach > self._cases[run].reach:
+                self._cases[run] = _Case(reach)
+            case = self._cases[run]
+            case.strikes += 1
+            if on_trial:
+                case.trials.append(seconds)
+                rest = (sum(case.trials) + 1) * 2 ** len(case.trials)
+                case.rests_until = self._echoes_until + rest
+        return [run for run, tenant in tenants.items() if self.is_suspect(run, tenant.reach)]
+
+    def outside_fault(self) -> None:
+        """A worker died that no suspect can have killed, so the trials so far prove nothing."""
+        for case in self._cases.values():
+            case.trials, case.rests_until = [], -math.inf
+
+    def forget(self, run: str) -> None:
+        self._cases.pop(run, None)

@@ -1,0 +1,368 @@
+"""What the two passes have in common: units to hand out, and facets to keep resident.
+
+A schedule is told what happened, through its methods, and leaves what must be done in `actions`.
+"""
+
+import heapq
+import math
+from abc import ABC, abstractmethod
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.planning import Plan
+from skyfacet.scheduler.fair_share import Portion
+from skyfacet.scheduler.messages import Incarnation, Spent, Worker
+from skyfacet.scheduler.placement import Demand, Homes, place
+from skyfacet.scheduler.residency import Residency
+from skyfacet.scheduler.stragglers import Cuts, Pace
+from skyfacet.scheduler.unit_quarantine import UnitQuarantine
+
+OVERDUE = 3.0
+"""A unit is given to a second gridder once it has taken this many times what was expected."""
+
+FACET_FAILURES = 4
+SHUN_SECONDS = 120.0  # doubled each time
+STORE_PAUSE = 1.0
+REBALANCE_SECONDS = 5.0
+NEARLY_STREAMED = 0.9
+"""From this share on, a move that is only a precaution costs more than it saves."""
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One gridder's go at one unit. In an invert, its id also names the gridding."""
+
+    id: int
+    unit: int
+    gridder: Worker
+    since: float
+    cost: float  # with that of the attempt ahead of it on the gridder
+    trial: bool
+
+
+@dataclass(frozen=True)
+class Release:
+    """Tell the gridder to give the attempt up, and to free what it made."""
+
+    attempt: Attempt
+
+
+@dataclass(frozen=True)
+class Load:
+    incarnation: Incarnation
+
+
+@dataclass(frozen=True)
+class Drop:
+    incarnation: Incarnation
+
+
+@dataclass(frozen=True)
+class Fail:
+    reason: str
+
+
+class Schedule(ABC):
+    def __init__(self, plan: Plan, now: float) -> None:
+        self.plan = plan
+        self.actions: deque[object] = deque()
+        self.facets = Residency(plan.layout.facet_count)
+        self.quarantine = UnitQuarantine()
+        self.cuts = Cuts()
+        self.pace = Pace(4 + plan.facet_bytes / 1e8, now)  # a window outlasts a fold or a save
+        self.running: dict[int, Attempt] = {}
+        self.held: Counter[Worker] = Counter()
+        """Bytes of each gridder's outbox that are filled or promised."""
+        self.lost_hosts: set[Worker] = set()
+        """Facet workers that died with some of our facets."""
+        self.counts: Counter[str] = Counter()
+        self.spent = vars(Spent())
+        """By all the attempts that succeeded."""
+        self.first_begun: float | None = None
+        self.last_succeeded: float | None = None
+        self.last_served = now
+        self.paused_until = -math.inf
+        self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
+        self.portion = Portion()
+        self.crowded = False
+        """If so, the gridders are all at work, and some of them for other runs."""
+        self.cleaning_cores = 0
+        """How many cores of the facet workers its minor cycles keep busy."""
+        self.winding_down = False
+        """If so, it begins no more units, and makes all its work durable."""
+        self._ids = count()
+        # The plan numbers units plane by plane, which matters only if some are not resident.
+        any_order = plan.slots >= plan.layout.plane_count
+        self._turns = self._best_turns().tolist() if any_order else range(plan.unit_count)
+        self._pending: list[tuple[float, int]] = []  # a heap, so that a replay goes first
+        self._is_pending: set[int] = set()
+        self._pending_cost = 0.0
+        self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
+        self._off_cores: dict[int, Attempt] = {}  # running, but only to write their results
+        self._writing: Counter[Worker] = Counter()  # those, by gridder
+        self._by_unit: dict[int, list[Attempt]] = {}  # only those whose result we still want
+        self._cost_done = self._seconds_taken = 0.0
+        self._shunned: dict[Worker, float] = {}
+        self._offences: Counter[Worker] = Counter()
+        self._rebalance_due = now + REBALANCE_SECONDS
+        self._facet_failures: Counter[int] = Counter()
+
+    @property
+    @abstractmethod
+    def unit_bytes(self) -> int:
+        """The room in a gridder's outbox that an attempt must be promised."""
+
+    @property
+    @abstractmethod
+    def streamed(self) -> float:
+        """The share of the pass that is done, durably or not."""
+
+    @property
+    @abstractmethod
+    def done(self) -> bool:
+        """Whether every result is durable."""
+
+    @property
+    @abstractmethod
+    def at_rest(self) -> bool:
+        """Whether the pass could be suspended now, and lose nothing."""
+
+    @property
+    def facets_streamed(self) -> list[float]:
+        """The share of the pass that each facet holds, if facets gather it."""
+        return []
+
+    @abstractmethod
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        """Which of these units are done, durably or not."""
+
+    @abstractmethod
+    def _needs(self, unit: int) -> bool:
+        """Whether the unit must be computed (again), were no attempt under way."""
+
+    @abstractmethod
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        """Take these facets off workers that are alive, to be placed again."""
+
+    # Handing out units
+
+    def _best_turns(self) -> NDArray[np.float64]:
+        """For each unit; the least goes first. That is the costliest, to keep the tail short."""
+        return -self.plan.costs
+
+    @property
+    def has_units_left(self) -> bool:
+        """Whether it could use another gridder."""
+        return any(map(self._is_open, self._is_pending))
+
+    def attempts_on(self, gridder: Worker) -> list[Attempt]:
+        """Those that have its core, or wait for it."""
+        return self._by_gridder.get(gridder, [])
+
+    @property
+    def on_cores(self) -> int:
+        """How many attempts have a core, or wait for one."""
+        return len(self.running) - len(self._off_cores)
+
+    def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
+        """The unit that this gridder should be given, if any, with `gridders` to share the tail."""
+        if self.winding_down or now < self.paused_until or self.cuts.benched(gridder, now):
+            return None
+        if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
+            return None
+        if (accused := self.quarantine.accused) is not None:
+            if self._needs(accused):
+                due = accused not in self._by_unit and self.quarantine.may_try(gridder.node, now)
+                return accused if due else None
+            self.quarantine.acquit(accused)
+        while self._pending and not self._is_open(self._pending[0][1]):
+            _, taken = heapq.heappop(self._pending)
+            self._is_pending.remove(taken)
+            self._pending_cost -= self.plan.costs[taken]
+        if not self._pending:
+            # One that still writes may be the very gridder that is overdue.
+            return self._straggler(now) if idle and not self._writing[gridder] else None
+        # A unit queues behind another only if both will end before the rest of the pass does.
+        # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
+        _, unit = self._pending[0]
+        in_time = self._cost_until(unit, gridder) * gridders <= self._pending_cost
+        return unit if idle or in_time or not gridders else None
+
+    def _cost_until(self, unit: int, gridder: Worker) -> float:
+        """Of the unit, and of those that the gridder must do first."""
+        units = [unit, *(attempt.unit for attempt in self.attempts_on(gridder))]
+        return float(self.plan.costs[units].sum())
+
+    def begin(self, unit: int, gridder: Worker, now: float) -> Attempt:
+        cost = self._cost_until(unit, gridder)
+        attempt = Attempt(
+            next(self._ids), unit, gridder, now, cost, unit == self.quarantine.accused
+        )
+        self.counts["units_speculated"] += unit in self._by_unit
+        self.running[attempt.id] = attempt
+        self._by_gridder[gridder].append(attempt)
+        self._by_unit.setdefault(unit, []).append(attempt)
+        self.held[gridder] += self.unit_bytes
+        self.first_begun = self.first_begun or now
+        self.last_served = now
+        return attempt
+
+    def computed(self, attempt: Attempt) -> None:
+        """It has only to write now, so its core is free, unless the unit must be tried alone."""
+        if attempt.id in self.running and not attempt.trial:
+            self._by_gridder[attempt.gridder].remove(attempt)
+            self._off_cores[attempt.id] = attempt
+            self._writing[attempt.gridder] += 1
+
+    def abandoned(self, attempt: Attempt) -> None:
+        """The attempt came to nothing, through no fault of its unit."""
+        if self._end(attempt):
+            self._enqueue([attempt.unit])
+
+    def unreachable(self, attempt: Attempt, host: Worker, now: float) -> None:
+        """The attempt could not read a model from this facet worker."""
+        if attempt.id in self.running and self.facets.on(host):
+            self.cuts.report(attempt.gridder, host, now)
+        self.abandoned(attempt)
+
+    def pause(self, now: float) -> None:
+        """The store is unavailable, so more units would only fail too."""
+        self.paused_until = now + STORE_PAUSE
+
+    def failed(self, attempt: Attempt, reason: str, now: float, died: bool = False) -> None:
+        if attempt.id not in self.running:
+            return
+        self.abandoned(attempt)
+        if not (attempt.trial and attempt.unit == self.quarantine.accused):
+            self.quarantine.strike(attempt.unit)
+        elif self.quarantine.trial_failed(attempt.gridder.node, died, now - attempt.since, now):
+            self.actions.append(Fail(f"Unit {attempt.unit} fails every time. {reason}"))
+
+    def _succeeded(self, attempt: Attempt, spent: Spent, now: float) -> bool:
+        """Returns whether this is the result that counts. If so, its rivals are called off."""
+        if not self._end(attempt):
+            return False
+        self.quarantine.acquit(attempt.unit)
+        self._cost_done += attempt.cost
+        self._seconds_taken += now - attempt.since
+        for name, seconds in vars(spent).items():
+            self.spent[name] += seconds
+        if not self._needs(attempt.unit):
+            return False
+        self.last_succeeded = now
+        self.actions.extend(map(Release, self._by_unit.pop(attempt.unit, ())))
+        return True
+
+    def _end(self, attempt: Attempt) -> bool:
+        if self.running.pop(attempt.id, None) is None:
+            return False
+        self.held[attempt.gridder] -= self.unit_bytes
+        if self._off_cores.pop(attempt.id, None):
+            self._writing[attempt.gridder] -= 1
+        else:
+            self._by_gridder[attempt.gridder].remove(attempt)
+        if rivals := [each for each in self._by_unit.pop(attempt.unit, ()) if each != attempt]:
+            self._by_unit[attempt.unit] = rivals
+        return True
+
+    def _is_open(self, unit: int) -> bool:
+        return unit not in self._by_unit and self._needs(unit)
+
+    def _enqueue(self, units: Iterable[int]) -> None:
+        for unit in units:
+            if unit not in self._is_pending and self._is_open(unit):
+                self._is_pending.add(unit)
+                self._pending_cost += self.plan.costs[unit]
+                heapq.heappush(self._pending, (self._turns[unit], unit))
+
+    def _straggler(self, now: float) -> int | None:
+        """An overdue unit that has only one attempt. Only the oldest such attempt is looked at."""
+        if not self._cost_done:
+            return None
+        for attempt in self.running.values():
+            if self._by_unit.get(attempt.unit) == [attempt]:
+                expected = attempt.cost * self._seconds_taken / self._cost_done
+                return attempt.unit if now - attempt.since > 1 + OVERDUE * expected else None
+        return None
+
+    # Keeping facets resident
+
+    def demand(self, now: float, leaving: Collection[Incarnation] = ()) -> Demand:
+        """What the run needs now, or would need if these facets gave up their places."""
+        held = self.facets.counts() - Counter(incarnation.host for incarnation in leaving)
+        homeless = self.facets.homeless | {incarnation.facet for incarnation in leaving}
+        shunned = {host for host, until in self._shunned.items() if now < until}
+        plan = self.plan
+        return Demand(plan.facet_bytes, plan.overhead_bytes, sorted(homeless), held, shunned)
+
+    def place(self, homes: Homes) -> None:
+        for host, facets in homes.items():
+            self.actions.extend(Load(self.facets.place(facet, host)) for facet in facets)
+
+    def relieve_straggler(
+        self,
+        others: Collection[Demand],
+        workers: set[Worker],
+        gridders: int,
+        now: float,
+        sluggish: Collection[Worker] = (),
+    ) -> None:
+        """Move the facets of a worker that is slow or cut off, if the rest have room for them."""
+        hosts = self.facets.by_host()
+        laggard = self.pace.laggard(list(hosts), gridders, now)
+        # Those that take the facets become busier, which must not make them the next to go.
+        few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
+        foreseen = sluggish if few and self.streamed < NEARLY_STREAMED else ()
+        for host in (*self.cuts.cut_off(gridders, now), laggard, *foreseen):
+            if host and host in hosts and not self.facets.away:
+                demand = self.demand(now, hosts[host])
+                if place(demand, others, workers - {host, *demand.shunned, *sluggish}):
+                    self._shunned[host] = now + SHUN_SECONDS * 2 ** self._offences[host]
+                    self._offences[host] += 1
+                    self.cuts.forget(host)
+                    self.move(hosts[host], now)
+
+    def rebalance(self, others: Collection[Demand], workers: set[Worker], now: float) -> None:
+        """Spread crowded facets over workers that have come since, if the busiest gains by it."""
+        if self.facets.away or now < self._rebalance_due or self.streamed >= NEARLY_STREAMED:
+            return
+        self._rebalance_due = now + REBALANCE_SECONDS
+        usable, hosts = workers - set(self.demand(now).shunned), self.facets.by_host().values()
+        fair = math.ceil(len(self.facets.current) / max(len(usable), 1))
+        surplus = [incarnation for facets in hosts for incarnation in facets[fair:]]
+        demand = self.demand(now, surplus)
+        homes = place(demand, others, usable)
+        if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
+            self.move(surplus, now)
+
+    def evict(self, incarnation: Incarnation) -> None:
+        """Give up a facet's memory. It is placed again, and loaded from what is durable."""
+        if self.facets.is_current(incarnation):
+            self.facets.lose(incarnation.facet)
+            self.actions.append(Drop(incarnation))
+
+    def broken(self, incarnation: Incarnation, reason: str) -> None:
+        """A facet raised an exception, so its memory cannot be trusted."""
+        if self.facets.is_current(incarnation):
+            self.evict(incarnation)
+            self._facet_failures[incarnation.facet] += 1
+            if self._facet_failures[incarnation.facet] >= FACET_FAILURES:
+                self.actions.append(Fail(f"Facet {incarnation.facet} fails every time. {reason}"))
+
+    def worker_lost(self, worker: Worker, now: float) -> None:
+        for attempt in list(self.attempts_on(worker)):
+            self.failed(attempt, "Its gridder dies, perhaps for lack of memory.", now, died=True)
+        for attempt in [each for each in self._off_cores.values() if each.gridder == worker]:
+            self.abandoned(attempt)
+        for incarnation in self.facets.on(worker):
+            self.lost_hosts.add(worker)
+            self.evict(incarnation)
+        self.cuts.forget(worker)
+        self.pace.restart(now)  # waiting for the lost worker made others look slow
+        self._by_gridder.pop(worker, None)
+        del self.held[worker], self._writing[worker]

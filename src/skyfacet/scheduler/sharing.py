@@ -1,0 +1,132 @@
+"""One cluster, many users: the order of admission, and each active run's part of the gridders."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, replace
+
+from skyfacet.scheduler.backfill import Backfill
+from skyfacet.scheduler.dispatch import DEPTH
+from skyfacet.scheduler.fair_share import Shares
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.placement import (
+    SMALL_SECONDS,
+    Admission,
+    Demand,
+    admit,
+    has_place,
+    is_small,
+)
+from skyfacet.scheduler.preemption import Preemption
+from skyfacet.scheduler.schedule import Schedule
+from skyfacet.state.records import Standing, Ticket
+
+SMALL_RUN_LIMIT = 6 * SMALL_SECONDS
+"""Seconds of being active after which a run counts as large, whatever its plan estimated."""
+
+CLEANING_GRACE_SECONDS = 30.0
+"""How long a round of minor cycles, which cannot be saved, may go on once its run must stop.
+
+It doubles each time that a round is thrown away, so that a run with long rounds still advances.
+"""
+
+
+@dataclass
+class _Timers:
+    """Of one run, through all its steps, in seconds."""
+
+    active: float = 0.0
+    overdue: float = 0.0  # spent on minor cycles since it was asked to stop
+    grace: float = CLEANING_GRACE_SECONDS
+
+
+class Sharing:
+    """Apart from what each owner has used, it keeps nothing that a new leader would miss."""
+
+    def __init__(self, standing: Standing, now: float) -> None:
+        self.tickets: Mapping[str, Ticket] = {}
+        """Of every run that any method is told of."""
+        self.shares = Shares(standing.use)
+        self.backfill = Backfill(now)
+        self._turns = Preemption()
+        self._last = now
+        self._timers: dict[str, _Timers] = {}
+        self._small: set[str] = set()  # the runs that were small when last admitted
+
+    def classified(self, run: str, demand: Demand, gridders: int) -> Demand:
+        """The run's demand, with its owner and whether it is small on a cluster of this size."""
+        ticket = self.tickets[run]
+        small = ticket.effort is not None and is_small(ticket.effort, gridders)
+        overstayed = run in self._timers and self._timers[run].active > SMALL_RUN_LIMIT
+        return replace(demand, owner=ticket.owner, small=small and not overstayed)
+
+    def standing(self, active: Collection[str]) -> Standing:
+        waiting = self._turns.waiting(self.shares.ranking(self.tickets, active), active)
+        return Standing(dict(self.shares.use), tuple(waiting))
+
+    def admit(
+        self,
+        demands: Mapping[str, Demand],
+        active: Collection[str],
+        workers: Collection[Worker],
+        overdue: Collection[str],
+        now: float,
+    ) -> Admission:
+        ranking = self.shares.ranking(self.tickets, active)
+        queue = {run: demand for run, demand in demands.items() if run in active}
+        for run in self._turns.waiting(ranking, active):
+            if run in demands and self._turns.may_start(run, demands[run]):
+                queue[run] = demands[run]
+        admission = admit(queue, workers, overdue)
+        # Memory that is about to be freed, or was just given out, would mislead the choice.
+        if not admission.homes and not any(self.tickets[run].paused for run in active):
+            for run in admission.blocked:
+                if run not in active:
+                    self._turns.make_way(run, ranking, self.tickets, queue, workers, now)
+        self._small |= {run for run in admission.homes if demands[run].small}
+        return replace(admission, suspend=admission.suspend or self._without_place(queue))
+
+    def _without_place(self, queue: Mapping[str, Demand]) -> str | None:
+        """A run that began as small and has overstayed, if it finds no place among the large."""
+        for run, demand in queue.items():
+            overstayed = run in self._timers and self._timers[run].active > SMALL_RUN_LIMIT
+            if overstayed and demand.held and run in self._small:
+                self._small.remove(run)
+                settled = queue.keys() - self._small - {run}
+                if not has_place(demand, [queue[other] for other in settled if queue[other].held]):
+                    return run
+        return None
+
+    def tick(
+        self, schedules: Mapping[str, Schedule], gridders: set[Worker], now: float
+    ) -> list[str]:
+        """Steer the active runs. Returns those that have wound down, and must be suspended."""
+        elapsed, self._last = now - self._last, now
+        cores = {
+            run: each.on_cores / DEPTH + each.cleaning_cores for run, each in schedules.items()
+        }
+        self.shares.charge(self.tickets, cores, elapsed)
+        self._timers = {run: self._timers.get(run) or _Timers() for run in self.tickets}
+        self._small &= self.tickets.keys()
+        streaming = {run for run, each in schedules.items() if each.first_begun is not None}
+        unpaused = {run for run, ticket in self.tickets.items() if not ticket.paused}
+        self._turns.follow(unpaused, streaming, now)
+        portions = self.shares.portions(self.tickets, schedules)
+        at_work = {a.gridder for each in schedules.values() for a in each.running.values()}
+        units = sum(len(each.running) for each in schedules.values())
+        for run, schedule in schedules.items():
+            schedule.portion = portions[run]
+            schedule.crowded = at_work >= gridders and units > len(schedule.running)
+            schedule.winding_down = run not in unpaused or run in self._turns.making_way
+        going_on = [each for each in schedules.values() if not each.winding_down]
+        self.backfill.update(going_on, gridders, now)
+        return [run for run, each in schedules.items() if self._must_stop(run, each, elapsed)]
+
+    def _must_stop(self, run: str, schedule: Schedule, elapsed: float) -> bool:
+        """Advance an active run's timers, and say whether to suspend it now."""
+        timers = self._timers[run]
+        timers.active += elapsed
+        lingers = schedule.winding_down and schedule.cleaning_cores
+        timers.overdue = timers.overdue + elapsed if lingers else 0.0
+        if timers.overdue > timers.grace:
+            timers.overdue, timers.grace = 0.0, 2 * timers.grace
+            return True
+        return schedule.winding_down and schedule.at_rest

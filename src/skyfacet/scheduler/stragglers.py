@@ -1,0 +1,140 @@
+"""Finding who holds a pass back: a slow facet worker, or a worker or node that is cut off."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from statistics import median
+
+from skyfacet.scheduler.messages import Worker
+
+STARVED_SHARE = 0.25
+SLOWER = 3.0
+FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
+SLUGGISH, PROBES, PEERS = 4.0, 3, 3
+"""Sluggish is this many times the median, in so many probes in a row, among so many others."""
+
+STRANDED_SECONDS = 15.0
+"""Far longer than nodes take to agree that the store has gone, or has come back."""
+
+
+class Stranding:
+    """Nodes that cannot reach the store while at least half can. Every pass would wait for them.
+
+    When most cannot, the fault is the store's, and the work in memory is worth waiting with.
+    """
+
+    def __init__(self) -> None:
+        self._since: dict[str, float] = {}
+        self._stranded: set[str] = set()
+
+    def update(self, reaches_store: Mapping[str, bool], now: float) -> set[str]:
+        """The stranded nodes. Each stays so until it reaches the store itself."""
+        failing = {name for name, reaches in reaches_store.items() if not reaches}
+        few = failing if 2 * len(failing) <= len(reaches_store) else ()
+        self._since = {name: self._since.get(name, now) for name in few}
+        self._stranded &= failing
+        self._stranded |= {name for name in few if now >= self._since[name] + STRANDED_SECONDS}
+        return set(self._stranded)
+
+
+class Speeds:
+    """How long each facet worker takes over one small, fixed task.
+
+    This finds a slow worker before it is given facets, and before it holds anyone up: one that
+    just keeps pace with the stream would still take many times as long to finish.
+    """
+
+    def __init__(self) -> None:
+        self._seconds: dict[Worker, float] = {}
+        self._slow_in_a_row: Counter[Worker] = Counter()
+
+    @property
+    def sluggish(self) -> set[Worker]:
+        return {worker for worker, count in self._slow_in_a_row.items() if count >= PROBES}
+
+    def in_doubt(self, worker: Worker) -> bool:
+        """Whether another probe is wanted soon."""
+        return 0 < self._slow_in_a_row[worker] < PROBES
+
+    def record(self, worker: Worker, seconds: float) -> None:
+        others = [last for each, last in self._seconds.items() if each != worker]
+        self._seconds[worker] = seconds
+        if len(others) >= PEERS and seconds > SLUGGISH * median(others):
+            self._slow_in_a_row[worker] += 1
+        else:
+            del self._slow_in_a_row[worker]
+
+    def forget(self, worker: Worker) -> None:
+        self._seconds.pop(worker, None)
+        del self._slow_in_a_row[worker]
+
+
+class Pace:
+    """Compares facet workers' seconds per byte, window by window.
+
+    One is a laggard only if gridders stand idle and it is far slower than its peers. When all
+    are slow that is back-pressure, and moving facets would only add to it. In a replay most have
+    nothing to do, so one that gets work done is compared only with others that do.
+    """
+
+    def __init__(self, window: float, now: float) -> None:
+        self._window = window
+        self.restart(now)
+
+    def record(self, host: Worker, seconds: float = 0.0, size: int = 0) -> None:
+        self._seconds[host] += seconds
+        self._bytes[host] += size
+
+    def starve(self, gridder_seconds: float) -> None:
+        self._starved += gridder_seconds
+
+    def laggard(self, hosts: list[Worker], gridders: int, now: float) -> Worker | None:
+        if now < self._start + self._window:
+            return None
+        starved = self._starved > STARVED_SHARE * gridders * (now - self._start)
+        pace = {host: self._seconds[host] / (self._bytes[host] + 1) for host in hosts}
+        busy = +self._bytes
+        self.restart(now)
+        if not starved or len(pace) < 2:
+            return None
+        slowest = max(pace, key=pace.__getitem__)
+        worst = pace.pop(slowest)
+        peers = [each for host, each in pace.items() if host in busy or slowest not in busy]
+        return slowest if peers and worst > SLOWER * median(peers) else None
+
+    def restart(self, now: float) -> None:
+        self._start, self._starved = now, 0.0
+        self._seconds: defaultdict[Worker, float] = defaultdict(float)
+        self._bytes: Counter[Worker] = Counter()
+
+
+class Cuts:
+    """Pairs of a gridder and a facet worker that failed to talk, though both answer us.
+
+    Every unit must reach every facet, so one of the two has to step aside. That is the gridder,
+    which holds nothing, unless half of all gridders have the same complaint.
+    """
+
+    def __init__(self) -> None:
+        self._until: dict[Worker, dict[Worker, float]] = {}  # by gridder, then facet worker
+        self._repeats: Counter[Worker] = Counter()
+
+    def report(self, gridder: Worker, host: Worker, now: float) -> None:
+        if not self.benched(gridder, now):
+            self._repeats[gridder] += 1
+        bench = min(FIRST_BENCH * self._repeats[gridder], LONGEST_BENCH)
+        self._until.setdefault(gridder, {})[host] = now + bench
+
+    def benched(self, gridder: Worker, now: float) -> bool:
+        return gridder in self._until and any(now < end for end in self._until[gridder].values())
+
+    def cut_off(self, gridders: int, now: float) -> list[Worker]:
+        complaints = Counter(
+            host for hosts in self._until.values() for host, end in hosts.items() if now < end
+        )
+        return [host for host, count in complaints.most_common() if 2 * count >= gridders]
+
+    def forget(self, worker: Worker) -> None:
+        """The worker has died or has no facets any more, which explains every cut to it."""
+        self._until.pop(worker, None)
+        for hosts in self._until.values():
+            hosts.pop(worker, None)

@@ -1,0 +1,200 @@
+"""What a user asks of a solve for antenna gains, and what comes of it. See docs/calibration.md."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from enum import IntEnum
+from itertools import pairwise
+from typing import Literal, Self
+
+from skyfacet.data.contents import Contents
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.errors import BadInputError
+
+Span = tuple[float, float]
+"""The first and the last value, both included."""
+
+MAX_INTERVALS = 2**17
+_JITTER = 1e-3  # of an interval: a dump this near its end begins the next
+_GAPS = 1e-1, 1e-2, 1e-3, 1e-4  # seconds between times that might part one dump from the next
+_WIDEST_DUMP = 0.5  # seconds, from its first time to its last
+_APART = 4  # dumps lie at least this many of their widths apart
+
+
+@dataclass(frozen=True)
+class Calibration:
+    mode: Literal["phase", "amplitude"] = "phase"  # "amplitude" solves for the phase as well
+    seconds: float = 0.0  # of an interval; 0 gives each dump its own
+    bands: int = 1  # of near-equal numbers of channels
+    reference: str | None = None  # the antenna whose phase is 0; by default the first
+    min_snr: float = 3.0
+    min_baselines: int = 4
+    min_uv: float = 0.0  # wavelengths: shorter samples are left out of the solve
+    normalise: bool = True  # to a geometric mean amplitude of 1, over the whole table
+    balanced: bool = False  # no baseline counts for more than the median one
+
+    def __post_init__(self) -> None:
+        if not all(0 <= each < math.inf for each in (self.seconds, self.min_snr, self.min_uv)):
+            raise BadInputError(
+                "A solve's seconds, least signal to noise and least uv distance must be 0 or more."
+            )
+        if self.bands < 1:
+            raise BadInputError("Solve in at least one band.")
+        if self.min_baselines < 2:
+            raise BadInputError("An antenna's gain needs at least 2 baselines: ask for more.")
+
+
+class Flag(IntEnum):
+    """Why a solution is not used."""
+
+    GOOD = 0
+    NO_DATA = 1
+    FEW_BASELINES = 2
+    NOT_CONVERGED = 3
+    LOW_SNR = 4
+    WEAK = 5
+
+
+@dataclass(frozen=True)
+class Intervals:
+    """The axes of a table of gains. Intervals are numbered by band, and within that by time."""
+
+    times: tuple[Span, ...]  # seconds since MJD 0, ascending
+    bands: tuple[Span, ...]  # of the channels' centres, Hz, ascending
+    antennas: tuple[str, ...]
+
+    def __len__(self) -> int:
+        return len(self.times) * len(self.bands)
+
+    @property
+    def solutions(self) -> int:
+        return len(self) * len(self.antennas)
+
+    def cover(self, contents: Contents, selection: Selection) -> bool:
+        """Whether each time and channel that is selected lies in an interval."""
+        first, last = selection.times_of(contents)
+        times = (time for time in contents.dumps or contents.times if first <= time <= last)
+        channels = (middle for middle, _ in selection.channels_of(contents))
+        return _within(times, self.times) and _within(channels, self.bands)
+
+    def dealt(self, shards: int) -> list[range]:
+        """Each shard has a run of intervals. The first runs are the longest."""
+        each = math.ceil(len(self) / shards)
+        return [range(len(self))[shard * each : (shard + 1) * each] for shard in range(shards)]
+
+
+@dataclass(frozen=True)
+class Solving:
+    """A calibration, as it falls on some data."""
+
+    calibration: Calibration
+    intervals: Intervals
+    centred: bool = False  # the model need not lie where the sky does: see `centring`
+
+    @classmethod
+    def of(
+        cls,
+        calibration: Calibration,
+        contents: Sequence[Contents],
+        selection: Selection = EVERYTHING,
+    ) -> Self:
+        antennas = common_antennas(contents)
+        if calibration.reference not in (None, *antennas):
+            raise BadInputError(
+                f"There is no antenna {calibration.reference}: "
+                f"name one from {antennas[0]} to {antennas[-1]} as the reference."
+            )
+        parts = selection.split(contents, calibration.bands)
+        bands = tuple(part.frequencies for part in parts if part.frequencies)
+        intervals = Intervals(_times(calibration.seconds, contents, selection), bands, antennas)
+        if len(intervals) > MAX_INTERVALS:
+            raise _too_many()
+        return cls(calibration, intervals)
+
+    def pooled(self, count: int) -> Self:
+        """With about this many intervals joined into each, in time."""
+        times = self.intervals.times
+        parts = math.ceil(len(times) / count)
+        edges = pairwise(len(times) * part // parts for part in range(parts + 1))
+        joined = tuple((times[start][0], times[stop - 1][1]) for start, stop in edges)
+        return replace(self, intervals=replace(self.intervals, times=joined))
+
+    @property
+    def reference(self) -> int:
+        name = self.calibration.reference
+        return 0 if name is None else self.intervals.antennas.index(name)
+
+
+@dataclass(frozen=True)
+class GainSummary:
+    """Of a whole table. A misfit is the power in data minus model, over the power in the model.
+
+    Both are averaged over each baseline's interval first, and only good solutions count.
+    """
+
+    solutions: int  # for antennas and intervals that have data
+    flagged: int  # of those
+    misfit_before: float  # with gains of 1
+    misfit_after: float
+    phase_rms: float  # degrees, about each interval's mean
+    amplitude_rms: float  # of the logarithm, about the table's mean
+    mean_amplitude: float  # geometric, before normalising: the root of data over model
+    snr: float = 0.0  # the mean of all solutions, flagged ones too
+    shift: tuple[float, float] = (0.0, 0.0)  # of the sky from the model, if it was centred
+
+
+def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:
+    if any(each.antennas != contents[0].antennas for each in contents):
+        raise BadInputError("These observations list different antennas: calibrate each by itself.")
+    return contents[0].antennas
+
+
+def _within(values: Iterable[float], spans: Sequence[Span]) -> bool:
+    after = ((value, bisect_right(spans, (value, math.inf))) for value in values)
+    return all(place and value <= spans[place - 1][1] for value, place in after)
+
+
+def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:
+    """An interval begins at a dump, so gaps between scans and nights cost nothing."""
+    if not all(each.dumps for each in contents):
+        return _even_times(seconds, contents)
+    times = set[float]()
+    for each in contents:
+        first, last = selection.times_of(each)
+        times.update(time for time in each.dumps if first <= time <= last)
+    spans: list[Span] = []
+    for start, end in _dumps(sorted(times)):
+        joins = spans and end - spans[-1][0] < seconds * (1 - _JITTER)
+        spans.append((spans.pop()[0] if joins else start, end))
+    return tuple(spans)
+
+
+def _dumps(times: Sequence[float]) -> list[Span]:
+    """The baselines of one dump may differ a little in time, so tight clusters count as one.
+
+    Dumps that are truly fast follow each other evenly, and so make no such clusters.
+    """
+    for gap in _GAPS:
+        spans: list[Span] = []
+        for time in times:
+            spans.append((spans.pop()[0] if spans and time - spans[-1][1] < gap else time, time))
+        pauses = (later[0] - earlier[1] for earlier, later in pairwise(spans))
+        widest = min(_WIDEST_DUMP, min(pauses, default=math.inf) / _APART)
+        if all(end - start <= widest for start, end in spans):
+            return spans
+    return [(time, time) for time in times]
+
+
+def _even_times(seconds: float, contents: Sequence[Contents]) -> tuple[Span, ...]:
+    first, last = min(each.times[0] for each in contents), max(each.times[1] for each in contents)
+    if last - first >= seconds * MAX_INTERVALS:
+        raise _too_many()
+    edges = (first + seconds * index for index in range(int((last - first) / seconds) + 2))
+    return tuple(pairwise(edges))
+
+
+def _too_many() -> BadInputError:
+    return BadInputError(
+        f"A solve can have at most {MAX_INTERVALS:,} intervals: make them longer or broader."
+    )

@@ -1,0 +1,87 @@
+"""Where the sky truly lies, which gains that are fitted to a displaced model would hide.
+
+Moving the sky by s = (l, m) turns each baseline by 2 pi u.s, and gains can do the same. So the
+gains follow the model and the model follows the gains, and both stay wherever they began. But u
+grows with frequency and a gain does not, which leaves a slope in phase across the band:
+
+    slope_p = 2 pi place_p . s        in radians for each unit of f / f_middle
+
+for an antenna at place_p, in wavelengths. Each interval gives every antenna's slope and place. One
+s is fitted to all of them, and its turn is taken out of the gains as they are read.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import linalg
+
+from skyfacet.science.calibration.gain_sums import Sums
+
+LEAST_EXPLAINED = 0.5
+"""Of the slopes' power. If a shift explains less, they are noise or the antennas' own delays."""
+
+FARTHEST = 1.0
+"""The rms turn of a baseline, in radians. No model that is so far off was made from these data."""
+
+_RIDGE = 1e-9  # only differences between antennas are measured
+
+Floats = NDArray[np.float64]
+
+
+class Slopes(NamedTuple):
+    """Weighted sums of products over baselines, which add from one interval to the next.
+
+    u and v are the differences of places, and t is that of slopes.
+    """
+
+    uu: float = 0
+    uv: float = 0
+    ut: float = 0
+    vv: float = 0
+    vt: float = 0
+    tt: float = 0
+    weight: float = 0
+
+    def shift(self) -> tuple[float, float]:
+        """Of the true sky from the model, in direction cosines; or none, if it is in doubt."""
+        pull = np.array([self.ut, self.vt])
+        turns = np.linalg.lstsq([[self.uu, self.uv], [self.uv, self.vv]], pull, rcond=1e-6)[0]
+        explained = turns @ pull
+        if not LEAST_EXPLAINED * self.tt < explained < FARTHEST**2 * self.weight:
+            return 0.0, 0.0
+        return float(turns[0] / math.tau), float(turns[1] / math.tau)
+
+
+def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
+    """The places as [antenna, (u, v)], and their fit to the slopes. Unused gains must be 0."""
+    assert sums.moments is not None
+    second, first = np.tril_indices(len(gains))
+    products, moments = gains[first] * gains[second].conj(), sums.moments
+    squares = np.abs(products) ** 2
+
+    def by_antenna(weights: Floats, pulls: Floats) -> Floats:
+        """The least-squares x, from each baseline's weight and its weight times x_p - x_q."""
+        normal, totals = np.zeros((len(gains),) * 2), np.zeros((len(gains), pulls.shape[1]))
+        normal[first, second] = normal[second, first] = -weights
+        diagonal = -normal.sum(axis=1)
+        np.fill_diagonal(normal, diagonal + (_RIDGE * diagonal.max() or 1))
+        np.add.at(totals, first, pulls)
+        np.subtract.at(totals, second, pulls)
+        return linalg.solve(normal, totals, assume_a="pos")
+
+    # Gains of phase alone leave out how much brighter the data are than the model.
+    brightness = np.vdot(products, sums.cross).real / (squares @ sums.power or 1)
+    weights = abs(brightness) * squares * moments["breadth"]
+    places = by_antenna(squares * sums.power, squares[:, None] * moments["place"])
+    slopes = by_antenna(weights, (moments["tilt"] * products.conj()).imag[:, None])
+    both = np.hstack([places, slopes])
+    differences = both[first] - both[second]
+    gram = (differences.T * weights) @ differences
+    return places, Slopes._make(map(float, [*gram[np.triu_indices(3)], weights.sum()]))
+
+
+def centred(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:
+    """What the solve would have found, had the model been moved by `shift`."""
+    return gains * np.exp(-1j * math.tau * (places @ shift))

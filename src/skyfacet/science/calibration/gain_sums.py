@@ -1,0 +1,207 @@
+"""All that a solve needs of the data: two sums for each interval and baseline.
+
+    X_pq = sum W V conj(M)        Y_pq = sum W |M|^2
+
+over the samples of antennas p < q, for data V, weights W and the model M. A gridder reduces each
+row to a term for each band, and the shard that owns the interval adds the terms up. A solve that
+centres the sky has a `MOMENTS` beside them.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration import Intervals, Solving
+
+TERM = np.dtype([("cross", "<c16"), ("power", "<f8"), ("interval", "<u4"), ("baseline", "<u4")])
+MOMENTS = np.dtype([("tilt", "<c16"), ("breadth", "<f8"), ("place", "<f8", 2)])
+"""X times d, Y times d^2, and Y times (u, v) in the band's middle, for d = f / f_middle - 1."""
+
+BLOCK_SAMPLES = 2**15
+
+Terms = NDArray[np.void]
+
+
+class Sums(NamedTuple):
+    """One interval's, as BLAS packs an upper triangle: p <= q is at p + q (q + 1) / 2."""
+
+    cross: NDArray[np.complex128]  # X
+    power: NDArray[np.float64]  # Y
+    moments: NDArray[np.void] | None = None
+
+    def weighted(self, factors: NDArray[np.float64]) -> "Sums":
+        """With a factor for each baseline."""
+        moments = self.moments
+        if moments is not None:
+            moments = (_numbers(moments) * factors[:, None]).view(MOMENTS)[:, 0]
+        return Sums(self.cross * factors, self.power * factors, moments)
+
+
+def _numbers(moments: NDArray[np.void]) -> NDArray[np.float64]:
+    """The same memory, as [baseline, number]."""
+    return moments[:, None].view(np.float64)
+
+
+def term_type(centred: bool) -> np.dtype[np.void]:
+    return np.dtype([*TERM.descr, ("moments", MOMENTS)]) if centred else TERM
+
+
+def triangle(antennas: int) -> int:
+    return antennas * (antennas + 1) // 2
+
+
+def interval_bytes(antennas: int, centred: bool) -> int:
+    return (24 + centred * MOMENTS.itemsize) * triangle(antennas)
+
+
+class Locator:
+    """Finds the intervals that samples fall in. It gives -1 for those that are in none."""
+
+    def __init__(self, intervals: Intervals) -> None:
+        self._times, self._bands = np.transpose(intervals.times), np.transpose(intervals.bands)
+
+    def times(self, sampling: Sampling) -> NDArray[np.intp]:
+        assert sampling.times is not None, "admission refuses data that have no times"
+        return _find(self._times, sampling.times)
+
+    def bands(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
+        """Each run of channels that shares a band."""
+        bands = _find(self._bands, sampling.frequencies)
+        for start, stop in pairwise([0, *np.flatnonzero(np.diff(bands)) + 1, len(bands)]):
+            yield int(bands[start]), slice(start, stop)
+
+
+def _find(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np.intp]:
+    found = spans[0].searchsorted(values, side="right") - 1
+    return np.where(values <= spans[1].take(found), found, -1)
+
+
+class UnitSums:
+    """The terms of a unit's chunks, sorted by shard."""
+
+    def __init__(self, solving: Solving, shards: int) -> None:
+        self._solving, self._locator = solving, Locator(solving.intervals)
+        self._each = len(solving.intervals.dealt(shards)[0])
+        self._type = term_type(solving.centred)
+        self._terms: list[list[Terms]] = [[] for _ in range(shards)]
+
+    @property
+    def cut_bytes(self) -> list[int]:
+        return [sum(part.nbytes for part in parts) for parts in self._terms]
+
+    def cut(self, shard: int) -> Terms:
+        return np.concatenate([np.empty(0, self._type), *self._terms[shard]])
+
+    def add(self, chunk: Chunk, model: NDArray[np.complex64]) -> None:
+        sampling = chunk.sampling
+        assert sampling.antennas is not None
+        times = self._locator.times(sampling)
+        first, second = sampling.antennas.T.astype(np.int64)
+        high = np.maximum(first, second)
+        baselines = np.minimum(first, second) + high * (high + 1) // 2
+        wanted = (times >= 0) & (first != second)
+        by_band: dict[int, Terms] = {}
+        for band, channels in self._locator.bands(sampling):
+            if band >= 0:
+                terms = by_band.setdefault(band, np.zeros(len(times), self._type))
+                self._sum(terms, chunk, model, channels, band)
+        for band, terms in by_band.items():
+            np.conjugate(terms["cross"], out=terms["cross"], where=first > second)
+            if self._solving.centred:
+                moments, middle = terms["moments"], self._middle(band)
+                np.conjugate(moments["tilt"], out=moments["tilt"], where=first > second)
+                factors = np.where(first > second, -middle, middle) * terms["power"]
+                moments["place"] = sampling.uvw[:, :2] * factors[:, None]
+            terms["interval"] = band * len(self._solving.intervals.times) + times
+            terms["baseline"] = baselines
+            self._deal(terms[wanted & (terms["power"] > 0)])
+
+    def _middle(self, band: int) -> float:
+        """In waves for each metre."""
+        return sum(self._solving.intervals.bands[band]) / 2 / SPEED_OF_LIGHT
+
+    def _sum(
+        self, terms: Terms, chunk: Chunk, model: NDArray[np.complex64], channels: slice, band: int
+    ) -> None:
+        """A few rows at a time, so that the scratch stays in the cache."""
+        sampling, least = chunk.sampling, self._solving.calibration.min_uv
+        all_weights = chunk.weights[:, channels] if chunk.weights.shape[1] > 1 else chunk.weights
+        waves = sampling.frequencies[channels] / SPEED_OF_LIGHT
+        offsets = (waves / self._middle(band) - 1).astype(np.float32)
+        step = max(1, BLOCK_SAMPLES // len(waves))
+        for rows in (slice(start, start + step) for start in range(0, len(terms), step)):
+            weights, data = all_weights[rows], chunk.visibilities[rows, channels]
+            if least:
+                weights = weights * (np.outer(np.hypot(*sampling.uvw[rows, :2].T), waves) >= least)
+            cross, power = _along_rows(data, model[rows, channels], weights)
+            terms["cross"][rows] += cross
+            terms["power"][rows] += power
+            if self._solving.centred:
+                tilt, breadth = _along_rows(data, model[rows, channels] * offsets, weights)
+                terms["moments"]["tilt"][rows] += tilt
+                terms["moments"]["breadth"][rows] += breadth
+
+    def _deal(self, terms: Terms) -> None:
+        shards = terms["interval"] // self._each
+        terms["interval"] %= self._each
+        terms = terms.take(np.argsort(shards, kind="stable"))
+        ends = np.bincount(shards).cumsum()
+        for parts, part in zip(self._terms, np.split(terms, ends[:-1]), strict=False):
+            if len(part):
+                parts.append(part)
+
+
+def _along_rows(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
+    """Single precision is enough for one row, unless it overflows or a flagged sample is NaN."""
+    with np.errstate(all="ignore"):
+        cross, power = _products(data, model, weights)
+    if np.isfinite(cross).all() and np.isfinite(power).all():
+        return cross, power
+    return _products(np.where(weights > 0, data, 0), model.astype(np.complex128), weights)
+
+
+def _products(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
+    if weights.shape[1] == 1:
+        return np.vecdot(model, data) * weights[:, 0], np.vecdot(model, model).real * weights[:, 0]
+    weighted = model * weights
+    return np.vecdot(weighted, data), np.vecdot(weighted, model).real
+
+
+class GainShard:
+    """The sums of a run of intervals. `sums` is the result of an earlier `fold`, in any shape."""
+
+    def __init__(
+        self, solving: Solving, intervals: int, sums: NDArray[np.float64] | None = None
+    ) -> None:
+        antennas = len(solving.intervals.antennas)
+        self.intervals, self._baselines = intervals, triangle(antennas)
+        count, size = intervals * self._baselines, interval_bytes(antennas, solving.centred)
+        self._sums = np.zeros(intervals * size // 8) if sums is None else sums.flatten()
+        cross, self._power, moments = np.split(self._sums, [2 * count, 3 * count])
+        self._cross = cross.view(complex)
+        self._moments = moments.view(MOMENTS) if solving.centred else None
+
+    def add(self, terms: Terms) -> None:
+        for start in range(0, len(terms), BLOCK_SAMPLES):
+            block = terms[start : start + BLOCK_SAMPLES]
+            places = block["interval"] * np.intp(self._baselines) + block["baseline"]
+            np.add.at(self._cross, places, block["cross"])
+            np.add.at(self._power, places, block["power"])
+            if self._moments is not None:
+                columns = zip(_numbers(self._moments).T, _numbers(block["moments"]).T, strict=True)
+                for totals, values in columns:
+                    np.add.at(totals, places, values)
+
+    def fold(self) -> NDArray[np.float64]:
+        """All that was added, as one flat array. Later calls change the same array."""
+        return self._sums
+
+    def interval(self, index: int) -> Sums:
+        own = slice(index * self._baselines, (index + 1) * self._baselines)
+        moments = None if self._moments is None else self._moments[own]
+        return Sums(self._cross[own], self._power[own], moments)

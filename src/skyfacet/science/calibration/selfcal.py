@@ -1,0 +1,88 @@
+"""The cycles of self-calibration, and their default settings. See docs/selfcal.md."""
+
+import math
+from dataclasses import dataclass, replace
+
+from skyfacet.errors import BadInputError
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.deconvolution import Cleaning
+
+MAX_CYCLES = 6
+MAX_SOLVES = 80
+"""In one run. Its record lists every step, and every commit writes it."""
+
+FINAL = "final"
+"""The series of the last clean, which keeps its gains. A cycle's series is its number."""
+
+WANTED_SNR = 5.0
+"""Of the mean solution. Below this, many are flagged, and the rest are off by 10 degrees."""
+
+HARMLESS_SNR = 30.0
+"""From here on, the noise in gains does not show in the image."""
+
+HURRIED = 3
+"""Major cycles, when a thinned last cycle is repeated on all the data. Fused ones can swing."""
+
+MAX_CENTRED = 512
+"""Antennas. The errors of more hardly move the sky, and their sums have no memory to spare."""
+
+FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=6, gain=0.2, auto_threshold=1, auto_mask=5)
+
+
+@dataclass(frozen=True)
+class Cycle:
+    """Up to `cleaning.nmiter` major cycles, each of which solves against its new model."""
+
+    cleaning: Cleaning
+    calibration: Calibration
+    fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
+    adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
+    thin: bool = True  # it reads only a part of large data: see `thinning`
+    centred: bool = False  # the gains put the sky where it truly lies: see `centring`
+
+    def centres(self, antennas: int) -> bool:
+        return self.centred and antennas <= MAX_CENTRED
+
+
+_AMPLITUDES = Calibration("amplitude", balanced=True)
+_FIRST = Cycle(
+    replace(FINAL_CLEANING, nmiter=1, auto_threshold=3, auto_mask=7, negative=False),
+    replace(_AMPLITUDES, mode="phase"),
+    fused=False,
+    centred=True,
+)
+_MIDDLE = Cycle(
+    replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), _AMPLITUDES, centred=True
+)
+_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), _AMPLITUDES, fused=False, centred=True)
+
+
+def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
+    """Phases alone, then amplitudes too with a model made afresh, and then a deep model.
+
+    A branch has `done` cycles behind it.
+    """
+    count = max(3 - done, 1) if count is None else count
+    if not 0 <= count <= MAX_CYCLES:
+        raise BadInputError(f"Ask for at most {MAX_CYCLES} cycles.")
+    return [
+        _FIRST if number == 1 else _LAST if number == done + count else _MIDDLE
+        for number in range(done + 1, done + count + 1)
+    ]
+
+
+def hurried(cycle: Cycle) -> Cycle:
+    """What is left lay in the noise of the thinned data, so a round may go as deep as two did."""
+    cleaning = replace(cycle.cleaning, mgain=1 - (1 - cycle.cleaning.mgain) ** 2)
+    return replace(cycle, cleaning=cleaning, fused=True)
+
+
+def pooling_for(snr: float, pooling: int) -> int:
+    """How many intervals to join, given the signal to noise that `pooling` of them had."""
+    return math.ceil(pooling * (WANTED_SNR / max(snr, 1)) ** 2)
+
+
+def worth_applying(phase_rms: float, amplitude_rms: float, snr: float) -> bool:
+    """Whether gains take away more error than they add. Noise alone scatters them by 1 / snr."""
+    scatter = max(math.radians(phase_rms), amplitude_rms)
+    return snr >= HARMLESS_SNR or (scatter * snr) ** 2 > 2

@@ -1,0 +1,181 @@
+"""The gains of one interval, from its sums, by StEFCal (Salvini and Wijnholds 2014).
+
+They minimise sum W |V_pq - g_p conj(g_q) M_pq|^2. With the others held still, the best g_p is
+
+    g_p = sum_q X_pq g_q / sum_q Y_pq |g_q|^2
+
+or only its phase. Both are products of a packed matrix and a vector, so nothing is unpacked.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.linalg.blas import dspmv, zhpmv
+
+from skyfacet.science.calibration import Calibration, Flag, GainSummary
+from skyfacet.science.calibration.centring import Slopes, measure
+from skyfacet.science.calibration.gain_sums import Sums
+from skyfacet.science.calibration.gain_table import solved_type
+
+MAX_ITERATIONS = 1000
+SETTLED = 1e-9  # a relative step that ends the iteration
+CONVERGED = 1e-5  # and one that is good enough, if it does not end
+WEAKEST = 1 / 3
+"""Of the median amplitude. Correcting a weaker antenna would swamp the image with its noise."""
+
+Gains = NDArray[np.complex128]
+
+
+class Fit(NamedTuple):
+    """Sums over good solutions, which add from one interval to the next."""
+
+    solutions: float = 0
+    good: float = 0
+    power: float = 0
+    misfit_before: float = 0
+    misfit_after: float = 0
+    phase_squares: float = 0
+    logarithms: float = 0
+    logarithm_squares: float = 0
+    snrs: float = 0  # of flagged solutions too
+    slopes: Slopes = Slopes()
+
+    @classmethod
+    def total(cls, fits: Iterable["Fit"]) -> "Fit":
+        *numbers, slopes = zip(cls(), *fits, strict=True)
+        total = cls._make([*map(math.fsum, numbers), Slopes()])
+        return total._replace(slopes=Slopes(*map(math.fsum, zip(*slopes, strict=True))))
+
+    def summary(self) -> GainSummary:
+        good, power = self.good or 1, self.power or 1
+        mean = self.logarithms / good
+        return GainSummary(
+            solutions=int(self.solutions),
+            flagged=int(self.solutions - self.good),
+            misfit_before=self.misfit_before / power,
+            misfit_after=self.misfit_after / power,
+            phase_rms=math.degrees(math.sqrt(self.phase_squares / good)),
+            amplitude_rms=math.sqrt(max(self.logarithm_squares / good - mean**2, 0)),
+            mean_amplitude=math.exp(mean),
+            snr=self.snrs / (self.solutions or 1),
+            shift=self.slopes.shift(),
+        )
+
+
+def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray[np.void], Fit]:
+    """A solution for each antenna. The next good one stands in for a flagged reference."""
+    if calibration.balanced:
+        sums = _balanced(sums)
+    flags, baselines = _connected(sums, calibration.min_baselines)
+    used = flags == Flag.GOOD
+    gains, steps = _iterate(sums, used, calibration.mode == "phase")
+    misfit = _Misfit(sums)
+
+    # The noise is judged from the scatter of the baselines, so weights need only be relative,
+    # and sky that the model lacks counts as noise.
+    unknowns = used.sum() * (1 if calibration.mode == "phase" else 2) - 1
+    noise = math.sqrt(misfit(gains, used) / max(2 * baselines - unknowns, 1))
+    spread = noise * np.abs(gains) * np.sqrt(_real_times(sums.power, np.abs(gains) ** 2))
+    snr = _ratio((gains.conj() * _times(sums.cross, gains)).real, spread)
+
+    weakest = WEAKEST * np.median(np.abs(gains[used])) if used.any() else 0
+    flags[used & (np.abs(gains) <= weakest)] = Flag.WEAK
+    flags[used & (snr < calibration.min_snr)] = Flag.LOW_SNR
+    flags[used & (steps > CONVERGED)] = Flag.NOT_CONVERGED
+    good = flags == Flag.GOOD
+    reference = int(reference + np.roll(good, -reference).argmax()) % len(gains)
+    gains *= _unit(gains[reference]).conj()
+
+    solutions, slopes = np.empty(len(gains), solved_type(sums.moments is not None)), Slopes()
+    if sums.moments is not None:
+        places, slopes = measure(sums, gains * good)
+        solutions["place"] = (places - places[reference]) * good[:, None]
+    solutions["gain"], solutions["flag"] = np.where(good, gains, 1), flags
+    solutions["snr"] = snr
+    phases, logarithms = np.angle(gains[good] * gains[good].sum().conj()), np.log(abs(gains[good]))
+    return solutions, Fit(
+        solutions=(flags != Flag.NO_DATA).sum(),
+        good=good.sum(),
+        power=_among(sums.power, good),
+        misfit_before=misfit(np.ones_like(gains), good),
+        misfit_after=misfit(gains, good),
+        phase_squares=phases @ phases,
+        logarithms=logarithms.sum(),
+        logarithm_squares=logarithms @ logarithms,
+        snrs=float(snr.sum()),
+        slopes=slopes,
+    )
+
+
+def _balanced(sums: Sums) -> Sums:
+    """A baseline counts as the square of its flux. The short ones of an extended sky would outvote
+    all the others, and theirs is the flux that an unfinished model lacks."""
+    present = sums.power[sums.power > 0]
+    if not present.size:
+        return sums
+    return sums.weighted(_ratio(np.minimum(sums.power, np.median(present)), sums.power))
+
+
+def _connected(sums: Sums, fewest: int) -> tuple[NDArray[np.uint8], float]:
+    """Flag antennas until all the rest have enough baselines among them, and count those."""
+    present = (sums.power > 0).astype(float)
+    counts = _real_times(present, np.ones(math.isqrt(2 * len(present))))
+    flags = np.where(counts, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
+    while (lacking := (flags == Flag.GOOD) & (counts < fewest)).any():
+        flags[lacking] = Flag.FEW_BASELINES
+        counts = _real_times(present, flags == Flag.GOOD)
+    return flags, _among(present, flags == Flag.GOOD)
+
+
+def _iterate(sums: Sums, used: NDArray[np.bool_], phase: bool) -> tuple[Gains, NDArray[np.float64]]:
+    """The gains, which are 0 where not used, and the relative size of each one's last step."""
+    gains = used.astype(complex)
+    for iteration in range(MAX_ITERATIONS):
+        best = _times(sums.cross, gains) * used
+        best = _unit(best) if phase else _ratio(best, _real_times(sums.power, np.abs(gains) ** 2))
+        steps = _ratio(np.abs(best - gains), np.maximum(np.abs(best), np.abs(gains)))
+        if steps.max() <= SETTLED:
+            break
+        if iteration % 2:  # or else it may swing between two answers for ever
+            best = _unit(best + gains) if phase else (best + gains) / 2
+        gains = best
+    return gains, steps
+
+
+class _Misfit:
+    """sum |X - g_p conj(g_q) Y|^2 / Y over the baselines among some antennas."""
+
+    def __init__(self, sums: Sums) -> None:
+        self._sums, self._squares = sums, np.abs(sums.cross) ** 2
+        np.divide(self._squares, sums.power, out=self._squares, where=sums.power > 0)
+
+    def __call__(self, gains: Gains, antennas: NDArray[np.bool_]) -> float:
+        gains, data = gains * antennas, _among(self._squares, antennas)
+        shared = np.vdot(gains, _times(self._sums.cross, gains)).real
+        model = _among(self._sums.power, np.abs(gains) ** 2)
+        return max(data - shared + model, data * 1e-14)  # no less than its own rounding
+
+
+def _times(packed: NDArray[np.complex128], vector: Gains) -> Gains:
+    return zhpmv(len(vector), 1, packed, vector)
+
+
+def _real_times(packed: NDArray[np.float64], vector: NDArray) -> NDArray[np.float64]:
+    return dspmv(len(vector), 1, packed, vector)
+
+
+def _among(packed: NDArray[np.float64], factors: NDArray) -> float:
+    """The sum over baselines, each times the factors of its two antennas."""
+    return float(factors @ _real_times(packed, factors)) / 2
+
+
+def _ratio(top: NDArray, bottom: NDArray) -> NDArray:
+    """0 where there is nothing to divide by."""
+    return np.divide(top, bottom, out=np.zeros_like(top), where=bottom > 0)
+
+
+def _unit(values: NDArray) -> Gains:
+    return _ratio(values, np.abs(values))

@@ -1,0 +1,48 @@
+"""Early cycles are limited by wrong gains and not by noise, so they read only some of the chunks.
+
+A chunk is a group of rows in a block of channels. Thinning by k keeps every k-th block of each
+group, and begins at another block for the next group. So every baseline and dump stays, and
+all of the band is sampled. See docs/selfcal.md.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.selfcal import MAX_CENTRED
+
+LEAST_THINNING = 3
+"""Any less would not pay for the PSF of its own and the cycle on all the data that it needs."""
+
+MAX_THINNING = 64
+
+LEAST_PER_PIXEL = 8
+"""Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
+
+_GOLDEN = (1 + math.sqrt(5)) / 2
+
+
+def staggered(
+    blocks: NDArray[np.float64], bands: Iterable[Span], antennas: int, most: int
+) -> NDArray[np.bool_]:
+    """Which chunks to keep, given a frequency of each one's block. Each band keeps every group."""
+    distinct, counts = np.unique(blocks, return_counts=True)
+    in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
+    for_each_row = 2 if antennas <= MAX_CENTRED else 1  # centring needs a slope on each baseline
+    factor = max(1, min(most, min(filter(None, in_bands), default=1) // for_each_row))
+    # Groups that follow each other lie together in uv, so they are given blocks that lie apart.
+    firsts, kept = np.argsort(np.arange(factor) * _GOLDEN % 1), np.zeros(len(blocks), bool)
+    for block, groups in enumerate(np.split(np.argsort(blocks, kind="stable"), counts.cumsum())):
+        kept[groups[firsts[block % factor] :: factor]] = True
+    return kept
+
+
+def thermal_noise(thin: float, whole: float, factor: float) -> float:
+    """Of all the data, from the noise in two residuals of one model.
+
+    Thinning multiplies the thermal variance by `factor`, and leaves that of the errors as it is.
+    """
+    return math.sqrt(max(thin**2 - whole**2, 0) / (factor - 1))

@@ -1,0 +1,103 @@
+"""What a user asks of CLEAN, and how deep one round of minor cycles may go on every facet."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from statistics import median
+
+from skyfacet.errors import BadInputError
+
+MAX_MAJOR_CYCLES = 30
+
+SIDELOBE_MARGIN = 1.5
+"""A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
+
+_SHALLOWEST = 0.7  # of the peak, however high the sidelobes
+_SETTLED = 0.9  # the noise has stopped falling if a major cycle leaves this much of it
+
+
+@dataclass(frozen=True)
+class Cleaning:
+    """The names are WSClean's. Thresholds are in Jy/beam, and automatic ones in sigmas."""
+
+    niter: int = 100_000  # minor iterations, on all facets and in all major cycles together
+    nmiter: int = 12  # major cycles
+    gain: float = 0.1
+    mgain: float = 0.8  # how much of the peak one major cycle takes away
+    threshold: float = 0.0
+    auto_threshold: float | None = None
+    auto_mask: float | None = None  # fainter peaks are cleaned only where the model has flux
+    multiscale: bool = False
+    negative: bool = True  # whether components may be
+    afresh: bool = False  # each round puts the model back and finds it again, without its mistakes
+
+    def __post_init__(self) -> None:
+        levels = self.threshold, self.auto_threshold or 0, self.auto_mask or 0
+        if not 1 <= self.niter < 2**53:
+            raise BadInputError("Ask for at least one iteration with --niter.")
+        if not 1 <= self.nmiter <= MAX_MAJOR_CYCLES:
+            raise BadInputError(f"Ask for 1 to {MAX_MAJOR_CYCLES} major cycles with --nmiter.")
+        if not (0 < self.gain <= 1 and 0 < self.mgain <= 1):
+            raise BadInputError("Give a gain and an mgain above 0 and no more than 1.")
+        if not all(math.isfinite(level) and level >= 0 for level in levels):
+            raise BadInputError("Give thresholds of 0 or more.")
+
+
+@dataclass(frozen=True)
+class Survey:
+    """Of the residual in one box, in Jy/beam."""
+
+    noise: float  # from the median absolute deviation
+    peak: float  # where the user's mask allows cleaning
+    modelled_peak: float  # and where the model has flux, too
+    model_flux: float  # Jy
+    brightest: float = 0.0  # in the image that the two would restore to
+
+    def cleanable_peak(self, mask_level: float) -> float:
+        """The peak under an automatic mask, which is open above `mask_level` and on the model."""
+        return self.peak if self.peak >= mask_level else self.modelled_peak
+
+
+@dataclass(frozen=True)
+class Orders:
+    """The same for every box of the image, so that no facet cleans another's sidelobes."""
+
+    noise: float
+    peak: float
+    threshold: float
+    mask_level: float  # a pixel without a model must be this bright
+    iterations: int  # for each box
+    last: bool  # whether reaching the threshold ends the cleaning
+    refits: bool = False  # bright points may be moved between pixels, for an iteration a box
+
+
+def noise_of(surveys: Sequence[Survey]) -> float:
+    return median(each.noise for each in surveys)
+
+
+def orders_for(
+    cleaning: Cleaning,
+    surveys: Sequence[Survey],
+    sidelobe: float,
+    iterations_done: int,
+    noise_before: float,
+) -> Orders:
+    """`sidelobe` is the PSF's highest beyond a box's margin; `noise_before` is the last cycle's."""
+    noise = noise_of(surveys)
+    mask_level = (cleaning.auto_mask or 0) * noise
+    peaks = [each.cleanable_peak(mask_level) for each in surveys]
+    peak = max(peaks)
+    depth = max(1 - cleaning.mgain, min(SIDELOBE_MARGIN * sidelobe, _SHALLOWEST))
+    automatic = (cleaning.auto_threshold or 0) * noise
+    threshold = max(depth * peak, cleaning.threshold, automatic)
+    # Early on, the noise is mostly sidelobes, and an automatic threshold will fall with it.
+    settled = noise > _SETTLED * noise_before
+    last = threshold == cleaning.threshold or (threshold == automatic and settled)
+    left, boxes = max(cleaning.niter - iterations_done, 0), sum(each > threshold for each in peaks)
+    deep = bool(mask_level) and cleaning.negative and not (cleaning.afresh or cleaning.multiscale)
+    if refits := deep and left >= 3 * len(peaks):
+        left -= len(peaks) - boxes  # boxes below the threshold refit too
+    if left < 2 * boxes:  # so the brightest box alone goes on
+        threshold = max(threshold, sorted([0.0, *peaks])[-2])
+        boxes, last = 1, True
+    return Orders(noise, peak, threshold, mask_level, left // max(boxes, 1), last, refits)

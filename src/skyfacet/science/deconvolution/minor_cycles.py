@@ -1,0 +1,236 @@
+"""CLEAN's minor cycles on a part of an image, by radler. Arrays are float32 [y, x].
+
+An image is cleaned in boxes. Each is cleaned with its margin, so that it sees its neighbours'
+sources and takes their sidelobes away, but keeps only the components in its core. A source on a
+seam is thus found from both sides, and each of its pixels is kept once.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from functools import cached_property, reduce
+from itertools import pairwise, product
+from operator import or_
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import fft
+
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.science.deconvolution import Cleaning, Orders, Survey
+from skyfacet.science.deconvolution.subpixel import refitted
+
+Pixels = NDArray[np.float32]
+Region = tuple[slice, slice]
+
+LARGEST_CORE = 1024
+MARGIN = 256
+
+_MASK_GROWTH = 2  # pixels around the model, so that a source between pixels can be fitted
+_DAMPING_PER_RADIAN = 0.25  # of the field's width
+_PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
+_SIGMAS_PER_DEVIATION = 1.4826
+_SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pixels can diverge
+
+
+@dataclass(frozen=True)
+class Box:
+    core: Region
+    whole: Region  # with the margin, as far as the image goes
+
+    @classmethod
+    def around(cls, core: Region, size: int) -> "Box":
+        y, x = (slice(max(0, s.start - MARGIN), min(size, s.stop + MARGIN)) for s in core)
+        return cls(core, (y, x))
+
+    @property
+    def inner(self) -> Region:
+        return within(self.core, self.whole)
+
+
+def within(part: Region, whole: Region) -> Region:
+    """Where a region of the image lies in an array that holds a larger one."""
+    y, x = (slice(a.start - b.start, a.stop - b.start) for a, b in zip(part, whole, strict=True))
+    return y, x
+
+
+def boxes(region: Region, size: int) -> Iterator[Box]:
+    """Near-equal ones, whose cores cover the region."""
+
+    def cuts(side: slice) -> list[slice]:
+        count = math.ceil((side.stop - side.start) / LARGEST_CORE)
+        edges = np.linspace(side.start, side.stop, count + 1).round().astype(int).tolist()
+        return [slice(*each) for each in pairwise(edges)]
+
+    return (Box.around(core, size) for core in product(cuts(region[0]), cuts(region[1])))
+
+
+def widest_box(facet_size: int, size: int) -> int:
+    return min(size, min(facet_size, LARGEST_CORE) + 2 * MARGIN)
+
+
+def far_sidelobe(psf: Pixels) -> float:
+    """The highest that a source beyond a box's margin can leave in its core."""
+    offsets = np.abs(np.arange(len(psf)) - len(psf) // 2)
+    far = np.maximum.outer(offsets, offsets) > min(MARGIN, len(psf) // 4)
+    return float(np.abs(psf).max(initial=0, where=far))
+
+
+def damping(image: ImageGeometry) -> float:
+    """A spike for the PSF's peak (Cornwell 1983), which keeps a wide field from diverging.
+
+    Away from the centre, w shears the uv coverage. Pairs of opposite components can then be faint
+    by the central PSF and bright in truth, and the spike keeps minor cycles from piling them up.
+    """
+    return _DAMPING_PER_RADIAN * image.size * image.pixel
+
+
+@dataclass(frozen=True)
+class Scene:
+    """A box's pixels, margin included."""
+
+    box: Box
+    residual: Pixels
+    model: Pixels
+    mask: NDArray[np.bool_] | None  # the user's
+    beam: float  # its width, in pixels
+
+    @cached_property
+    def noise(self) -> float:
+        residual = self.residual[self.box.inner]
+        return _SIGMAS_PER_DEVIATION * _middle(np.abs(residual - _middle(residual)))
+
+    @property
+    def modelled(self) -> NDArray[np.bool_]:
+        """Where the model is brighter than the noise. The faint wings of a wide component are
+        left out: cleaning there would fit the noise, and so lower an automatic threshold."""
+        return np.abs(self.model) * self.beam**2 > self.noise
+
+    def survey(self, negative: bool) -> Survey:
+        inner = self.box.inner
+        heights = self._heights(negative)[inner]
+        return Survey(
+            noise=self.noise,
+            peak=float(heights.max(initial=0)),
+            modelled_peak=float(heights.max(initial=0, where=_grown(self.modelled)[inner])),
+            model_flux=float(self.model[inner].sum(dtype=np.float64)),
+        )
+
+    def clean(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:
+        """The core's new components, their iterations, and whether they reach the threshold.
+
+        `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
+        """
+        change = self._refitting(psf, orders)
+        # Iterations were shared among the boxes that the survey found above the threshold. A box
+        # that only a refit, or a neighbour's mask, lifts above it must wait for the next round.
+        if self.survey(cleaning.negative).cleanable_peak(orders.mask_level) <= orders.threshold:
+            orders = replace(orders, iterations=0)
+        if change is None:
+            return self._cleaned(psf, cleaning, orders)
+        model, residual = self.model + change, self.residual - _dirtied(change, psf)
+        scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
+        found, iterations, reached = scene._cleaned(psf, cleaning, orders)
+        return found + own, max(iterations, int(own.any())), reached
+
+    def _refitting(self, psf: Pixels, orders: Orders) -> Pixels | None:
+        """What puts the model's bright points between pixels, in deep rounds of Hogbom."""
+        if not (orders.refits and orders.iterations):
+            return None
+        points = list(refitted(self.model, self.residual, psf, self.mask, orders.noise))
+        if not points or far_sidelobe(psf) > _SPARSE:
+            return None
+        change = np.zeros_like(self.model)
+        for patch, point in points:
+            change[patch] = point - self.model[patch]
+        return change
+
+    def _cleaned(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:
+        inner, heights = self.box.inner, self._heights(cleaning.negative)
+        allowed = self.mask
+        if orders.mask_level:
+            allowed = _grown(self.modelled | (heights >= orders.mask_level))
+            allowed &= True if self.mask is None else self.mask
+            heights = heights * allowed
+        if not orders.iterations or heights[inner].max() <= orders.threshold:
+            return np.zeros_like(self.model[inner]), 0, True
+        image = self.residual + _dirtied(self.model, psf) if cleaning.afresh else self.residual
+        found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
+        own = float(np.abs(found[inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
+        reached = iterations < orders.iterations
+        if cleaning.afresh:  # half a new model would be worse than the old one
+            found = found - self.model if reached else np.zeros_like(found)
+        return found[inner], math.ceil(own * iterations), reached
+
+    def _heights(self, negative: bool) -> Pixels:
+        heights = np.abs(self.residual) if negative else self.residual
+        return heights if self.mask is None else heights * self.mask
+
+
+def _middle(pixels: Pixels) -> float:
+    """The upper median. NumPy's selects three values, and takes four times as long."""
+    values = pixels.flatten()
+    values.partition(len(values) // 2)
+    return float(values[len(values) // 2])
+
+
+def _grown(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """A maximum filter, by shifting, which takes a quarter of SciPy's time."""
+    padded, shifts = np.pad(mask, _MASK_GROWTH), range(2 * _MASK_GROWTH + 1)
+    tall = reduce(or_, (padded[shift : shift + mask.shape[0]] for shift in shifts))
+    return reduce(or_, (tall[:, shift : shift + mask.shape[1]] for shift in shifts))
+
+
+def _dirtied(model: Pixels, psf: Pixels) -> Pixels:
+    """What minor cycles would take from an image in finding this model."""
+    half = len(psf) // 2
+    shape = [fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
+    spectrum = fft.rfft2(model, shape)
+    spectrum *= fft.rfft2(psf, shape)
+    return fft.irfft2(spectrum, shape)[half : half + model.shape[0], half : half + model.shape[1]]
+
+
+def _deconvolve(
+    residual: Pixels,
+    mask: NDArray[np.bool_] | None,
+    psf: Pixels,
+    beam: float,
+    cleaning: Cleaning,
+    orders: Orders,
+) -> tuple[Pixels, int]:
+    """radler wants a PSF of the image's size, so the box is padded to the PSF's, and masked."""
+    import radler
+    from astropy.io import fits
+
+    padding = [(0, len(psf) - side) for side in residual.shape]
+    allowed = np.pad(np.ones(residual.shape, bool) if mask is None else mask, padding)
+    padded, found = np.pad(residual, padding), np.zeros_like(psf)
+    settings = radler.Settings()
+    settings.trimmed_image_width = settings.trimmed_image_height = len(psf)
+    settings.pixel_scale.x = settings.pixel_scale.y = pixel = 1e-6  # only beam / pixel matters
+    settings.thread_count = 1
+    settings.minor_iteration_count = orders.iterations
+    settings.minor_loop_gain = cleaning.gain
+    settings.absolute_threshold = orders.threshold
+    settings.allow_negative_components = cleaning.negative
+    if cleaning.multiscale:
+        settings.algorithm_type = radler.AlgorithmType.multiscale
+        settings.multiscale.scale_list = _scales(beam, len(psf))
+        settings.multiscale.convolution_padding = _PADDING
+    with TemporaryDirectory() as scratch:
+        if not allowed.all():  # it takes a mask only as a file
+            settings.fits_mask = str(Path(scratch, "mask.fits"))
+            axes = {"CTYPE1": "RA---SIN", "CTYPE2": "DEC--SIN", "CDELT1": -1e-4, "CDELT2": 1e-4}
+            axes |= {"CRVAL1": 0.0, "CRVAL2": 0.0, "CRPIX1": 1.0, "CRPIX2": 1.0}
+            fits.writeto(settings.fits_mask, allowed.astype(np.uint8), fits.Header(axes))
+        cleaner = radler.Radler(settings, psf, padded, found, beam * pixel)
+        cleaner.perform(0)
+    return found[: residual.shape[0], : residual.shape[1]], cleaner.iteration_number
+
+
+def _scales(beam: float, side: int) -> list[float]:
+    """A point, then four beams and its doublings, for as long as a margin can hold them."""
+    scales = 4 * max(beam, 1) * 2.0 ** np.arange(10)
+    return [0.0, *scales[scales <= min(MARGIN, side / 2)].tolist()]

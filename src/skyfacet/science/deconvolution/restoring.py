@@ -1,0 +1,85 @@
+"""From a model and its residual to the restored image, and to a list of sources."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import fft, ndimage
+
+from skyfacet.data.sky import HALF_POWER, Beam
+from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, Region, Scene
+from skyfacet.science.deconvolution.sources import SOURCE
+from skyfacet.science.deconvolution.subpixel import FAINTEST
+
+FAINTEST_SOURCE = 5.0
+"""In sigmas, of both its peak and its flux: the peak may be only a bright neighbour's wing."""
+
+_REACH = 3  # widths of the beam, where it is 1e-11
+
+
+def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
+    """With a peak of 1 in the middle."""
+    reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
+    north, west = np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel
+    along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
+    across = north * math.sin(beam.angle) + west * math.cos(beam.angle)
+    return np.exp(-HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
+
+
+def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
+    """residual + model * beam, in Jy/beam, margin included."""
+    restored, kernel = scene.residual.copy(), beam_pixels(beam, pixel)
+    reach = len(kernel) // 2
+    for patch in _patches(scene.model, reach):
+        height, width = scene.model[patch].shape
+        shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
+        spectrum = fft.rfft2(scene.model[patch].astype(np.float64), shape)
+        spectrum *= fft.rfft2(kernel, shape)
+        restored[patch] += fft.irfft2(spectrum, shape)[reach:, reach:][:height, :width]
+    return restored
+
+
+def _patches(model: Pixels, reach: int) -> Iterator[Region]:
+    """Disjoint, and holding every pixel within reach of a component. Most of a model is empty."""
+
+    def runs(pixels: Pixels) -> list[slice]:
+        labels, _ = ndimage.label(ndimage.maximum_filter1d(pixels.any(axis=1), 2 * reach + 1))
+        return [run for (run,) in ndimage.find_objects(labels)]
+
+    for rows in runs(model):
+        yield from ((rows, columns) for columns in runs(model[rows].T))
+
+
+def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.void]:
+    """Components within about a beam of each other make one source.
+
+    A source belongs to the box whose core has its peak. Its flux is that of its components, and
+    what cleaning has left at that peak.
+    """
+    islands, _ = ndimage.label(ndimage.maximum_filter(scene.modelled, int(scene.beam / 2) * 2 + 1))
+    inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
+    found = []
+    for label, region in enumerate(ndimage.find_objects(islands), start=1):
+        own = islands[region] == label
+        places = np.argwhere(own) + [side.start for side in region]
+        components, heights = scene.model[region][own].astype(np.float64), restored[region][own]
+        top = np.abs(heights).argmax()
+        ours = all(
+            side.start <= at < side.stop for side, at in zip(inner, places[top], strict=True)
+        )
+        flux = components.sum() + scene.residual[tuple(places[top])]
+        if ours and min(abs(heights[top]), abs(flux)) > FAINTEST_SOURCE * noise:
+            weights = _weights(components * np.sign(heights[top]), noise)
+            weights[top] += 1e-30
+            middle = np.average(places, axis=0, weights=weights)
+            variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
+            width = math.sqrt(2 * HALF_POWER * max(variance, 0))
+            found.append((*(middle + corner), flux, heights[top], width))
+    return np.array(found, SOURCE)
+
+
+def _weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:
+    """Negative components are mostly noise, but those of a bright point between pixels place it."""
+    placed = components.max() > FAINTEST * noise and 4 * components.sum() > np.abs(components).sum()
+    return components.copy() if placed else np.maximum(components, 0)

@@ -1,0 +1,89 @@
+"""Imaging weights: the data's weights, times a factor for each cell of the weight grid.
+
+With D the density of a cell, its factor is
+
+    natural   1
+    uniform   1 / D
+    Briggs    1 / (1 + D (5 10^-R)^2 sum D / sum D^2)
+
+times the taper, and 0 outside the uv limits. As in WSClean, both of those are taken at the cell's
+corner, and do not change D. Limits in metres leave rows out altogether, of D too.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk
+from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
+
+CACHE_BYTES = 48 * 2**20
+
+
+class Density(NamedTuple):
+    """A summed grid, of which only the tiles that are wanted need be at hand."""
+
+    mean: float  # as a sample sees it: sum D^2 / sum D
+    tile: Callable[[int], NDArray[np.float32]]
+
+
+class Factors:
+    """Works a tile's factors out when a chunk needs them, and keeps those of the last few."""
+
+    def __init__(
+        self,
+        weighting: Weighting,
+        grid: WeightGrid,
+        density: Density | None,
+        cache_bytes: int = CACHE_BYTES,
+    ) -> None:
+        self._weighting, self._grid, self._density = weighting, grid, density
+        self._cells = grid.paged(grid.tile_cells)
+        self._slots = np.zeros(grid.tile_count, np.int32)
+        room = min(cache_bytes // (4 * grid.tile_cells), grid.tile_count)
+        self._pool = np.empty((room, grid.tile_cells), np.float32)
+        self._kept = OrderedDict[int, None]()  # the most recently used last
+
+    def weigh(self, chunk: Chunk) -> NDArray[np.float32]:
+        """[row, channel], or [row, 1] where that is enough."""
+        weights = selected_weights(self._weighting, chunk)
+        if not self._weighting.needs_grid:
+            return weights
+        samples = *self._grid.scaled(chunk.sampling), weights
+        out = np.zeros(chunk.sampling.shape, np.float32)
+        tiles = self._cells.pages(*samples).tolist()
+        tiles.sort(key=self._kept.__contains__, reverse=True)  # or they would be pushed out
+        for first in range(0, len(tiles), len(self._pool)):
+            for tile in tiles[first : first + len(self._pool)]:
+                self._keep(tile)
+            self._cells.scale(*samples, self._slots, self._pool, out)
+        return out
+
+    def _keep(self, tile: int) -> None:
+        if tile not in self._kept:
+            factors, slot = self._of_tile(tile), len(self._kept) + 1
+            if slot > len(self._pool):
+                oldest, _ = self._kept.popitem(last=False)
+                slot, self._slots[oldest] = int(self._slots[oldest]), 0
+            self._pool[slot - 1], self._slots[tile] = factors, slot
+            self._kept[tile] = None
+        self._kept.move_to_end(tile)
+
+    def _of_tile(self, tile: int) -> NDArray[np.float64]:
+        weighting, squares = self._weighting, self._grid.squared_distances(tile)
+        least, most = weighting.uv_range
+        factors = ((least * least <= squares) & (squares <= most * most)).astype(np.float64)
+        if weighting.taper:
+            factors *= np.exp(squares * (-((np.pi * weighting.taper) ** 2) / math.log(16)))
+        if self._density:
+            density = self._density.tile(tile).astype(np.float64)
+            if weighting.scheme == "briggs":
+                factors /= 1 + density * ((5 * 10**-weighting.robust) ** 2 / self._density.mean)
+            else:
+                factors /= np.where(density > 0, density, np.inf)  # Stokes U may be where I is not
+        return factors

@@ -1,0 +1,101 @@
+"""The grid on which the density of samples is measured, and their weights are set.
+
+It is WSClean's. For an image of N pixels of d radians it has K cells across, N padded by a fifth.
+A sample is mirrored into v >= 0, and then lies in the cell
+
+    x = floor(u K d + K/2)      y = floor(v K d)
+
+A cell's density D is the sum of the weights in it.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.science.weighting import Weighting
+from skyfacet.transform._native import PagedGrid
+
+PADDING = 1.2
+PATCH = 16
+"""Cells along the side of a patch, the least part of the grid that a gridder sums or sends."""
+
+LARGEST_TILE = 256
+"""Cells along the side of a tile, the part that is stored and read."""
+
+
+@dataclass(frozen=True)
+class WeightGrid:
+    """The half plane v >= 0, cut into tiles that are dealt out to shards like a chessboard.
+
+    Cells are numbered by shard, tile, patch and then place, so each of those is a run of numbers.
+    """
+
+    image: ImageGeometry
+    shards_per_axis: int
+
+    @property
+    def cells(self) -> int:
+        """Along u. There are half as many along v."""
+        return math.ceil(math.ceil(self.image.size * PADDING) / 4) * 4
+
+    @property
+    def tile_count(self) -> int:
+        return math.prod(self._digits[:4])
+
+    @property
+    def tile_cells(self) -> int:
+        return math.prod(self._digits[4:])
+
+    @property
+    def shard_shape(self) -> tuple[int, int]:
+        """[tile, cell]."""
+        return math.prod(self._digits[2:4]), self.tile_cells
+
+    @property
+    def shard_patches(self) -> int:
+        return math.prod(self._digits[2:6])
+
+    def paged(self, page_cells: int) -> PagedGrid:
+        """With patches or tiles for pages."""
+        terms = []
+        for axis, length in enumerate((self.cells // 2, self.cells)):
+            shards, tiles, patches, places = self._digits[axis::2]
+            tile, shard, *rest = np.unravel_index(range(length), (tiles, shards, patches, places))
+            digits = [np.zeros(length, np.intp)] * 8
+            digits[axis::2] = shard, tile, *rest
+            terms.append(np.ravel_multi_index(digits, self._digits))
+        return PagedGrid(terms[0], terms[1], page_cells)
+
+    def scaled(self, sampling: Sampling) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Each row's uvw in metres, and each channel's cells per metre."""
+        return sampling.uvw, sampling.frequencies * (self.cells * self.image.pixel / SPEED_OF_LIGHT)
+
+    def squared_distances(self, tile: int) -> NDArray[np.float64]:
+        """u^2 + v^2 in wavelengths, at the corner of each of the tile's cells."""
+        shard_y, shard_x, y, x = np.unravel_index(tile, self._digits[:4])
+        places = np.arange(self._digits[4] * PATCH).reshape(-1, PATCH)
+        v = (y * self.shards_per_axis + shard_y) * places.size + places
+        u = (x * self.shards_per_axis + shard_x) * places.size + places - self.cells // 2
+        squares = v[:, None, :, None] ** 2 + u[None, :, None, :] ** 2
+        return squares.ravel() / (self.cells * self.image.pixel) ** 2
+
+    @property
+    def _digits(self) -> tuple[int, ...]:
+        """The bases of a cell's number: shards, tiles, patches and places, each along y and x."""
+        shards = self.shards_per_axis
+        tiles = math.ceil(self.cells / 2 / shards / LARGEST_TILE)
+        patches = math.ceil(self.cells / 2 / shards / tiles / PATCH)
+        return shards, shards, tiles, 2 * tiles, patches, patches, PATCH, PATCH
+
+
+def selected_weights(weighting: Weighting, chunk: Chunk) -> NDArray[np.float32]:
+    """The data's weights, with 0 for baselines outside the limits in metres."""
+    least, most = weighting.uvw_range
+    if (least, most) == (0, math.inf):
+        return np.ascontiguousarray(chunk.weights)
+    lengths = np.linalg.norm(chunk.sampling.uvw, axis=1, keepdims=True)
+    return chunk.weights * ((least <= lengths) & (lengths <= most))

@@ -1,0 +1,108 @@
+"""Taking a node out of work, and putting it back."""
+
+from collections.abc import Iterator
+from functools import partial
+
+from fastapi import APIRouter
+
+from skyfacet.api.schemas import DrainInfo, NodeState
+from skyfacet.catalog import Catalog
+from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.planning import Plan
+from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.service.callers import Caller
+from skyfacet.service.context import Context, Shared
+from skyfacet.state.drains import all_drains, ask_drain, end_drain, heirs
+from skyfacet.state.nodes import LEADER, all_nodes, live_nodes
+from skyfacet.state.records import Leader, Node, decode
+
+router = APIRouter(tags=["cluster"])
+
+
+class Roll:
+    """Who is alive, who leads and who is being drained."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self.live = live_nodes(catalog)
+        self.drains = {name: drain for name, (drain, _) in all_drains(catalog).items()}
+        entry = catalog.get(LEADER)
+        self.leader = decode(Leader, entry.value) if entry else None
+
+    def leads(self, name: str) -> bool:
+        return self.leader is not None and self.leader.node == name
+
+    def state(self, name: str) -> NodeState:
+        if name not in self.drains:
+            return "active"
+        handing_over = self.leads(name) and heirs(self.live, self.drains)
+        return "drained" if self.drains[name].vacated and not handing_over else "draining"
+
+
+@router.put("/nodes/{name}/drain")
+async def drain_node(context: Shared, caller: Caller, name: str, force: bool = False) -> DrainInfo:
+    """Refused if the other nodes cannot take over, unless forced: then runs wait for more."""
+    caller.require_admin("drain a node")
+    return await context.planning.run(partial(_drain, context, name, force))
+
+
+@router.get("/nodes/{name}/drain")
+def get_drain(context: Shared, name: str) -> DrainInfo:
+    """Once a node is `drained`, stopping it costs nothing."""
+    return DrainInfo(node=name, state=_roll_with(context.catalog, name).state(name))
+
+
+@router.delete("/nodes/{name}/drain")
+def undrain_node(context: Shared, caller: Caller, name: str) -> DrainInfo:
+    caller.require_admin("end a drain")
+    _roll_with(context.catalog, name)
+    end_drain(context.catalog, name)
+    return DrainInfo(node=name, state="active")
+
+
+def _roll_with(catalog: Catalog, name: str) -> Roll:
+    roll = Roll(catalog)
+    if name not in {*roll.drains, *(node.name for node in all_nodes(catalog))}:
+        raise NotFoundError(f"There is no node {name!r}: `skyfacet nodes` lists them.")
+    return roll
+
+
+def _drain(context: Context, name: str, force: bool) -> DrainInfo:
+    roll = _roll_with(context.catalog, name)
+    if name in roll.drains:
+        return DrainInfo(node=name, state=roll.state(name))
+    objections = list(_objections(context, roll, name))
+    if objections and not force:
+        raise ConflictError(f"Without {name}, {objections[0]}: add a node, or give --force.")
+    ask_drain(context.catalog, name)
+    warnings = [f"Without {name}, {objection}." for objection in objections]
+    return DrainInfo(node=name, state="draining", warnings=warnings)
+
+
+def _objections(context: Context, roll: Roll, name: str) -> Iterator[str]:
+    drained = {name, *roll.drains}
+    if roll.leads(name) and not heirs(roll.live, drained):
+        yield "no node may lead"
+    rest = [node for node in roll.live if node.can_work and node.name not in drained]
+    if not rest:
+        yield "no node is left to work"
+        return
+    free = {node.name: node.facet_memory - PROCESS_BYTES for node in rest}
+    for run in map(context.runs.get, context.runs.waiting()):
+        if run.state != "running" or run.paused:
+            continue
+        if not _takes_room(context.runs.plan(run), rest, free):
+            yield f"run {run.id} has too little memory to go on"
+
+
+def _takes_room(plan: Plan, nodes: list[Node], free: dict[str, int]) -> bool:
+    """Whether the run fits in what is free, which is then less. Only the coordinator knows for
+    sure, since it places facets as runs come and go."""
+    wanted, taken = plan.layout.facet_count, {}
+    for name, room in free.items():
+        if (count := min(wanted, (room - plan.overhead_bytes) // plan.facet_bytes)) > 0:
+            taken[name] = room - plan.overhead_bytes - count * plan.facet_bytes
+            wanted -= count
+    if wanted or all(node.gridder_memory < plan.gridder_bytes for node in nodes):
+        return False
+    free.update(taken)
+    return True

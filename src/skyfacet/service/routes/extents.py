@@ -1,0 +1,60 @@
+"""What an observation can resolve and see, from which a client suggests a size and a scale."""
+
+from functools import partial
+
+import numpy as np
+from fastapi import APIRouter
+
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.errors import ConflictError
+from skyfacet.science.suggestion import Extent
+from skyfacet.service.context import Context, Shared
+from skyfacet.state.sources import WholeSource
+
+MAX_READS = 32
+
+router = APIRouter(prefix="/observations", tags=["observations"])
+
+
+@router.get("/{name}/extent")
+async def get_extent(context: Shared, name: str) -> Extent:
+    """The longest baseline, the widest channel and the smallest dish of a sealed observation."""
+    return await context.planning.run(partial(context.killable, partial(_measure, context, name)))
+
+
+def _measure(context: Context, name: str) -> Extent:
+    observation = context.observations.get(name)
+    source = context.source(observation)
+    try:
+        contents = source.contents
+    except ConflictError:  # it was stored without them
+        return Extent(_reach(source), 0.0, 0.0, 0.0)
+    channels = [channel for window in contents.windows for channel in window.channels]
+    widest = max(width / frequency for frequency, width in channels)
+    return Extent(_reach(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish)
+
+
+def _reach(source: WholeSource) -> float:
+    """A footprint takes in flagged rows, whose uvw may be wild, so the farthest chunks are read."""
+    bounds = np.concatenate(list(map(_bounds, source.summaries())))
+    found = 0.0
+    for reads, index in enumerate(np.argsort(-bounds)[: MAX_READS + 1].tolist()):
+        if bounds[index] <= 1.01 * found:
+            break
+        if reads == MAX_READS:
+            return float(bounds[index])
+        found = max(found, _unflagged_reach(source.chunk(index, visibilities=False)))
+    return found
+
+
+def _bounds(summaries: np.ndarray) -> np.ndarray:
+    boxes = summaries["footprint"]
+    farthest = np.maximum(-boxes["low"], boxes["high"])[:, :2].max(axis=1)
+    return farthest * (summaries["weight_sum"] > 0)
+
+
+def _unflagged_reach(chunk: Chunk) -> float:
+    sampling = chunk.sampling
+    highest = ((chunk.weights > 0) * sampling.frequencies).max(axis=1)
+    return float((np.abs(sampling.uvw[:, :2]).max(axis=1) * highest).max() / SPEED_OF_LIGHT)

@@ -1,0 +1,72 @@
+"""Where a pass is: on the image, facet by facet, and on the uv plane, chunk by chunk."""
+
+from functools import partial
+
+import numpy as np
+from fastapi import APIRouter
+from pydantic import Field
+
+from skyfacet.api.schemas import Answer, Identifier
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.service.context import Context, Shared
+from skyfacet.state.views import open_source
+
+router = APIRouter(prefix="/runs/{id}", tags=["runs"])
+
+
+class Outline(Answer):
+    step: str = Field(description="The one under way, or the last.")
+    image: ImageGeometry
+    facets_per_axis: int
+    footprints: list[tuple[float, float, float, float, int]] = Field(
+        description="Of a sample of the chunks: least u and v, then greatest u and v, "
+        "in wavelengths and folded onto one half of the plane; then the visibilities."
+    )
+
+
+class Activity(Answer):
+    """Facets are numbered row by row. Those of a predict only serve, so they have no shares."""
+
+    step: str
+    nodes: dict[int, str] = Field(description="By facet, where it is resident.")
+    streamed: list[float] = Field(description="By facet, the share of the pass in its memory.")
+    saved: dict[int, float] = Field(description="By facet, the share in its checkpoint.")
+    footprints_streamed: list[int] = Field(description="Places in the outline's footprints.")
+
+
+@router.get("/outline")
+async def get_outline(context: Shared, id: Identifier) -> Outline:
+    """What the pass has to cover. This reads the whole chunk table, so ask only once."""
+    return await context.planning.run(partial(context.killable, partial(_outline, context, id)))
+
+
+@router.get("/activity")
+def get_activity(context: Shared, id: Identifier) -> Activity:
+    """How much of its outline a running pass has covered. Answered from the catalog alone."""
+    run, live = context.runs.get(id), context.runs.live(id)
+    placement = live.placement if live else {}
+    bits = np.unpackbits(np.frombuffer(live.sample_streamed if live else b"", np.uint8))
+    return Activity(
+        step=run.step.name,
+        nodes={facet: node for node, facets in placement.items() for facet in facets},
+        streamed=list(live.facets_streamed) if live else [],
+        saved={facet: checkpoint.done for facet, checkpoint in run.checkpoints.items()},
+        footprints_streamed=np.flatnonzero(bits).tolist(),
+    )
+
+
+def _outline(context: Context, id: str) -> Outline:
+    run = context.runs.get(id)
+    plan = context.runs.plan(run)
+    chunks, _ = plan.sample()
+    sample = open_source(context.store, run.step.observation).footprints()[chunks]
+    corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)
+    sizes = sample["rows"].astype(int) * sample["channels"]
+    return Outline(
+        step=run.step.name,
+        image=plan.layout.image,
+        facets_per_axis=plan.layout.facets_per_axis,
+        footprints=[
+            (*box, size) for box, size in zip(corners.tolist(), sizes.tolist(), strict=True)
+        ],
+    )

@@ -1,0 +1,124 @@
+"""Metrics for Prometheus. The cluster's are read from the catalog, so every node gives the same."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Literal
+
+from fastapi import APIRouter, Request, Response
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from skyfacet.catalog import Catalog
+from skyfacet.errors import UnavailableError
+from skyfacet.service.context import Shared
+from skyfacet.service.routes.drains import Roll
+from skyfacet.state.nodes import all_nodes, lease_beat
+from skyfacet.state.records import Run
+from skyfacet.state.runs import ACTIVE, Runs
+
+router = APIRouter(tags=["cluster"])
+
+_NODE_FIELDS = {
+    "cores": ("cores", "It has a gridder for each."),
+    "workers": ("workers", "Gridders and facet workers now running."),
+    "reaches_store": ("reaches_store", "1 if the store has answered it lately."),
+    "epoch": ("epoch", "That it has joined."),
+    "gridder_cap_bytes": ("gridder_memory", "The cap on each gridder."),
+    "facet_cap_bytes": ("facet_memory", "The cap on its facet worker."),
+    "gridder_resident_bytes": ("gridder_resident", "Held by its largest gridder."),
+    "facet_resident_bytes": ("facet_resident", "Held by its facet worker."),
+    "memory_bytes": ("memory", "Of the machine."),
+    "memory_available_bytes": ("memory_available", "Of the machine."),
+    "load": ("load", "Of the machine, over the last minute."),
+}
+"""The end of each metric's name, with the field of the node's report, and its meaning."""
+
+
+@router.get("/metrics", response_class=Response, responses={200: {"content": {"text/plain": {}}}})
+def get_metrics(
+    request: Request, context: Shared, scope: Literal["all", "cluster", "api"] = "all"
+) -> Response:
+    """In Prometheus's text format. Scrape every node's `api`, and the `cluster` from only a few."""
+    registry = CollectorRegistry()
+    if scope != "api":
+        registry.register(_Cluster(context.runs))
+    if scope != "cluster":
+        registry.register(request.app.state.traffic.collector)
+    return Response(generate_latest(registry), media_type=CONTENT_TYPE_LATEST)
+
+
+class _Cluster(Collector):
+    def __init__(self, runs: Runs) -> None:
+        self._runs = runs
+
+    def collect(self) -> Iterable[Metric]:
+        """An outage is when metrics are wanted most, so it is a value here, and not an error."""
+        try:
+            found = [*_of_nodes(self._runs.catalog), *_of_runs(self._runs)]
+        except UnavailableError:
+            found = []
+        return [_gauge("catalog_up", "1 if this node could read it.", {(): bool(found)}), *found]
+
+
+def _of_nodes(catalog: Catalog) -> Iterator[Metric]:
+    roll, known = Roll(catalog), all_nodes(catalog)
+    names = [node.name for node in roll.live]
+    if leader := roll.leader:
+        yield _gauge("leader", "The node that leads.", {(leader.node,): 1}, "node")
+        yield _gauge("leader_epoch", "Goes up when all workers restart.", {(): leader.epoch})
+    yield _gauge("lease_beat", "Goes up each second while a node leads.", {(): lease_beat(catalog)})
+    up = {(node.name,): node.name in names for node in known}
+    yield _gauge("node_up", "0 if it has fallen silent without leaving in good order.", up, "node")
+    states = {(name, roll.state(name)): 1 for name in (*names, *roll.drains)}
+    yield _gauge("node_state", "Active, draining or drained.", states, "node", "state")
+    for name, (field, meaning) in _NODE_FIELDS.items():
+        values = {(node.name,): getattr(node, field) for node in roll.live}
+        yield _gauge(f"node_{name}", meaning, values, "node")
+    kills = CounterMetricFamily(
+        "skyfacet_node_memory_kills", "Workers killed for passing their cap.", labels=["node"]
+    )
+    for node in roll.live:
+        kills.add_metric([node.name], node.memory_kills)
+    yield kills
+
+
+def _of_runs(runs: Runs) -> Iterator[Metric]:
+    recent = runs.recent()
+    counts = Counter(map(_state, recent))
+    by_state = {(state,): counts[state] for state in (*ACTIVE, "paused")}
+    yield _gauge("runs", "That have not ended.", by_state, "state")
+    queued = [run.submitted for run in recent if _state(run) == "queued"]
+    oldest = {(): min(queued)} if queued else {}
+    yield _gauge("oldest_queued_timestamp_seconds", "When it was submitted.", oldest)
+    failed = {(): max((run.finished or 0 for run in recent if run.state == "failed"), default=0)}
+    yield _gauge("last_failure_timestamp_seconds", "When a run last failed.", failed)
+    yield from _of_active_runs(runs, [run for run in recent if run.state in ACTIVE])
+
+
+def _of_active_runs(runs: Runs, active: list[Run]) -> Iterator[Metric]:
+    info = {(run.id, run.owner, run.kind, _state(run)): 1 for run in active}
+    yield _gauge("run_info", "Each run that has not ended.", info, "run", "owner", "kind", "state")
+    progress = {(run.id,): run.progress for run in active}
+    yield _gauge("run_progress", "0 to 1, durable work only.", progress, "run")
+    warnings = {(run.id,): len(run.warnings) for run in active}
+    yield _gauge("run_warnings", "Such as of a damaged checkpoint.", warnings, "run")
+    lives = {run.id: live.of(run) for run in active if (live := runs.live(run.id))}
+    streamed = {(id,): live.streamed for id, live in lives.items()}
+    yield _gauge("run_streamed", "Of the present pass, saved or not.", streamed, "run")
+    rates = {(id,): live.rate for id, live in lives.items()}
+    yield _gauge("run_visibilities_per_second", "Over the last few seconds.", rates, "run")
+    waits = {(id, live.waiting_for): 1 for id, live in lives.items()}
+    yield _gauge("run_waiting", "What holds it back.", waits, "run", "reason")
+
+
+def _state(run: Run) -> str:
+    return "paused" if run.paused else run.state
+
+
+def _gauge(name: str, meaning: str, values: Mapping[Any, float], *labels: str) -> Metric:
+    """`values` has a tuple of labels' values for each key."""
+    family = GaugeMetricFamily(f"skyfacet_{name}", meaning, labels=labels)
+    for key, value in values.items():
+        family.add_metric(key, float(value))
+    return family

@@ -1,0 +1,60 @@
+"""Models: put the tiles that are not empty, then commit the list of them."""
+
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Request
+
+from skyfacet.api.schemas import LARGEST_TILE, Identifier, ImageInfo, ModelInfo, NewModel, PixelType
+from skyfacet.service.callers import Caller
+from skyfacet.service.context import Shared
+from skyfacet.service.quotas import Usage, record_bytes
+from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
+from skyfacet.service.views import image_info
+from skyfacet.state.records import StoredImage
+
+_TILE_RECORD_BYTES = 200  # a tile's key, size and checksum in the model's record
+
+router = APIRouter(prefix="/models", tags=["models"])
+
+
+@router.get("")
+def list_models(context: Shared) -> list[ModelInfo]:
+    return [ModelInfo(id=id, **vars(claim)) for id, (claim, _) in context.models.all().items()]
+
+
+@router.post("/{model}/tiles", status_code=204, openapi_extra=BINARY_REQUEST)
+async def add_tile(
+    context: Shared,
+    caller: Caller,
+    request: Request,
+    model: Identifier,
+    tile: Annotated[int, Query(ge=1, le=LARGEST_TILE)],
+    dtype: PixelType,
+    checksum: ChecksumHeader,
+) -> None:
+    """A bare little-endian [y, x] array in Jy/pixel, padded with zeros to `tile` pixels a side."""
+
+    def authorise(size: int) -> None:
+        claim = 0 if context.models.is_claimed(model, caller) else record_bytes(None)
+        context.holdings.require_room(caller, Usage(size, claim), afresh=False)
+
+    def keep(body: memoryview) -> None:
+        context.models.accept(model, tile, dtype, body, caller)
+
+    await upload(request, context.uploads, checksum, authorise, keep)
+
+
+@router.put("/{model}")
+async def commit_model(
+    context: Shared, caller: Caller, model: Identifier, new: NewModel
+) -> ImageInfo:
+    """Make the model exist, under an id of the client's choice. It can never change."""
+    parts = new.geometry, new.pointing, new.tile, new.dtype, new.tiles
+
+    def commit() -> StoredImage:
+        if context.models.find(model) is None:
+            record = record_bytes(parts) + _TILE_RECORD_BYTES * sum(map(bool, new.tiles))
+            context.holdings.require_room(caller, Usage(catalog=record))
+        return context.models.commit(model, *parts, caller)
+
+    return image_info(await context.planning.run(commit))

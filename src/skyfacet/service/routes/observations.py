@@ -1,0 +1,247 @@
+"""Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Request, Response
+from fastapi.concurrency import run_in_threadpool
+
+from skyfacet.api.schemas import (
+    MAX_CHUNKS_AT_ONCE,
+    Checksum,
+    Identifier,
+    Index,
+    NewObservation,
+    NewStreamedObservation,
+    ObservationInfo,
+    Seal,
+)
+from skyfacet.data.contents import Contents
+from skyfacet.data.sky import stokes_family
+from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.service.callers import Caller
+from skyfacet.service.context import Context, Shared
+from skyfacet.service.quotas import Usage, record_bytes
+from skyfacet.service.transfers import (
+    BINARY_REQUEST,
+    BINARY_RESPONSE,
+    CHUNK_COST,
+    ChecksumHeader,
+    Download,
+    upload,
+)
+from skyfacet.service.views import observation_info
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.records import Observation, Recipe, encode
+from skyfacet.state.sources import require_cheap_to_add
+from skyfacet.state.users import User
+from skyfacet.store import Bytes
+
+_REMEMBERED_WRITERS = 1000
+_OBSERVATION_BYTES = 500  # of a record, beyond what the request gives
+
+router = APIRouter(prefix="/observations", tags=["observations"])
+ObservationId = Annotated[
+    Identifier | None,
+    Query(description="As given on opening, so as never to stray into a later use of the name."),
+]
+
+
+@router.get("")
+def list_observations(context: Shared) -> list[ObservationInfo]:
+    return [observation_info(each) for each in context.observations.all()]
+
+
+@router.get("/{name}")
+def get_observation(context: Shared, name: str) -> ObservationInfo:
+    return observation_info(context.observations.get(name))
+
+
+@router.put("/{name}")
+def open_observation(
+    context: Shared, caller: Caller, name: str, new: NewObservation
+) -> ObservationInfo:
+    """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
+    recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
+    _require_own_family(context, name, caller.owner(new.owner))
+    record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
+    _require_room_if_new(context, caller, name, Usage(len(encode(new.contents)), record))
+    opened = context.observations.open(
+        name, caller.owner(new.owner), new.pointing, new.fingerprint, recipe, new.contents
+    )
+    _remember_writer(context, caller, name)
+    return observation_info(opened)
+
+
+def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> None:
+    """A request that is repeated, or an ingest that is resumed, stores nothing more."""
+    with suppress(NotFoundError):
+        context.observations.get(name)
+        return
+    context.holdings.require_room(caller, wanted)
+
+
+def _remember_writer(context: Context, caller: User, name: str) -> None:
+    if len(context.writers) >= _REMEMBERED_WRITERS:
+        context.writers.clear()
+    context.writers.add((caller.name, name))
+
+
+def _authorisation(context: Context, caller: User, name: str) -> Callable[[int], None] | None:
+    """The check that comes before a chunk's body is read, or None if it would find nothing.
+
+    Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
+    """
+    known = caller.admin or (caller.name, name) in context.writers
+
+    def authorise(size: int) -> None:
+        if not known:
+            context.observations.versioned(name, by=caller)
+            _remember_writer(context, caller, name)
+        context.holdings.require_room(caller, Usage(size), afresh=False)
+
+    return None if known and caller.max_bytes is None else authorise
+
+
+@router.get("/{name}/contents")
+async def get_contents(context: Shared, name: str) -> Contents:
+    """The spectral windows, times and antennas of a sealed observation."""
+    return await context.planning.run(partial(context.killable, partial(_contents, context, name)))
+
+
+def _contents(context: Context, name: str) -> Contents:
+    return context.source(context.observations.get(name)).contents
+
+
+@router.put("/{name}/streamed")
+async def add_streamed_observation(
+    context: Shared, caller: Caller, name: str, new: NewStreamedObservation
+) -> ObservationInfo:
+    """Add a simulation that is generated whenever a run wants it, and is never stored."""
+    recipe = Recipe(**new.recipe.model_dump())
+    owner = caller.owner(new.owner)
+
+    def add() -> Observation:
+        require_cheap_to_add(recipe)
+        _require_own_family(context, name, owner)
+        record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
+        _require_room_if_new(context, caller, name, Usage(catalog=record))
+        return context.killable(partial(_add_streamed, context, name, owner, recipe))
+
+    return observation_info(await context.planning.run(add))
+
+
+def _require_own_family(context: Context, name: str, owner: str) -> None:
+    """NAME.Q, NAME.U and NAME.V are kept for the owner of NAME, and the other way round.
+
+    Two users may still pass this at the same moment, so clients compare the owners as well.
+    """
+    with suppress(NotFoundError):
+        context.observations.get(name)
+        return  # it is being resumed
+    for relative in stokes_family(name):
+        with suppress(NotFoundError):
+            if (other := context.observations.get(relative).owner) != owner:
+                raise ConflictError(
+                    f"The name {name} is kept for {other}, who owns {relative}: choose another."
+                )
+
+
+def _add_streamed(context: Context, name: str, owner: str, recipe: Recipe) -> Observation:
+    return context.observations.add_streamed(name, owner, recipe)
+
+
+@router.put("/{name}/chunks/{index}", status_code=204, openapi_extra=BINARY_REQUEST)
+async def put_chunk(
+    context: Shared,
+    caller: Caller,
+    request: Request,
+    name: str,
+    index: Index,
+    checksum: ChecksumHeader,
+    id: ObservationId = None,
+) -> None:
+    """Acknowledged only once durable. Sending the same chunk again is harmless."""
+
+    def keep(body: memoryview) -> None:
+        context.observations.accept(name, index, body, id, caller)
+
+    await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
+
+
+@router.put("/{name}/chunks", status_code=204, openapi_extra=BINARY_REQUEST)
+async def put_chunks(
+    context: Shared,
+    caller: Caller,
+    request: Request,
+    name: str,
+    index: Annotated[list[Index], Query(min_length=1, max_length=MAX_CHUNKS_AT_ONCE)],
+    checksum: ChecksumHeader,
+    id: ObservationId = None,
+) -> None:
+    """Several chunks end to end, with an `index` for each. They share one object and commit."""
+
+    def keep(body: memoryview) -> None:
+        context.observations.accept_several(name, index, body, id, caller)
+
+    await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
+
+
+@router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)
+async def get_chunk(context: Shared, name: str, index: Index) -> Response:
+    """A chunk of a sealed observation, as it was accepted."""
+    observation = await run_in_threadpool(context.observations.get, name)
+    if observation.streamed:  # what generating it costs is up to whoever wrote the recipe
+        generate = partial(_generated_chunk, context, observation, index)
+        body = await context.planning.run(partial(context.killable, generate))
+        return Download(context.downloads, len(body), lambda: [body])
+    return Download(context.downloads, CHUNK_COST, partial(_chunk, context, observation, index))
+
+
+def _chunk(context: Context, observation: Observation, index: int) -> list[Bytes]:
+    source = context.source(observation)
+    if index >= observation.accepted.chunks:
+        raise NotFoundError(f"{observation.name} has only {observation.accepted.chunks} chunks.")
+    return encode_chunk(source.chunk(index))
+
+
+def _generated_chunk(context: Context, observation: Observation, index: int) -> bytes:
+    return b"".join(_chunk(context, observation, index))
+
+
+@router.get("/{name}/chunks/{index}/checksum")
+def get_chunk_checksum(
+    context: Shared, name: str, index: Index, id: ObservationId = None
+) -> Checksum:
+    """Of an accepted chunk, so that a resumed ingest can tell whether its source has changed."""
+    return context.observations.chunk_checksum(name, index, id)
+
+
+@router.get("/{name}/chunks")
+def list_received_chunks(context: Shared, name: str) -> list[int]:
+    """The chunks that a resumed ingest can skip."""
+    return context.observations.received(name)
+
+
+@router.post("/{name}/seal")
+async def seal_observation(
+    context: Shared, caller: Caller, name: str, seal: Seal, id: ObservationId = None
+) -> ObservationInfo:
+    """End the ingest. From now on the observation can be imaged, and can never change."""
+    close = partial(context.observations.seal, name, seal.chunks, id, caller)
+    return observation_info(await context.planning.run(close))
+
+
+@router.delete("/{name}", status_code=204)
+def abandon_observation(
+    context: Shared,
+    caller: Caller,
+    name: str,
+    id: ObservationId = None,
+    if_empty: Annotated[bool, Query(description="Leave it if it has accepted a chunk.")] = False,
+) -> None:
+    """Give up an ingest that was not sealed, and free its name. With `id`, safe to repeat."""
+    observations = context.observations
+    (observations.abandon_if_empty if if_empty else observations.abandon)(name, id, caller)

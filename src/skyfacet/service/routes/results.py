@@ -1,0 +1,121 @@
+"""What runs have made. An image is readable once its step ends; a predicted chunk, once whole."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Annotated
+
+import numpy as np
+from fastapi import APIRouter, Query, Response
+
+from skyfacet.api.schemas import AbsentError, Identifier, Index, ManifestInfo, Verdict
+from skyfacet.data.chunks import Chunk
+from skyfacet.errors import DamagedError, NotFoundError
+from skyfacet.service.context import Context, Shared
+from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
+from skyfacet.service.views import manifest_info
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.records import Manifest, Run
+from skyfacet.store import Bytes, read
+
+router = APIRouter(prefix="/runs/{id}", tags=["results"])
+
+Product = Annotated[str, Query(max_length=64, description="One of the run's `products`.")]
+
+
+def step_named(context: Context, id: str, product: str) -> str:
+    """The step that `product` means now. While a run cleans, `residual` and `model` move on."""
+    run = context.runs.get(id)
+    return run.step.name if run.kind in ("predict", "solve") else run.product_meant_by(product)
+
+
+def kept_manifest(context: Context, id: str, product: str) -> Manifest:
+    run = context.runs.get(id)
+    if any(step.expired and step.name == product for step in run.steps):
+        raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
+    return context.runs.manifest(run, product)
+
+
+@contextmanager
+def reading(context: Context, id: str, product: str) -> Iterator[None]:
+    """An image that expires while it is being read is gone, and not damaged."""
+    try:
+        yield
+    except DamagedError:
+        kept_manifest(context, id, product)
+        raise
+
+
+@router.get("/manifest")
+def get_manifest(context: Shared, id: Identifier, product: Product = "image") -> ManifestInfo:
+    """What a finished step counted, beside what ingest accepted, and its image's checksums."""
+    name = step_named(context, id, product)
+    return manifest_info(name, kept_manifest(context, id, name))
+
+
+@router.post("/verify")
+async def verify_run(context: Shared, id: Identifier) -> Verdict:
+    """Read every result of a complete run back, and check its checksums and counts."""
+    verify = partial(context.killable, partial(_verify, context, id), deadline=False)
+    return Verdict(problems=await context.verifying.run(verify))
+
+
+def _verify(context: Context, id: str) -> list[str]:
+    """It takes as long as the results are large, which their owner's quota bounds."""
+    return context.runs.verify(context.runs.get(id))
+
+
+@router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
+def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "image") -> Response:
+    """A bare little-endian [y, x] array, padded to the full tile size. Tiles go row by row."""
+    image = kept_manifest(context, id, product).image
+    ref = image.tiles[index] if image and index < len(image.tiles) else None
+    if ref is None:
+        raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")
+
+    def fetch() -> list[Bytes]:
+        with reading(context, id, product):
+            return [read(context.store, ref)]
+
+    return Download(context.downloads, ref.size, fetch)
+
+
+@router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)
+def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
+    """Those on one tile of the restored image. Each is packed little-endian: float64 y and x in
+    pixels, then float32 flux in Jy, peak in Jy/beam and width in pixels."""
+    lists = context.runs.manifest(context.runs.get(id)).sources
+    if facet >= len(lists):
+        raise NotFoundError(f"Run {id} has no such list of sources: clean with --niter.")
+    ref = lists[facet]
+    return Download(context.downloads, ref.size, lambda: [read(context.store, ref)])
+
+
+@router.get("/predicted")
+def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
+    """The chunks that can be read, also while the run is going. The list only ever grows."""
+    return context.runs.predicted(_prediction(context, id))
+
+
+@router.get("/predicted/{index}", response_class=Response, responses=BINARY_RESPONSE)
+async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> Response:
+    """The whole chunk, in the format of ingest and with weights of 1; or the error `absent`."""
+
+    def fetch() -> list[Bytes]:
+        run = _prediction(context, id)
+        data = context.runs.predicted_chunk(run, index)
+        if data is None:
+            raise AbsentError(f"Run {id} has not written chunk {index}.")
+        sampling = context.source(run.observation).sampling(index)
+        visibilities = np.frombuffer(data, "<c8").reshape(sampling.shape)
+        weights = np.ones((sampling.shape[0], 1), np.float32)
+        return encode_chunk(Chunk(sampling, visibilities, weights))
+
+    return Download(context.downloads, CHUNK_COST, fetch)
+
+
+def _prediction(context: Context, id: str) -> Run:
+    run = context.runs.get(id)
+    if run.kind != "predict":
+        raise NotFoundError(f"Run {id} made no visibilities: export it with -o or --gains.")
+    return run

@@ -1,0 +1,76 @@
+"""Users and tokens. Admins manage users; everyone manages their own tokens."""
+
+from dataclasses import replace
+from functools import partial
+
+from fastapi import APIRouter
+
+from skyfacet.api.schemas import Identifier
+from skyfacet.api.user_schemas import IssuedToken, NewToken, TokenInfo, UserInfo, UserSettings
+from skyfacet.service.callers import Caller
+from skyfacet.service.context import Context, Shared
+from skyfacet.state.users import User
+
+router = APIRouter(tags=["users"])
+
+
+@router.get("/whoami")
+async def get_caller(caller: Caller) -> UserInfo:
+    return UserInfo.model_validate(caller)
+
+
+@router.get("/users")
+def list_users(context: Shared) -> list[UserInfo]:
+    return [UserInfo.model_validate(user) for user in context.users.all()]
+
+
+@router.get("/holdings")
+async def count_holdings(context: Shared) -> dict[str, int]:
+    """The bytes that count against each owner's quota."""
+    return await context.planning.run(partial(context.killable, partial(_holdings, context)))
+
+
+def _holdings(context: Context) -> dict[str, int]:
+    return {owner: usage.total for owner, usage in context.holdings.count().items()}
+
+
+@router.put("/users/{name}")
+def add_user(context: Shared, caller: Caller, name: str, settings: UserSettings) -> UserInfo:
+    caller.require_admin("add a user")
+    return UserInfo.model_validate(context.users.add(User(name, **settings.given())))
+
+
+@router.patch("/users/{name}")
+def change_user(context: Shared, caller: Caller, name: str, settings: UserSettings) -> UserInfo:
+    """Only the settings that are given are changed."""
+    caller.require_admin("change a user")
+    user = context.users.change(name, lambda user: replace(user, **settings.given()))
+    return UserInfo.model_validate(user)
+
+
+@router.delete("/users/{name}", status_code=204)
+def remove_user(context: Shared, caller: Caller, name: str) -> None:
+    """Their tokens go with them. Their runs and observations stay."""
+    caller.require_admin("remove a user")
+    context.users.remove(name)
+
+
+@router.get("/users/{name}/tokens")
+def list_tokens(context: Shared, caller: Caller, name: str) -> list[TokenInfo]:
+    caller.require(name, "That list of tokens")
+    return [TokenInfo.model_validate(token) for token in context.users.get(name).tokens]
+
+
+@router.post("/users/{name}/tokens")
+def issue_token(context: Shared, caller: Caller, name: str, new: NewToken) -> IssuedToken:
+    """The answer holds the only copy of the token."""
+    caller.require(name, "That list of tokens")
+    token, text = context.users.issue(name, new.label)
+    return IssuedToken(id=token.id, label=token.label, created=token.created, token=text)
+
+
+@router.delete("/users/{name}/tokens/{id}", status_code=204)
+def revoke_token(context: Shared, caller: Caller, name: str, id: Identifier) -> None:
+    """It can change nothing from now on, and within two seconds cannot read or upload."""
+    caller.require(name, "That token")
+    context.users.revoke(name, id)

@@ -1,0 +1,89 @@
+"""A complete run's image as a pyramid of tiles, for the page's viewer."""
+
+from typing import Annotated
+
+from fastapi import APIRouter, Path, Response
+from fastapi.responses import JSONResponse
+from pydantic import Field
+
+from skyfacet.api.schemas import CHECKSUM_HEADER, Answer, Identifier, Index
+from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.errors import NotFoundError
+from skyfacet.service.context import Context, Shared
+from skyfacet.service.routes.results import Product, kept_manifest, reading, step_named
+from skyfacet.service.transfers import BINARY_RESPONSE
+from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level
+from skyfacet.state.records import StoredImage
+from skyfacet.state.runs import folder
+from skyfacet.store import checksum
+
+BUILDING_SECONDS = 0.5
+"""After this long a request gives way to others, and its client asks again."""
+
+router = APIRouter(prefix="/runs/{id}/pyramid", tags=["results"])
+
+
+class PyramidInfo(Answer):
+    product: str = Field(description="The step's own name. Read its tiles under this name.")
+    geometry: ImageGeometry
+    pointing: Pointing
+    beam: Beam | None = None
+    unit: str
+    side: int = Field(description="Of every tile, in cells.")
+    coarsest: int = Field(description="The last level, which is one tile.")
+
+
+class Unfinished(Answer):
+    """The tile is being made, and each request makes more of it: ask again."""
+
+    share: float
+
+
+@router.get("")
+def get_pyramid(context: Shared, id: Identifier, product: Product = "image") -> PyramidInfo:
+    name = step_named(context, id, product)
+    image = _image(context, id, name)
+    levels = {"side": SIDE, "coarsest": coarsest_level(image.geometry.size)}
+    return PyramidInfo.model_validate(vars(image) | levels | {"product": name})
+
+
+@router.get(
+    "/{level}/{row}/{column}",
+    response_class=Response,
+    responses=BINARY_RESPONSE | {202: {"model": Unfinished}},
+)
+async def get_pyramid_tile(
+    context: Shared,
+    id: Identifier,
+    level: Annotated[int, Path(ge=0, le=31)],
+    row: Index,
+    column: Index,
+    product: Product = "image",
+    keep: Keep = "peaks",
+) -> Response:
+    """Little-endian float32 [y, x], with NaN beyond the image. Level 0 is the image itself.
+
+    A cell of level k holds the greatest, or with `troughs` the least, of 2^k by 2^k pixels.
+    """
+
+    def make() -> Response:
+        image = _image(context, id, product)
+        try:
+            with reading(context, id, product):
+                cells = context.pyramids.tile(image, level, row, column, keep, BUILDING_SECONDS)
+        except NotReadyError as error:
+            return JSONResponse(Unfinished(share=error.share).model_dump(), 202)
+        finally:
+            context.deletion.empty_if_deleted(folder(id))
+        body = cells.astype("<f4").tobytes()
+        headers = {CHECKSUM_HEADER: checksum(body)}
+        return Response(body, headers=headers, media_type="application/octet-stream")
+
+    return await context.viewing.run(make)
+
+
+def _image(context: Context, id: str, product: str) -> StoredImage:
+    image = kept_manifest(context, id, product).image
+    if image is None:
+        raise NotFoundError(f"Run {id} has no image {product}: see its products.")
+    return image

@@ -1,0 +1,89 @@
+"""Stores and catalogs by URL. Every worker imports this, so a backend is loaded only if used."""
+
+import os
+import ssl
+from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
+
+from skyfacet.catalog import Catalog
+from skyfacet.errors import BadInputError
+from skyfacet.store import Store
+
+
+def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: bool = True) -> Store:
+    """A path, file:///path, or s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]].
+
+    A cluster's processes use `identity.open_cluster_store`, which checks that it is the right one.
+    """
+    url = os.fspath(url)
+    scheme, separator, rest = url.partition("://")
+    if url and (not separator or (scheme == "file" and rest.startswith("/"))):
+        from skyfacet.store.directory import DirectoryStore
+
+        return DirectoryStore(Path(rest or url), create, cache_puts)
+    if scheme == "s3":
+        from skyfacet.store.s3 import S3Store
+
+        parts = urlsplit(url)
+        options = dict(parse_qsl(parts.query))
+        endpoints = options.pop("endpoint").split(",") if "endpoint" in options else []
+        ca = _readable(options.pop("ca")) if "ca" in options else None
+        usable = all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints)
+        if parts.netloc and usable and not options:
+            return S3Store(parts.netloc, parts.path.strip("/"), endpoints, ca=ca)
+    raise BadInputError(
+        f"Give the store as a folder or as s3://bucket/prefix?endpoint=http://host:port, "
+        f"not {url!r}."
+    )
+
+
+def open_catalog(url: str) -> Catalog:
+    """sqlite:///path, etcd://host:port[,host:port...][/namespace], or unix:///path of a socket.
+
+    An etcd that takes TLS is named with ?ca=PEM, and one that takes mutual TLS with
+    ?ca=PEM&cert=PEM&key=PEM.
+    """
+    scheme, _, rest = url.partition("://")
+    if scheme == "sqlite" and rest.startswith("/"):
+        from skyfacet.catalog.sqlite import SqliteCatalog
+
+        return SqliteCatalog(Path(rest))
+    if scheme == "unix" and rest.startswith("/"):
+        from skyfacet.catalog.socket_client import SocketCatalog
+
+        return SocketCatalog(Path(rest))
+    if scheme == "etcd":
+        from skyfacet.catalog.etcd import EtcdCatalog
+
+        place, _, query = rest.partition("?")
+        addresses, _, namespace = place.partition("/")
+        members = addresses.split(",")
+        if all(member.rpartition(":")[2].isdigit() for member in members):
+            return EtcdCatalog(members, namespace.strip("/") or "skyfacet", _tls(query))
+    raise BadInputError(
+        f"Give the catalog as sqlite:///absolute/path or etcd://host:port,host:port, not {url!r}."
+    )
+
+
+def _tls(query: str) -> ssl.SSLContext | None:
+    """The TLS settings that the query of a catalog's URL asks for, if it has one."""
+    if not query:
+        return None
+    files = {name: _readable(path) for name, path in parse_qsl(query)}
+    if files.keys() not in ({"ca"}, {"ca", "cert", "key"}):
+        raise BadInputError(f"End the catalog's URL with ?ca=PEM&cert=PEM&key=PEM, not ?{query}.")
+    try:
+        context = ssl.create_default_context(cafile=files["ca"])
+        if "cert" in files:
+            context.load_cert_chain(files["cert"], files["key"], password="")
+    except ssl.SSLError:
+        raise BadInputError(
+            f"Give PEM certificates and an unencrypted key that matches, not {query}."
+        ) from None
+    return context
+
+
+def _readable(path: str) -> Path:
+    if not (Path(path).is_file() and os.access(path, os.R_OK)):
+        raise BadInputError(f"Cannot read {path}: copy the site's keys to this machine.")
+    return Path(path)

@@ -1,0 +1,92 @@
+"""Ledgers, which say what is inside a facet, and checkpoints, which keep the two together."""
+
+import secrets
+import struct
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.state.records import decode, encode
+from skyfacet.state.runs import folder
+from skyfacet.store import Ref, Store, read, read_in_parts, write
+
+_LENGTH = struct.Struct("<Q")
+_ALIGNMENT = 64
+_PART = 16 * 2**20  # read back at a time
+
+COPIES = 2
+"""Progress can never be taken back, so what it reports must outlive a damaged object."""
+
+
+@dataclass(eq=False)
+class Ledger:
+    """The units that a facet holds, and what they add up to."""
+
+    units: NDArray[np.bool_]  # [unit]
+    tally: Tally = field(default_factory=Tally)
+
+    @classmethod
+    def empty(cls, unit_count: int) -> Self:
+        return cls(np.zeros(unit_count, bool))
+
+    def __contains__(self, unit: int) -> bool:
+        return bool(self.units[unit])
+
+    def add(self, unit: int, tally: Tally) -> None:
+        self.units[unit] = True
+        self.tally += tally
+
+    def copy(self) -> "Ledger":
+        return Ledger(self.units.copy(), self.tally)
+
+
+@dataclass(frozen=True)
+class _Header:
+    shape: tuple[int, int]
+    unit_count: int
+    bitmap: bytes
+    tally: Tally
+
+
+def write_checkpoint(
+    store: Store, run_id: str, facet: int, ledger: Ledger, pixels: NDArray[np.float64]
+) -> tuple[Ref, ...]:
+    """Copies of one object, so that no crash can part a facet from its ledger.
+
+    It holds the length of a JSON header, the header, and little-endian float64 [y, x].
+    """
+    bitmap = np.packbits(ledger.units).tobytes()
+    rows, columns = pixels.shape
+    header = encode(_Header((rows, columns), len(ledger.units), bitmap, ledger.tally))
+    header += b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
+    keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
+    body = np.ascontiguousarray(pixels, "<f8").ravel().data.cast("B")  # there may be none
+    return tuple(write(store, key, _LENGTH.pack(len(header)), header, body) for key in keys)
+
+
+def require_a_sound_copy(store: Store, copies: tuple[Ref, ...]) -> None:
+    """A spell of bad writes spoils both copies, and naming them would cost the last good one."""
+    for copy in copies:
+        with suppress(DamagedError):
+            parts = (min(_PART, copy.size - start) for start in range(0, copy.size, _PART))
+            deque(read_in_parts(store, copy, parts), maxlen=0)
+            return
+    for copy in copies:
+        store.delete(copy.key)
+    raise UnavailableError("The store damages checkpoints as they are written: repair it.")
+
+
+def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:
+    """The ledger and a view of the pixels, which may be read-only. Raises `DamagedError`."""
+    data = read(store, ref)
+    start = _LENGTH.size + _LENGTH.unpack_from(data)[0]
+    header = decode(_Header, data[_LENGTH.size : start])
+    units = np.unpackbits(np.frombuffer(header.bitmap, np.uint8), count=header.unit_count)
+    pixels = np.frombuffer(data, "<f8", offset=start).reshape(header.shape)
+    return Ledger(units.astype(bool), header.tally), pixels

@@ -1,0 +1,184 @@
+"""A chunk as bytes, the same in the store and over HTTP.
+
+A chunk has three sections, so that a pass can read and check only those that it needs. Each is
+padded with zeros to a multiple of 64 bytes. Everything is little-endian.
+
+    coordinates
+        magic           8 bytes     "SKYCHUNK"
+        rows            uint32
+        channels        uint32
+        weight columns  uint32      1 or `channels`
+        labelled        uint32      1 if the rows have times and antennas, or else 0
+        first channel   int32
+        window          int32
+        frequencies     float64 [channel]
+        uvw             float64 [row, 3]
+        row numbers     int64 [row]
+        times           float64 [row]       only if labelled
+        antennas        uint16 [row, 2]     only if labelled
+        weighted        a bit for each row, lowest bit first; 0 only if all its weights are 0
+    weights             float32 [row, weight column]
+    visibilities        complex64 [row, channel]
+
+Decoding checks the layout and copies no samples. `Chunk.check` judges the values.
+"""
+
+import math
+import struct
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import LARGEST_CHUNK, Chunk, Sampling
+from skyfacet.errors import BadInputError
+from skyfacet.store import Bytes
+
+ALIGNMENT = 64
+"""Bytes. Every section starts at a multiple of this, also in chunks that lie end to end."""
+
+_MAGIC = b"SKYCHUNK"
+_HEADER = struct.Struct("<8sIIIIii")
+
+
+class _Header(NamedTuple):
+    rows: int
+    channels: int
+    weight_columns: int
+    labelled: int
+    first_channel: int = 0
+    window: int = 0
+
+    @property
+    def section_sizes(self) -> tuple[int, int, int]:
+        """The bytes of the coordinates, the weights and the visibilities, with their padding."""
+        per_row = 32 + 12 * self.labelled
+        coordinates = _HEADER.size + 8 * self.channels + per_row * self.rows + (self.rows + 7) // 8
+        return (
+            _padded(coordinates),
+            _padded(4 * self.rows * self.weight_columns),
+            _padded(8 * self.rows * self.channels),
+        )
+
+
+def _padded(size: int) -> int:
+    return size + -size % ALIGNMENT
+
+
+LARGEST_ENCODED = sum(_Header(LARGEST_CHUNK, 1, 1, 1).section_sizes)
+"""Bytes in any chunk."""
+
+
+def encode_chunk(chunk: Chunk) -> list[Bytes]:
+    """Encode a chunk as parts to be written in turn. They share its memory where they can."""
+    sampling = chunk.sampling
+    sampling.check_labels()
+    labels = list[Bytes]()
+    if sampling.times is not None and sampling.antennas is not None:
+        labels = [_bytes_of(sampling.times, "<f8"), _bytes_of(sampling.antennas, "<u2")]
+    shape = *sampling.shape, chunk.weights.shape[1]
+    coordinates = [
+        _HEADER.pack(_MAGIC, *shape, bool(labels), sampling.first_channel, sampling.window),
+        _bytes_of(sampling.frequencies, "<f8"),
+        _bytes_of(sampling.uvw, "<f8"),
+        _bytes_of(sampling.rows, "<i8"),
+        *labels,
+        np.packbits(chunk.weighted_rows, bitorder="little").tobytes(),
+    ]
+    weights, visibilities = _bytes_of(chunk.weights, "<f4"), _bytes_of(chunk.visibilities, "<c8")
+    parts = list[Bytes]()
+    for section in (b"".join(coordinates), weights, visibilities):
+        parts.append(section)
+        if padding := -len(section) % ALIGNMENT:
+            parts.append(bytes(padding))
+    return parts
+
+
+def split_chunks(data: Bytes, count: int) -> list[Bytes]:
+    """Separate `count` encoded chunks that lie end to end. The last takes whatever is left."""
+    rest, chunks = memoryview(data), list[Bytes]()
+    for _ in range(count - 1):
+        size = sum(_read_header(rest).section_sizes)
+        chunks.append(rest[:size])
+        rest = rest[size:]
+    return [*chunks, rest]
+
+
+def split_sections(data: Bytes) -> tuple[memoryview, memoryview, memoryview]:
+    """Separate an encoded chunk into its coordinates, its weights and its visibilities."""
+    coordinates, weights, _ = sizes = _read_header(data).section_sizes
+    if len(data) != sum(sizes):
+        raise BadInputError(
+            f"This chunk has {len(data)} bytes instead of {sum(sizes)}: send it again."
+        )
+    view, middle = memoryview(data), coordinates + weights
+    return view[:coordinates], view[coordinates:middle], view[middle:]
+
+
+def decode_chunk(data: Bytes) -> Chunk:
+    """Decode a whole chunk. Its weights and visibilities are views of `data`."""
+    coordinates, weights, visibilities = split_sections(data)
+    sampling, weight_columns = decode_coordinates(coordinates)
+    return Chunk(
+        sampling,
+        decode_visibilities(visibilities, sampling.shape),
+        decode_weights(weights, (sampling.shape[0], weight_columns)),
+    )
+
+
+def decode_coordinates(section: Bytes) -> tuple[Sampling, int]:
+    """Decode a chunk's first section, as its sampling and the number of its columns of weights."""
+    header = _read_header(section)
+    if len(section) < header.section_sizes[0]:
+        raise BadInputError("This chunk is cut short: send it again.")
+    arrays, rows = _Arrays(section, _HEADER.size), header.rows
+    frequencies = arrays.next("<f8", header.channels)
+    uvw, numbers = arrays.next("<f8", rows, 3), arrays.next("<i8", rows)
+    times = arrays.next("<f8", rows) if header.labelled else None
+    antennas = arrays.next("<u2", rows, 2) if header.labelled else None
+    bits = arrays.next("u1", (rows + 7) // 8)
+    weighted = np.unpackbits(bits, count=rows, bitorder="little").view(bool)
+    place = header.first_channel, header.window
+    sampling = Sampling(uvw, frequencies, numbers, *place, times, antennas, weighted)
+    return sampling, header.weight_columns
+
+
+def decode_weights(section: Bytes, shape: tuple[int, int]) -> NDArray[np.float32]:
+    """View a chunk's second section as [row, weight column]."""
+    return _Arrays(section, 0).next("<f4", *shape)
+
+
+def decode_visibilities(section: Bytes, shape: tuple[int, int]) -> NDArray[np.complex64]:
+    """View a chunk's third section as [row, channel]."""
+    return _Arrays(section, 0).next("<c8", *shape)
+
+
+def _read_header(data: Bytes) -> _Header:
+    if len(data) < _HEADER.size or bytes(data[:8]) != _MAGIC:
+        raise BadInputError("These bytes are not a Skyfacet chunk: make them with encode_chunk.")
+    header = _Header(*_HEADER.unpack_from(data)[1:])
+    if not 0 < header.rows * header.channels <= LARGEST_CHUNK:
+        raise BadInputError(f"Put from 1 to {LARGEST_CHUNK} visibilities in each chunk.")
+    if header.weight_columns not in (1, header.channels):
+        raise BadInputError("Give one weight for each row, or one for each visibility.")
+    if min(header.first_channel, header.window) < 0:
+        raise BadInputError("Give a first channel and a window of 0 or more.")
+    if header.labelled > 1:
+        raise BadInputError("Say with 0 or 1 whether the rows have times and antennas.")
+    return header
+
+
+def _bytes_of(array: NDArray[Any], dtype: str) -> memoryview:
+    return np.ascontiguousarray(array, dtype).reshape(-1).view(np.uint8).data
+
+
+class _Arrays:
+    """Arrays that lie end to end."""
+
+    def __init__(self, data: Bytes, offset: int) -> None:
+        self._data, self._offset = data, offset
+
+    def next(self, dtype: str, *shape: int) -> NDArray[Any]:
+        array = np.frombuffer(self._data, dtype, math.prod(shape), self._offset).reshape(shape)
+        self._offset += array.nbytes
+        return array if array.flags.aligned else array.copy()

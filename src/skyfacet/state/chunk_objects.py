@@ -1,0 +1,114 @@
+"""Chunks in the store: many to an object, each section read as a range with its own checksum.
+
+An object is some encoded chunks end to end, exactly as one request brought them. Its key holds a
+digest of their indices and checksums, so two senders that disagree cannot overwrite each other.
+An object is never written again with other bytes. When a damaged chunk is sent again, it is stored
+as an object of its own, a replacement, which readers try after the original has failed its check.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import DamagedError
+from skyfacet.state.chunk_format import split_sections
+from skyfacet.store import Bytes, Ref, Store, checksum, read, read_ranges
+
+LOCATION = np.dtype(
+    [
+        ("object_number", "<u4"),  # the index of the object's first chunk
+        ("object_digest", "V16"),
+        ("offset", "<u4"),  # of the chunk within the object, in bytes
+        ("checksum", "V16"),  # of the whole chunk
+        ("section_sizes", "<u4", 3),
+        ("section_checksums", "V16", 3),
+    ]
+)
+"""Where a chunk is stored, and how to check what is read from there."""
+
+_NUMBERS_PER_FOLDER = 4096
+
+
+class Section(IntEnum):
+    COORDINATES = 0
+    WEIGHTS = 1
+    VISIBILITIES = 2
+
+
+def folder(observation_id: str) -> str:
+    """Where all of an observation's objects are."""
+    return f"observations/{observation_id}/"
+
+
+def locate(chunks: Mapping[int, Bytes]) -> NDArray[np.void]:
+    """Give the `LOCATION` of each encoded chunk, if they are stored in this order as one object."""
+    out, offset = np.zeros(len(chunks), LOCATION), 0
+    for location, data in zip(out, chunks.values(), strict=True):
+        sections = split_sections(data)
+        location["offset"], location["checksum"] = offset, _digest(data)
+        location["section_sizes"] = [len(section) for section in sections]
+        location["section_checksums"] = [_digest(section) for section in sections]
+        offset += len(data)
+    indices = np.array(list(chunks), "<u4")
+    out["object_number"] = indices[0]
+    out["object_digest"] = _digest(indices.tobytes() + out["checksum"].tobytes())
+    return out
+
+
+@dataclass(frozen=True, slots=True)
+class StoredChunk:
+    """A `LOCATION` within one observation, from which the chunk can be read."""
+
+    key: str  # of the object that holds it
+    offset: int
+    checksum: str
+    section_sizes: list[int]
+    section_checksums: list[str]
+
+    @classmethod
+    def at(cls, observation_id: str, location: np.void) -> Self:
+        number, digest = int(location["object_number"]), location["object_digest"].tobytes().hex()
+        return cls(
+            f"{folder(observation_id)}chunks/{number // _NUMBERS_PER_FOLDER}/{number}-{digest}",
+            int(location["offset"]),
+            location["checksum"].tobytes().hex(),
+            location["section_sizes"].tolist(),
+            [each.hex() for each in location["section_checksums"].tolist()],
+        )
+
+    def read(self, store: Store, first: Section, last: Section) -> list[memoryview]:
+        """Read and check the sections from `first` to `last`, inclusive, in one request."""
+        wanted = slice(first, last + 1)
+        ranges = list(zip(self.section_sizes[wanted], self.section_checksums[wanted], strict=True))
+        start = sum(self.section_sizes[:first])
+        try:
+            return read_ranges(store, self.key, self.offset + start, ranges)
+        except DamagedError:
+            with suppress(DamagedError):
+                return read_ranges(store, self._replacement_key, start, ranges)
+            raise
+
+    def mend(self, store: Store, data: Bytes) -> None:
+        """Store the chunk's encoded bytes as its replacement, if the original is damaged."""
+        try:
+            read(store, Ref(self.key, len(data), self.checksum), self.offset)
+        except DamagedError:
+            store.put(self._replacement_key, data)
+
+    @property
+    def _replacement_key(self) -> str:
+        return f"{self.key}-replaces-{self.offset}"
+
+
+def object_keys(observation_id: str, locations: NDArray[np.void]) -> list[str]:
+    """Give the key of each object that holds any of these chunks, once."""
+    return list(dict.fromkeys(StoredChunk.at(observation_id, each).key for each in locations))
+
+
+def _digest(data: Bytes) -> bytes:
+    return bytes.fromhex(checksum(data))

@@ -1,0 +1,167 @@
+"""The chunk table: what an observation holds, and where each chunk is stored.
+
+The table is cut into pages, and no process needs more than one at a time. The catalog names the
+list of pages by checksum, and that list names each page. A page has two halves:
+
+    summaries   SUMMARY [row]   read whole and checked as one, to plan a run or to select data
+    locations   LOCATION [row]  read a few rows at a time by gridders, so each has its own checksum
+
+A unit takes a few chunks from every dump, and so from hundreds of pages. Reading those pages
+whole would cost a good part of what reading the chunks does.
+"""
+
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import lru_cache
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import FOOTPRINT, SUMMARY, Chunk, footprints
+from skyfacet.data.contents import Contents
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.errors import BadInputError, ConflictError, DamagedError
+from skyfacet.state import records
+from skyfacet.state.chunk_objects import LOCATION, folder, object_keys
+from skyfacet.store import Ref, Store, checksum, read, read_unchecked, write
+
+ROW = np.dtype([("summary", SUMMARY), ("location", LOCATION)])
+
+FORMAT_VERSION = 3
+"""Raise this with any change to a row, or to how a footprint is found."""
+
+PAGE_ROWS = 4096
+
+LONGEST_BASELINE = 1e12
+"""In metres and in wavelengths: beyond any telescope, and far from overflowing a footprint."""
+
+_CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
+_BLOCK_ROWS = 128  # locations that are read at once
+_CACHED_BLOCKS = 64
+
+
+def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
+    """Raise `BadInputError` unless a decoded chunk is fit to keep in an observation."""
+    chunk.check()
+    sampling = chunk.sampling
+    if contents:
+        sampling.check_within(contents)
+    wavelengths_per_metre = float(sampling.frequencies.max()) / SPEED_OF_LIGHT
+    metres = float(np.abs(sampling.uvw).max())
+    if max(1, metres) * max(1, wavelengths_per_metre) > LONGEST_BASELINE:
+        raise BadInputError("Some baselines are absurdly long: give metres and hertz.")
+    if sampling.rows.min() < 0:
+        raise BadInputError("Give row numbers of 0 or more.")
+    if sampling.weighted_rows is not None and chunk.weights[~sampling.weighted_rows].any():
+        raise BadInputError("Set the bit `weighted` of every row that has a weight above 0.")
+
+
+def summarise(chunk: Chunk) -> np.void:
+    """Give a chunk's `SUMMARY`."""
+    sampling, summary = chunk.sampling, np.zeros(1, SUMMARY)[0]
+    summary["footprint"] = footprints(sampling.uvw, [sampling.frequencies])[0]
+    summary["weight_sum"] = chunk.weight_sum
+    summary["window"], summary["first_channel"] = sampling.window, sampling.first_channel
+    if sampling.times is not None:
+        summary["times"] = sampling.times.min(), sampling.times.max()
+    return summary
+
+
+def rows_of(encoded: Iterable[bytes]) -> NDArray[np.void]:
+    return np.frombuffer(b"".join(encoded), ROW)
+
+
+def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.void]) -> Ref:
+    """Store the rows of page `number`. The result's size and checksum are of its summaries."""
+    summaries = rows["summary"].tobytes()
+    checked = np.empty(len(rows), _CHECKED_LOCATION)
+    checked["location"] = rows["location"]
+    located = enumerate(checked["location"], number * PAGE_ROWS)
+    checked["checksum"] = [_location_checksum(index, location) for index, location in located]
+    parts = summaries, checked.tobytes()
+    key = f"{folder(observation_id)}table/{number}-{checksum(*parts)}"
+    store.put(key, *parts)
+    return Ref(key, len(summaries), checksum(summaries))
+
+
+def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
+    """Store the list of pages, in order. Every page but the last has `PAGE_ROWS` rows."""
+    data = records.encode((FORMAT_VERSION, pages))
+    return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
+
+
+def read_location(store: Store, page: Ref, index: int) -> np.void:
+    """Read the `LOCATION` of chunk `index`, which is in this page."""
+    return _checked(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
+
+
+def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
+    """Give the keys of the objects that a page names, unless it is damaged, and then its own."""
+    keys = []
+    with suppress(DamagedError):
+        rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
+        locations = np.array([_checked(row, page, index) for index, row in rows])
+        keys = object_keys(observation_id, locations)
+    return [*keys, page.key]
+
+
+class ChunkTable:
+    """A stored table. Safe to share between threads."""
+
+    def __init__(self, store: Store, ref: Ref) -> None:
+        version, self._pages = records.decode(tuple[int, list[Ref]], read(store, ref))
+        if version != FORMAT_VERSION:
+            raise ConflictError(
+                "This observation was stored by another version of Skyfacet: use that one."
+            )
+        self._store = store
+        self._length = sum(page.size for page in self._pages) // SUMMARY.itemsize
+        self._block = lru_cache(_CACHED_BLOCKS)(
+            lambda page, first: _read_locations(store, page, first, _BLOCK_ROWS)
+        )
+
+    def location(self, index: int) -> np.void:
+        """Give the `LOCATION` of a chunk."""
+        if not 0 <= index < self._length:
+            raise IndexError(f"There is no chunk {index} among {self._length}.")
+        number, row = divmod(int(index), PAGE_ROWS)
+        page, within = self._pages[number], row % _BLOCK_ROWS
+        try:
+            return _checked(self._block(page, row - within)[within], page, int(index))
+        except DamagedError:
+            self._block.cache_clear()  # the page may yet be restored
+            raise
+
+    def summaries(self) -> Iterator[NDArray[np.void]]:
+        """Give every chunk's `SUMMARY`, a page at a time."""
+        return (np.frombuffer(read(self._store, page), SUMMARY) for page in self._pages)
+
+    def object_keys(self, observation_id: str) -> Iterator[str]:
+        """Yield the key of each object of chunks, and each page's after those that it names."""
+        for number, page in enumerate(self._pages):
+            yield from keys_in_page(self._store, observation_id, page, number)
+
+    def footprints(self) -> NDArray[np.void]:
+        out = np.empty(self._length, FOOTPRINT)
+        for number, summaries in enumerate(self.summaries()):
+            out[number * PAGE_ROWS : (number + 1) * PAGE_ROWS] = summaries["footprint"]
+        return out
+
+
+def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:
+    count = min(most, page.size // SUMMARY.itemsize - first)
+    width = _CHECKED_LOCATION.itemsize
+    data = read_unchecked(store, page.key, page.size + first * width, count * width)
+    return np.frombuffer(data, _CHECKED_LOCATION)
+
+
+def _checked(row: np.void, page: Ref, index: int) -> np.void:
+    if int(row["checksum"]) != _location_checksum(index, row["location"]):
+        raise DamagedError(f"The store has damaged {page.key}: restore it or make it again.")
+    return row["location"]
+
+
+def _location_checksum(index: int, location: np.void) -> int:
+    """The index is part of it, so that a row from the wrong place is noticed too."""
+    return xxhash.xxh3_64_intdigest(location.tobytes(), seed=index)

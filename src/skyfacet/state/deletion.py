@@ -1,0 +1,110 @@
+"""Deleting runs, observations and models: one commit hides a thing, and its objects go later.
+
+Each thing is known here by its folder in the store. A submission and a deletion each look for
+the other, and then commit expecting that none has come since they looked, so one of two loses:
+
+              looks for                        expects        rewrites
+submission    `deleted/FOLDER`, for its needs  `deletions`    their `use_key`s
+deletion      a ticket that needs the folder   its `use_key`  `deletions`
+
+The deletion also moves the thing's record to `trash/FOLDER`, where it stays until the last object
+has gone. Objects are deleted by the names in that record, because a listing may omit some.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from skyfacet.catalog import ABSENT, Catalog, Change, delete_all
+from skyfacet.errors import ConflictError, UnreadableError
+from skyfacet.state import chunk_objects
+from skyfacet.state.models import Models
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import Observation, StoredImage, decode, decode_run
+from skyfacet.state.runs import ACTIVE, Runs, folder, inputs, use_key
+from skyfacet.state.users import User
+from skyfacet.store import Store
+
+
+class Deletion:
+    """Every step may be repeated, by any process."""
+
+    def __init__(self, catalog: Catalog, store: Store) -> None:
+        self._catalog = catalog
+        self._store = store
+        self._runs = Runs(catalog, store)
+
+    def delete_run(self, id: str, by: User) -> None:
+        def attempt() -> Change:
+            run, version = self._runs.salvaged(id)
+            by.require(run.owner, f"Run {id}")
+            if run.state in ACTIVE:
+                raise ConflictError(f"Run {id} has not ended: cancel it first.")
+            return {f"runs/{id}": version}, {}, [f"runs/{id}", f"recent/{id}", f"sweep/{id}"]
+
+        self._delete(folder(id), f"runs/{id}", f"run {id}", attempt)
+
+    def delete_observation(self, name: str, id: str, by: User) -> None:
+        """The id keeps a late repeat away from a new observation of the same name."""
+        place, key = chunk_objects.folder(id), f"observations/{name}"
+
+        def attempt() -> Change:
+            observation, version = Observations(self._catalog, self._store).versioned(name, id, by)
+            if observation.state == "open":
+                raise ConflictError(f"{name} is still being ingested: abandon it instead.")
+            for run in self._runs.all():  # predicted chunks are read with the sampling from here
+                if run.kind == "predict" and place in inputs(run.observation):
+                    raise ConflictError(f"Run {run.id} predicts for {name}: delete that run first.")
+            return {key: version}, {}, [key]
+
+        self._delete(place, key, name, attempt)
+
+    def delete_model(self, id: str, by: User) -> None:
+        models = Models(self._catalog, self._store)
+        key = f"models/{id}"
+        self._delete(f"{key}/", key, f"the model {id}", lambda: models.removal(id, by))
+
+    def trash(self) -> list[str]:
+        """The folders of deleted things that may still hold objects."""
+        return [key.removeprefix("trash/") for key in self._catalog.scan("trash/")]
+
+    def empty(self, place: str) -> None:
+        """Delete all that a deleted thing's record names, and then any orphans in its folder."""
+        if entry := self._catalog.get(f"trash/{place}"):
+            with suppress(UnreadableError):
+                self._delete_named(place, entry.value)
+        for key in list(self._store.keys(place)):
+            self._store.delete(key)
+        if place.startswith("runs/"):
+            receipts = self._catalog.scan(place.replace("runs/", "predicted/", 1))
+            delete_all(self._catalog, list(receipts))
+        self._catalog.commit({}, {}, [f"trash/{place}"])
+
+    def empty_if_deleted(self, place: str) -> None:
+        """For whoever has written there unasked, perhaps just after the folder was emptied."""
+        if self._catalog.get(f"deleted/{place}"):
+            self.empty(place)
+
+    def _delete_named(self, place: str, record: bytes) -> None:
+        if place.startswith("runs/"):
+            self._runs.delete_objects(decode_run(record))
+        elif place.startswith("observations/"):
+            Observations(self._catalog, self._store).delete_objects(decode(Observation, record))
+        else:
+            for tile in filter(None, decode(StoredImage, record).tiles):
+                self._store.delete(tile.key)
+
+    def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
+        """`attempt` checks the thing, and gives the change that hides its record at `key`."""
+        while self._catalog.get(f"deleted/{place}") is None:
+            used = self._catalog.get(use_key(place))
+            expect, put, delete = attempt()
+            for id, ticket in self._runs.tickets().items():
+                if ticket.needs is None or place in ticket.needs:
+                    raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
+            record = self._catalog.get(key)
+            trash = {f"trash/{place}": record.value if record else b""}
+            self._catalog.commit(
+                {**expect, use_key(place): used.version if used else ABSENT},
+                put | trash | dict.fromkeys([f"deleted/{place}", "deletions"], b""),
+                delete,
+            )

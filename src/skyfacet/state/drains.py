@@ -1,0 +1,48 @@
+"""Nodes that an admin has taken out of work. The record outlives the node, and any restart.
+
+An admin asks, the coordinator moves the work and says when it has, and a leader then stands down.
+Nothing here bears on an answer: a node that is stopped too early is only one more fault.
+"""
+
+from collections.abc import Collection, Iterable
+from functools import partial
+
+from skyfacet.catalog import ABSENT, Catalog
+from skyfacet.state.nodes import LEADER
+from skyfacet.state.records import Drain, Node, decode, encode, readable
+
+DRAINS = "drains/"
+
+
+def ask_drain(catalog: Catalog, node: str) -> None:
+    """Asking again changes nothing."""
+    catalog.commit({DRAINS + node: ABSENT}, {DRAINS + node: encode(Drain())})
+
+
+def end_drain(catalog: Catalog, node: str) -> None:
+    catalog.commit({}, {}, [DRAINS + node])
+
+
+def drain_of(catalog: Catalog, node: str) -> Drain | None:
+    key = DRAINS + node
+    return readable(catalog.get_many([key]), partial(decode, Drain)).get(key)
+
+
+def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
+    """By node, each with its version."""
+    entries = catalog.scan(DRAINS)
+    return {
+        key.removeprefix(DRAINS): (drain, entries[key].version)
+        for key, drain in readable(entries, partial(decode, Drain)).items()
+    }
+
+
+def advance_drain(catalog: Catalog, node: str, drain: Drain, version: int, fence: int) -> bool:
+    """For the coordinator. It fails if the drain was ended meanwhile, or the caller deposed."""
+    key = DRAINS + node
+    return catalog.commit({key: version, LEADER: fence}, {key: encode(drain)}) is not None
+
+
+def heirs(live: Iterable[Node], drained: Collection[str]) -> list[Node]:
+    """The nodes to which a drained leader could hand over."""
+    return [n for n in live if n.may_lead and n.reaches_store and n.name not in drained]

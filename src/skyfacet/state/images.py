@@ -1,0 +1,87 @@
+"""Images as checksummed square tiles, so that nobody need hold a whole one."""
+
+import uuid
+from collections.abc import Callable, Iterator
+from itertools import product
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.state.records import StoredImage
+from skyfacet.store import Ref, Store, read, write
+
+Overlap = tuple[int, slice, slice]
+Region = tuple[slice, slice]
+
+
+class Tile(NamedTuple):
+    """One that has been read from the store, and so checked."""
+
+    ref: Ref
+    pixels: NDArray[np.floating[Any]]  # [y, x], with the padding
+
+
+def write_tile(
+    store: Store,
+    prefix: str,
+    pixels: NDArray[np.floating[Any]],
+    tile: int,
+    dtype: Literal["float32", "float64"],
+) -> Ref:
+    """Store [y, x] pixels, padded with zeros to `tile` squared, under a new key in `prefix`."""
+    if pixels.ndim != 2 or max(pixels.shape) > tile:
+        raise BadInputError(f"Give a tile as [y, x], of at most {tile} pixels a side.")
+    if pixels.shape != (tile, tile):
+        pixels = np.pad(pixels, [(0, tile - side) for side in pixels.shape])
+    data = np.ascontiguousarray(pixels, _little_endian(dtype)).data.cast("B")
+    return write(store, f"{prefix.rstrip('/')}/{uuid.uuid4().hex}", data)
+
+
+def read_tile(store: Store, ref: Ref, tile: int, dtype: str) -> Tile:
+    return Tile(ref, np.frombuffer(read(store, ref), _little_endian(dtype)).reshape(tile, tile))
+
+
+def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray[np.floating[Any]]:
+    """What `pixels[y, x]` would give, reading one tile at a time."""
+
+    def piece(_: int, ref: Ref, part: Region) -> NDArray[np.floating[Any]]:
+        return read_tile(store, ref, image.tile, image.dtype).pixels[part]
+
+    return assemble(image, (y, x), piece)
+
+
+def assemble(
+    image: StoredImage,
+    wanted: Region,
+    piece: Callable[[int, Ref, Region], NDArray[np.floating[Any]]],
+) -> NDArray[np.floating[Any]]:
+    """A region of the image. `piece` is given a tile's index and name, and a part of it to get."""
+    size, tile = image.geometry.size, image.tile
+    rows, columns = (range(size)[side] for side in wanted)
+    if rows.step != 1 or columns.step != 1:
+        raise BadInputError("Ask for a region without a step.")
+    tiles_per_axis = -(-size // tile)
+    region = np.zeros((len(rows), len(columns)), image.dtype)
+    for (row, from_y, to_y), (column, from_x, to_x) in product(
+        overlaps(rows, tile), overlaps(columns, tile)
+    ):
+        index = row * tiles_per_axis + column
+        if ref := image.tiles[index]:
+            region[to_y, to_x] = piece(index, ref, (from_y, from_x))
+    return region
+
+
+def overlaps(wanted: range, tile: int) -> Iterator[Overlap]:
+    """Along one axis: each tile that is wanted, which part of it, and where that part goes."""
+    done = 0
+    while rest := wanted[done:]:
+        index, offset = divmod(rest.start, tile)
+        part = range(offset, tile, rest.step)[: len(rest)]
+        yield index, slice(offset, part.stop, part.step), slice(done, done + len(part))
+        done += len(part)
+
+
+def _little_endian(dtype: str) -> np.dtype[Any]:
+    return np.dtype(dtype).newbyteorder("<")

@@ -1,0 +1,541 @@
+"""Observations: accepted chunk by chunk while open, then sealed and never changed.
+
+A chunk is accepted by a durable put and then a commit, which expects the observation to be
+unchanged and rewrites `chunks/ID/latest`. The commit that seals expects `latest` to be unchanged.
+So a chunk that races with sealing is either in the table or was never acknowledged.
+
+The catalog holds a row for each chunk only until that row's page of the chunk table is full. The
+page then moves to the store, and one commit names it and closes it to further rows. So the catalog
+holds a few pages' rows for each sender, however many chunks there are.
+"""
+
+import re
+import threading
+import time
+import uuid
+from bisect import bisect_left
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from functools import lru_cache, partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.catalog import ABSENT, Catalog, Entry, delete_all
+from skyfacet.data.chunks import Tally, tally_of
+from skyfacet.data.contents import Contents
+from skyfacet.data.sky import Pointing
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnavailableError,
+)
+from skyfacet.state import chunk_table
+from skyfacet.state.chunk_format import decode_chunk, split_chunks
+from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
+from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
+from skyfacet.state.records import Observation, Recipe, StoredPage, decode, encode, readable
+from skyfacet.state.sources import simulation_of
+from skyfacet.state.users import CLUSTER, User
+from skyfacet.store import Bytes, Ref, Store, checksum, read, write
+
+MAX_CHUNKS = 10**9
+
+_PROBED_ROWS = 16  # of a page, before all of it is read to see whether it is full
+
+_NAME = re.compile(r"\w[\w.+-]{0,99}", re.ASCII)
+
+
+def check_name(name: str) -> None:
+    if not _NAME.fullmatch(name):
+        raise BadInputError(
+            f"{name[:120]!r} cannot name an observation: use up to 100 letters, digits and _ . + -,"
+            " starting with a letter or digit."
+        )
+
+
+class _NoLongerOpenError(Exception):
+    """The observation was sealed or abandoned while its rows were being read."""
+
+
+@dataclass(frozen=True)
+class _Page:
+    """What has been accepted so far of one page of the chunk table."""
+
+    number: int
+    indices: Sequence[int]
+    tally: Tally
+    chunk_bytes: int  # with their rows
+    rows: NDArray[np.void] | Ref  # as they are in the catalog, or where the full page is stored
+
+
+class Observations:
+    """Holds no state, so any number of processes may serve one observation at once."""
+
+    def __init__(self, catalog: Catalog, store: Store) -> None:
+        self._catalog = catalog
+        self._store = store
+        # Dozens of short NumPy calls, each of which gives up the GIL, are quicker in turns.
+        self._describing = threading.Lock()
+        self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
+        self._tables = lru_cache(4)(partial(ChunkTable, store))
+
+    def get(self, name: str) -> Observation:
+        return self.versioned(name)[0]
+
+    def all(self) -> list[Observation]:
+        entries = self._catalog.scan("observations/")
+        return list(readable(entries, partial(decode, Observation)).values())
+
+    def open(
+        self,
+        name: str,
+        owner: str,
+        pointing: Pointing,
+        fingerprint: str,
+        recipe: Recipe | None = None,
+        contents: Contents | None = None,
+    ) -> Observation:
+        """Begin an ingest, or find one of the same source, which may already be sealed."""
+        wanted = Observation(name, uuid.uuid4().hex, owner, pointing, fingerprint, recipe=recipe)
+        if contents and self._catalog.get(_key(name)) is None:
+            key = f"{folder(wanted.id)}contents"
+            wanted = replace(wanted, contents=write(self._store, key, encode(contents)))
+        return self._create(wanted)
+
+    def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
+        """A sealed observation whose chunks are generated whenever they are wanted."""
+        recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
+        simulation = simulation_of(recipe)
+        return self._create(
+            Observation(
+                name,
+                uuid.uuid4().hex,
+                owner,
+                simulation.pointing,
+                fingerprint=f"streamed-{checksum(encode(recipe))}",
+                state="sealed",
+                accepted=simulation.tally(),
+                recipe=recipe,
+                streamed=True,
+            )
+        )
+
+    def accept(
+        self,
+        name: str,
+        index: int,
+        data: Bytes,
+        observation_id: str | None = None,
+        by: User = CLUSTER,
+    ) -> None:
+        self.accept_several(name, [index], data, observation_id, by)
+
+    def accept_several(
+        self,
+        name: str,
+        indices: Sequence[int],
+        data: Bytes,
+        observation_id: str | None = None,
+        by: User = CLUSTER,
+    ) -> None:
+        """Keep encoded chunks for good. Sending one again is harmless, and mends a damaged copy.
+
+        `data` holds one chunk for each of `indices`, end to end. They are stored as one object.
+        A sender that gives the id from `open` cannot stray into a later observation of that name.
+        """
+        if not all(0 <= index < MAX_CHUNKS for index in indices):
+            raise BadInputError(f"Number the chunks from 0 to at most {MAX_CHUNKS - 1}.")
+        chunks = dict(zip(indices, split_chunks(data, len(indices)), strict=True))
+        if len(chunks) < len(indices):
+            raise BadInputError("Give each chunk an index of its own.")
+        observation, version = self.versioned(name, observation_id, by)
+        summaries = self._summaries(observation, chunks)
+        new = self._unnamed(observation.id, indices) if observation.state == "open" else []
+        if not new:
+            return self._confirm(observation, chunks)
+
+        rows = np.empty(len(new), ROW)
+        rows["summary"] = [summaries[index] for index in new]
+        rows["location"] = locate({index: chunks[index] for index in new})
+        key = StoredChunk.at(observation.id, rows["location"][0]).key
+        self._store.put(key, *([data] if len(new) == len(chunks) else map(chunks.__getitem__, new)))
+        named = self._name(observation, version, dict(zip(new, rows, strict=True)))
+        if not named:
+            self._delete_unless_named(observation, key, new)
+        for page in {index // chunk_table.PAGE_ROWS for index in named}:
+            with suppress(UnavailableError, _NoLongerOpenError):  # sealing stores what is left
+                self._store_page_if_full(observation, version, page)
+        return self._confirm(observation, {i: chunks[i] for i in indices if i not in named})
+
+    def chunk_checksum(self, name: str, index: int, observation_id: str | None = None) -> str:
+        stored = self._accepted(self.versioned(name, observation_id)[0], index)
+        if stored is None:
+            raise NotFoundError(f"{name} has no chunk {index}: send it.")
+        return stored.checksum
+
+    def received(self, name: str) -> list[int]:
+        """The indices of the chunks accepted so far, in order."""
+        observation, version = self.versioned(name)
+        if observation.streamed:  # and may have billions, which cost its owner nothing
+            raise ConflictError(f"{name} is generated as it streams, so it has received no chunks.")
+        if observation.state == "sealed":
+            return list(range(observation.accepted.chunks))
+        try:
+            return [index for page in self._pages(observation, version) for index in page.indices]
+        except _NoLongerOpenError:
+            return self.received(name)
+
+    def stored_bytes(self, observation: Observation) -> int:
+        """The size of its contents, and of the chunks that have been accepted so far."""
+        size = observation.chunk_bytes
+        if observation.state == "open":
+            with suppress(_NoLongerOpenError, ConflictError, NotFoundError):
+                pages = self._pages(*self.versioned(observation.name, observation.id))
+                size = sum(page.chunk_bytes for page in pages)
+        return size + (observation.contents.size if observation.contents else 0)
+
+    def seal(
+        self, name: str, chunk_count: int, observation_id: str | None = None, by: User = CLUSTER
+    ) -> Observation:
+        """End the ingest, which must have delivered exactly the chunks 0 to `chunk_count` - 1."""
+        observation, version = self.versioned(name, observation_id, by)
+        while observation.state == "open":
+            # If another sealer, an abandonment or one chunk too many comes first, look again.
+            with suppress(_NoLongerOpenError):
+                self._try_to_close(observation, version, chunk_count)
+            observation, version = self.versioned(name, observation.id)
+        if observation.accepted.chunks != chunk_count:
+            raise ConflictError(
+                f"{name} was sealed with {observation.accepted.chunks} chunks, not {chunk_count}: "
+                "use another name."
+            )
+        self._clear_rows(observation.id)
+        return observation
+
+    def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
+        """Discard an unfinished ingest, and free its name.
+
+        One commit moves it to the trash, and its objects are deleted later (see `deletion`).
+        With the id, a repeated call succeeds, and cannot reach a later ingest of that name.
+        """
+        while not (observation_id and self._catalog.get(_deleted_key(observation_id))):
+            observation, version = self.versioned(name, observation_id, by)
+            if observation.state == "sealed":
+                raise ConflictError(
+                    f"{name} is no longer being ingested, so it cannot be abandoned."
+                )
+            observation_id = observation.id
+            trash = {
+                _deleted_key(observation.id): b"",
+                f"trash/{folder(observation.id)}": encode(observation),
+            }
+            self._catalog.commit({_key(name): version}, trash, [_key(name)])
+
+    def abandon_if_empty(
+        self, name: str, observation_id: str | None = None, by: User = CLUSTER
+    ) -> None:
+        """Free the name of an ingest that has accepted no chunk. Any other is left as it is."""
+        observation, version = self.versioned(name, observation_id, by)
+        expect = {_key(name): version, _latest_key(observation.id): ABSENT}
+        if observation.state == "sealed" or self._catalog.commit(expect, {}, [_key(name)]) is None:
+            return
+        if observation.contents:
+            self._store.delete(observation.contents.key)
+
+    def delete_objects(self, observation: Observation) -> None:
+        """Delete what an observation in the trash names, each index after what it lists."""
+        id = observation.id
+        for mark in self._catalog.scan(_marks_prefix(id)):
+            number = _last_number(mark)
+            rows = self._catalog.scan(_page_prefix(id, number))
+            keys = object_keys(id, rows_of(each.value for each in rows.values())["location"])
+            if entry := self._catalog.get(_stored_key(id, number)):
+                keys += chunk_table.keys_in_page(
+                    self._store, id, decode(StoredPage, entry.value).ref, number
+                )
+            for key in keys:
+                self._store.delete(key)
+            delete_all(self._catalog, [*rows, _stored_key(id, number), _latest_key(id), mark])
+        if observation.table:
+            with suppress(DamagedError, ConflictError):  # an earlier try may have deleted it
+                for key in ChunkTable(self._store, observation.table).object_keys(id):
+                    self._store.delete(key)
+        for ref in filter(None, (observation.table, observation.contents)):
+            self._store.delete(ref.key)
+
+    def _create(self, wanted: Observation) -> Observation:
+        key, wanted = _key(wanted.name), replace(wanted, created=time.time())
+        while (entry := self._catalog.get(key)) is None:
+            if self._catalog.commit({key: ABSENT}, {key: encode(wanted)}) is not None:
+                return wanted
+        found = decode(Observation, entry.value)
+        if (found.fingerprint, found.owner) != (wanted.fingerprint, wanted.owner):
+            raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
+        return found
+
+    def versioned(
+        self, name: str, observation_id: str | None = None, by: User = CLUSTER
+    ) -> tuple[Observation, int]:
+        """Raises unless it has this id, and that user may change it."""
+        entry = self._catalog.get(_key(name))
+        if entry is None:
+            raise NotFoundError(f"There is no observation named {name}: ingest or simulate it.")
+        observation = decode(Observation, entry.value)
+        by.require(observation.owner, f"The observation {name}")
+        if observation_id not in (None, observation.id):
+            raise ConflictError(f"This ingest of {name} was abandoned: begin it again.")
+        return observation, entry.version
+
+    def _summaries(self, observation: Observation, chunks: dict[int, Bytes]) -> dict[int, np.void]:
+        """Check and summarise encoded chunks."""
+        contents = self._contents(observation.contents) if observation.contents else None
+        summaries = {}
+        with self._describing:
+            for index, data in chunks.items():
+                chunk_table.check_chunk(chunk := decode_chunk(data), contents)
+                summaries[index] = chunk_table.summarise(chunk)
+        return summaries
+
+    def _unnamed(self, observation_id: str, indices: Sequence[int]) -> list[int]:
+        """Those of the indices that have no row, in the catalog or in a stored page."""
+        keys = {index: _keys_naming(observation_id, index) for index in indices}
+        present = self._catalog.get_many({key for pair in keys.values() for key in pair})
+        return [index for index in indices if present.keys().isdisjoint(keys[index])]
+
+    def _name(self, observation: Observation, version: int, rows: dict[int, np.void]) -> set[int]:
+        """Commit these rows, by index, and give the indices of those that nobody had before."""
+
+        def commit(indices: Collection[int]) -> bool:
+            expect, put = {_key(observation.name): version}, dict[str, bytes]()
+            for index in indices:
+                expect |= dict.fromkeys(_keys_naming(observation.id, index), ABSENT)
+                put |= entries_for(observation.id, index, rows[index].tobytes())
+            return self._catalog.commit(expect, put) is not None
+
+        # If they fail together, an earlier try or another sender may have named just some of them.
+        return set(rows) if commit(rows) else {index for index in rows if commit([index])}
+
+    def _is_gone(self, observation: Observation) -> bool:
+        """Whether the observation has been abandoned or deleted."""
+        entry = self._catalog.get(_key(observation.name))
+        return entry is None or decode(Observation, entry.value).id != observation.id
+
+    def _delete_unless_named(self, observation: Observation, key: str, indices: list[int]) -> None:
+        """Delete an object after a commit has failed for each of its chunks.
+
+        Each has another row by now, or the observation is closed. So if no row names the object
+        already, as the same request's may do when it is repeated, none can ever come to.
+        """
+        try:
+            found = [self._accepted(observation, index) for index in indices]
+        except (ConflictError, NotFoundError):
+            if not self._is_gone(observation):  # a table of an unknown version proves nothing
+                raise
+            found = []
+        if not any(stored and stored.key == key for stored in found):
+            self._store.delete(key)
+
+    def _accepted(self, observation: Observation, index: int) -> StoredChunk | None:
+        row_key, page_key = keys = _keys_naming(observation.id, index)
+        entries = self._catalog.get_many(keys)
+        if row_key in entries:
+            location = rows_of([entries[row_key].value])["location"][0]
+        elif page_key in entries:
+            page = decode(StoredPage, entries[page_key].value)
+            location = chunk_table.read_location(self._store, page.ref, index)
+        else:
+            observation, _ = self.versioned(observation.name, observation.id)  # it may be sealed
+            if observation.table is None or index >= observation.accepted.chunks:
+                return None
+            location = self._tables(observation.table).location(index)
+        return StoredChunk.at(observation.id, location)
+
+    def _confirm(self, observation: Observation, chunks: Mapping[int, Bytes]) -> None:
+        """Raise, unless the observation holds exactly these chunks. Mend any that are damaged."""
+        for index, data in chunks.items():
+            stored = self._accepted(observation, index)
+            if stored is None:
+                raise ConflictError(f"{observation.name} is sealed: add data under a new name.")
+            if stored.checksum != checksum(data):
+                raise ConflictError(
+                    f"Chunk {index} of {observation.name} already holds other data: use a new name."
+                )
+            stored.mend(self._store, data)
+
+    def _store_page_if_full(self, observation: Observation, version: int, number: int) -> None:
+        """Move a full page's rows from the catalog to the store.
+
+        Whoever commits a page's last row finds it full. Most others find a gap with one request.
+        """
+        size = chunk_table.PAGE_ROWS
+        probed = range((number + 1) * size - 1, number * size - 1, -max(1, size // _PROBED_ROWS))
+        if len(self._catalog.get_many([_row_key(observation.id, i) for i in probed])) < len(probed):
+            return
+        page = self._page(observation, version, number)
+        if isinstance(page.rows, Ref) or len(page.indices) < size:
+            return
+        ref = write_page(self._store, observation.id, number, page.rows)
+        key, stored = (
+            _stored_key(observation.id, number),
+            encode(StoredPage(ref, page.tally, page.chunk_bytes)),
+        )
+        if self._catalog.commit({_key(observation.name): version, key: ABSENT}, {key: stored}):
+            delete_all(self._catalog, [_row_key(observation.id, index) for index in page.indices])
+        elif self._is_gone(observation):  # its folder may have been emptied already
+            self._store.delete(ref.key)
+
+    def _pages(self, observation: Observation, version: int) -> Iterator[_Page]:
+        """Give what has been accepted so far, in order. A row never changes while it is open."""
+        marks = self._catalog.scan(_marks_prefix(observation.id))
+        stored = self._catalog.scan(_stored_prefix(observation.id))
+        self._require_open(observation, version)
+        for number in map(_last_number, marks):
+            entry = stored.get(_stored_key(observation.id, number))
+            yield _full_page(number, entry) if entry else self._page(observation, version, number)
+
+    def _page(self, observation: Observation, version: int, number: int) -> _Page:
+        entries = self._catalog.scan(_page_prefix(observation.id, number))
+        # These are read after the scan. If the page is not stored and the observation is open
+        # even now, nobody had begun to clear its rows.
+        stored = self._catalog.get(_stored_key(observation.id, number))
+        self._require_open(observation, version)
+        if stored:
+            return _full_page(number, stored)
+        rows = rows_of(entry.value for entry in entries.values())
+        size = int(rows["location"]["section_sizes"].sum(dtype=np.int64)) + rows.nbytes
+        return _Page(
+            number, list(map(_last_number, entries)), tally_of(rows["summary"]), size, rows
+        )
+
+    def _require_open(self, observation: Observation, version: int) -> None:
+        record = self._catalog.get(_key(observation.name))
+        if record is None or record.version != version:
+            raise _NoLongerOpenError
+
+    def _try_to_close(self, observation: Observation, version: int, chunk_count: int) -> None:
+        """The rows are read twice, so that a refusal leaves no part-filled page in the store."""
+        name, latest_key = observation.name, _latest_key(observation.id)
+        latest = self._catalog.get(latest_key)
+        expect = {_key(name): version, latest_key: latest.version if latest else ABSENT}
+        accepted = _tally_exactly(name, self._pages(observation, version), chunk_count)
+        if not accepted.weight_sum > 0:
+            raise BadInputError(
+                f"Every visibility of {name} is flagged or has no weight: check the flags and "
+                f"weights, and run `skyfacet abandon {name}` before you ingest it again."
+            )
+        pages, size = [], 0
+        for page in self._pages(observation, version):
+            size += page.chunk_bytes
+            if isinstance(page.rows, Ref):
+                pages.append(page.rows)
+            else:
+                pages.append(write_page(self._store, observation.id, page.number, page.rows))
+        table = chunk_table.write_table(self._store, observation.id, pages)
+        observation = replace(observation, chunk_bytes=size)
+        sealed = replace(observation, state="sealed", table=table, accepted=accepted)
+        self._catalog.commit(expect, {_key(name): encode(sealed)})
+
+    def _clear_rows(self, observation_id: str) -> None:
+        with suppress(UnavailableError):  # what is left costs only space
+            for mark in self._catalog.scan(_marks_prefix(observation_id)):
+                number = _last_number(mark)
+                rows = self._catalog.versions(_page_prefix(observation_id, number))
+                stored, latest = _stored_key(observation_id, number), _latest_key(observation_id)
+                delete_all(self._catalog, [*rows, stored, latest, mark])
+
+
+def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]:
+    """What accepting a chunk puts in the catalog."""
+    return {
+        _row_key(observation_id, index): row,
+        _mark_key(observation_id, index): b"",
+        _latest_key(observation_id): b"",
+    }
+
+
+def _full_page(number: int, entry: Entry) -> _Page:
+    stored, size = decode(StoredPage, entry.value), chunk_table.PAGE_ROWS
+    return _Page(
+        number,
+        range(number * size, (number + 1) * size),
+        stored.tally,
+        stored.chunk_bytes,
+        stored.ref,
+    )
+
+
+def _tally_exactly(name: str, pages: Iterator[_Page], chunk_count: int) -> Tally:
+    """Raise, unless the pages hold just the chunks 0 to `chunk_count` - 1."""
+    if chunk_count < 1:
+        raise BadInputError("An observation needs at least one chunk.")
+    tally, unbroken, last = Tally(), 0, -1
+    for page in pages:
+        # Indices rise, so those that are in their places come first.
+        places = range(len(page.indices))
+        unbroken += bisect_left(places, True, key=partial(_is_misplaced, page, tally.chunks))
+        tally, last = tally + page.tally, page.indices[-1]
+    if last >= chunk_count:
+        raise ConflictError(
+            f"{name} has accepted chunk {last}: seal it with more than {chunk_count} chunks."
+        )
+    if tally.chunks < chunk_count:
+        raise ConflictError(
+            f"{name} lacks {chunk_count - tally.chunks} of its {chunk_count} chunks, "
+            f"starting with chunk {unbroken}: send them first."
+        )
+    return tally
+
+
+def _is_misplaced(page: _Page, chunks_before: int, place: int) -> bool:
+    return page.indices[place] != chunks_before + place
+
+
+def _key(name: str) -> str:
+    check_name(name)
+    return f"observations/{name}"
+
+
+def _deleted_key(observation_id: str) -> str:
+    return f"deleted/{folder(observation_id)}"
+
+
+def _page_prefix(observation_id: str, page: int) -> str:
+    return f"chunks/{observation_id}/{page:09d}/"
+
+
+def _row_key(observation_id: str, index: int) -> str:
+    return f"{_page_prefix(observation_id, index // chunk_table.PAGE_ROWS)}{index:09d}"
+
+
+def _stored_prefix(observation_id: str) -> str:
+    return f"chunks/{observation_id}/stored/"
+
+
+def _stored_key(observation_id: str, page: int) -> str:
+    return f"{_stored_prefix(observation_id)}{page:09d}"
+
+
+def _keys_naming(observation_id: str, index: int) -> tuple[str, str]:
+    """A chunk of an open observation has been accepted if either of these exists."""
+    page = index // chunk_table.PAGE_ROWS
+    return _row_key(observation_id, index), _stored_key(observation_id, page)
+
+
+def _marks_prefix(observation_id: str) -> str:
+    return f"chunks/{observation_id}/pages/"
+
+
+def _mark_key(observation_id: str, index: int) -> str:
+    return f"{_marks_prefix(observation_id)}{index // chunk_table.PAGE_ROWS:09d}"
+
+
+def _latest_key(observation_id: str) -> str:
+    return f"chunks/{observation_id}/latest"
+
+
+def _last_number(key: str) -> int:
+    return int(key.rpartition("/")[2])

@@ -1,0 +1,277 @@
+"""Tiles of a stored image at every zoom, for a viewer.
+
+A cell of level k stands for 2^k by 2^k pixels, and holds the greatest of them, so that a point
+source is as bright from afar as from near. Maxima combine in any order, so each stored tile is
+reduced on its own, whatever its size, and cells that straddle two are completed when read.
+
+Nothing is made until someone looks. Then a stored tile is read once, and two objects are left
+beside it: its coarse levels, and an index with the checksum of every band of rows, in those
+levels and in the tile itself. The catalog names neither. If one is lost or damaged it is made
+again, with the same bytes.
+"""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import pairwise, product
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
+from skyfacet.state.records import StoredImage, decode, encode
+from skyfacet.store import Ref, Store, checksum, read, read_in_parts
+
+SIDE = 256
+"""Cells along the side of a viewer's tile, and rows in a band."""
+
+FIRST_STORED = 2
+"""Level 1 is made from the image when it is asked for: stored, it would add a quarter to that."""
+
+FORMAT_VERSION = 1
+BUILDERS = 2
+CACHED_BANDS = 6
+CACHED_INDICES = 256
+
+Keep = Literal["peaks", "troughs"]
+Cells = NDArray[np.float32]
+
+_SIGNS = {"peaks": np.float32(1), "troughs": np.float32(-1)}
+_CHECKSUM_BYTES = len(checksum())
+_ZEROS = Ref("", 0, "")  # stands for a tile that is not stored
+
+
+class NotReadyError(Exception):
+    """Some of the work has been done, and asking again will do more."""
+
+    def __init__(self, share: float) -> None:
+        super().__init__(share)
+        self.share = share
+
+
+@dataclass(frozen=True)
+class _Band:
+    ref: Ref  # with the size and checksum of the band alone
+    start: int
+
+
+_Index = dict[int, dict[int, _Band]]  # by level, then by the row of viewer's tiles
+
+
+@dataclass(frozen=True)
+class _Place:
+    """Where a stored tile lies. The last ones overhang the image."""
+
+    top: int
+    left: int
+    side: int
+    image_size: int
+
+    def rows(self, level: int) -> range:
+        return self._cells(self.top, level)
+
+    def columns(self, level: int) -> range:
+        return self._cells(self.left, level)
+
+    def _cells(self, first: int, level: int) -> range:
+        last = min(first + self.side, self.image_size) - 1
+        return range(first >> level, (last >> level) + 1)
+
+
+@dataclass(frozen=True)
+class _Part:
+    """One stored tile's share of a pyramid."""
+
+    ref: Ref
+    place: _Place
+    dtype: str
+    keep: Keep
+
+    @property
+    def key(self) -> str:
+        return f"{self.ref.key}.{self.keep}{FORMAT_VERSION}"
+
+    @property
+    def index_key(self) -> str:
+        return f"{self.key}-index"
+
+    def pixels(self, band: memoryview) -> NDArray[np.floating]:
+        """Rows of the stored tile, without the padding to their right."""
+        values = np.frombuffer(band, np.dtype(self.dtype).newbyteorder("<"))
+        return values.reshape(-1, self.place.side)[:, : len(self.place.columns(0))]
+
+
+def coarsest_level(size: int) -> int:
+    """The first level at which the image fits in one tile."""
+    return ((size - 1) // SIDE).bit_length()
+
+
+class Pyramids:
+    """Safe to share between threads. Its memory depends on the width of a stored tile alone."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._builders = threading.BoundedSemaphore(BUILDERS)
+        self._index = lru_cache(CACHED_INDICES)(self._read_index)
+        self._band = lru_cache(CACHED_BANDS)(lambda band: read(store, band.ref, band.start))
+
+    def tile(
+        self, image: StoredImage, level: int, row: int, column: int, keep: Keep, seconds: float
+    ) -> Cells:
+        """[SIDE, SIDE] cells as [y, x], with NaN beyond the image.
+
+        Raises `NotReadyError` rather than begin to reduce another stored tile after `seconds`.
+        """
+        size = image.geometry.size
+        if level > coarsest_level(size) or (max(row, column) * SIDE) << level >= size:
+            raise NotFoundError(f"The image has no tile {level}/{row}/{column}: see its pyramid.")
+        source = level if level >= FIRST_STORED else 0
+        side = SIDE << (level - source)
+        rows, columns = (range(at * side, (at + 1) * side) for at in (row, column))
+        cells = np.full((side, side), np.nan, np.float32)
+
+        def add(part: _Part) -> bool:
+            """Whether the part was there, and sound."""
+            y, x = (
+                _common(rows, part.place.rows(source)),
+                _common(columns, part.place.columns(source)),
+            )
+            try:
+                found = self._cells(part, source, y, x)
+            except (DamagedError, NotFoundError):
+                return False
+            target = cells[_within(y, rows), _within(x, columns)]
+            np.fmax(target, found, out=target)
+            return True
+
+        parts = _parts(image, source, rows, columns, keep)
+        if left := self._make([part for part in parts if not add(part)], add, seconds):
+            raise NotReadyError(1 - left / len(parts))
+        for _ in range(level - source):
+            cells = _halved(cells, 0, 0)
+        return cells * _SIGNS[keep]
+
+    def _make(self, missing: list[_Part], add: Callable[[_Part], bool], seconds: float) -> int:
+        """Build parts and add them while time lasts. Returns how many are left."""
+        deadline = time.monotonic() + seconds
+        random.shuffle(missing)  # so that processes which build at once seldom do the same work
+        while missing and (wait := deadline - time.monotonic()) > 0:
+            if not self._builders.acquire(timeout=wait):
+                break
+            try:
+                part = missing.pop()
+                if not add(part):  # another may have been first
+                    _build(self._store, part)
+                    if not add(part):
+                        raise UnavailableError("The store spoils what is written: repair it.")
+            finally:
+                self._builders.release()
+        return len(missing)
+
+    def _cells(self, part: _Part, level: int, y: range, x: range) -> Cells:
+        if part.ref == _ZEROS:
+            return np.zeros((len(y), len(x)), np.float32)
+        bands, columns, pieces = self._index(part)[level], part.place.columns(level), []
+        for rows in _bands(y):
+            data = self._band(bands[rows.start // SIDE])
+            if level:
+                piece = np.frombuffer(data, "<f4").reshape(-1, len(columns))[:, _within(x, columns)]
+            else:
+                piece = part.pixels(data)[: len(rows), _within(x, columns)] * _SIGNS[part.keep]
+            pieces.append(piece)
+        return np.concatenate(pieces, dtype=np.float32)
+
+    def _read_index(self, part: _Part) -> _Index:
+        data = self._store.get(part.index_key)
+        if bytes(data[:_CHECKSUM_BYTES]) != checksum(data[_CHECKSUM_BYTES:]).encode():
+            raise DamagedError(f"The store has damaged {part.index_key}: it will be made again.")
+        return decode(_Index, data[_CHECKSUM_BYTES:])
+
+
+def _parts(image: StoredImage, level: int, rows: range, columns: range, keep: Keep) -> list[_Part]:
+    """Those under these cells."""
+    size, tile = image.geometry.size, image.tile
+    down, across = (
+        range((cells.start << level) // tile, (min(cells.stop << level, size) - 1) // tile + 1)
+        for cells in (rows, columns)
+    )
+    per_axis = -(-size // tile)
+    return [
+        _Part(
+            image.tiles[y * per_axis + x] or _ZEROS,
+            _Place(y * tile, x * tile, tile, size),
+            image.dtype,
+            keep,
+        )
+        for y, x in product(down, across)
+    ]
+
+
+def _build(store: Store, part: _Part) -> None:
+    place = part.place
+    index: _Index = {0: {}}
+    cells = _first_stored_level(store, part, index[0])
+    body: list[memoryview] = []
+    start = 0
+    for level in range(FIRST_STORED, coarsest_level(place.image_size) + 1):
+        rows, index[level] = place.rows(level), {}
+        for band in _bands(rows):
+            data = np.ascontiguousarray(cells[_within(band, rows)], "<f4").data.cast("B")
+            ref = Ref(part.key, len(data), checksum(data))
+            index[level][band.start // SIDE] = _Band(ref, start)
+            body.append(data)
+            start += len(data)
+        cells = _halved(cells, rows.start, place.columns(level).start)
+    store.put(part.key, *body)
+    listing = encode(index)
+    store.put(part.index_key, checksum(listing).encode(), listing)
+
+
+def _first_stored_level(store: Store, part: _Part, listed: dict[int, _Band]) -> Cells:
+    """Stream the stored tile once, check it, and list its own bands on the way."""
+    place = part.place
+    row_bytes = part.ref.size // place.side
+    bands = list(_bands(range(place.top, place.top + place.side)))
+    rows = place.rows(FIRST_STORED)
+    reduced = np.empty((len(rows), len(place.columns(FIRST_STORED))), np.float32)
+    parts = read_in_parts(store, part.ref, [len(band) * row_bytes for band in bands])
+    for data, band in zip(parts, bands, strict=True):
+        if band.start >= place.image_size:
+            continue
+        ref = Ref(part.ref.key, len(data), checksum(data))
+        listed[band.start // SIDE] = _Band(ref, (band.start - place.top) * row_bytes)
+        cells = part.pixels(data)[: place.image_size - band.start]
+        cells = cells if part.keep == "peaks" else -cells
+        for level in range(FIRST_STORED):
+            cells = _halved(cells, band.start >> level, place.left >> level)
+        first = (band.start >> FIRST_STORED) - rows.start
+        reduced[first : first + len(cells)] = cells
+    return reduced
+
+
+def _halved(cells: NDArray[np.floating], top: int, left: int) -> Cells:
+    """The next level of cells that begin at [top, left]. A cell with no partner stands alone."""
+    height, width = cells.shape
+    margins = (top % 2, (top + height) % 2), (left % 2, (left + width) % 2)
+    if np.any(margins):
+        cells = np.pad(cells, margins, "edge")
+    cells = np.fmax(cells[::2], cells[1::2])
+    return np.fmax(cells[:, ::2], cells[:, 1::2], dtype=np.float32)
+
+
+def _bands(rows: range) -> Iterator[range]:
+    """Cut rows wherever the viewer's tiles meet."""
+    cuts = range((rows.start // SIDE + 1) * SIDE, rows.stop, SIDE)
+    return (range(*ends) for ends in pairwise([rows.start, *cuts, rows.stop]))
+
+
+def _common(one: range, other: range) -> range:
+    return range(max(one.start, other.start), min(one.stop, other.stop))
+
+
+def _within(inner: range, outer: range) -> slice:
+    return slice(inner.start - outer.start, inner.stop - outer.start)

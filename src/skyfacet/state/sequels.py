@@ -1,0 +1,182 @@
+"""What is left of a run once a step has ended. Pure, so that every coordinator decides alike.
+
+A run is drawn up with as many cycles as it may need, and those that it does not are dropped.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from skyfacet.science.calibration.selfcal import FINAL, WANTED_SNR, pooling_for
+from skyfacet.state.calibrated_psf import with_calibrated_psf
+from skyfacet.state.records import Run, Step
+from skyfacet.state.retention import pruned
+from skyfacet.state.thinning import aligned, unthinned
+
+DIVERGED = 2.0
+"""A major cycle has diverged if it leaves a peak this many times the one that it began with."""
+
+NOISIER = 3.0
+"""New gains may rightly raise the peak, so self-calibration is judged by the noise instead: it has
+diverged at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
+
+STALLED = 1.1
+"""A cycle ends once three residuals running have the same noise to within this factor."""
+
+
+def revised(run: Run) -> Run:
+    """`run` has just had its latest step committed."""
+    run = pruned(with_calibrated_psf(aligned(_after(run, run.steps[run.steps_done - 1]))))
+    left = sum(step.result_bytes for step in run.steps)
+    return replace(run, stored_bytes=min(run.stored_bytes, left)) if left else run
+
+
+def _after(run: Run, step: Step) -> Run:
+    if step.inherits:
+        return run
+    if step.kind == "model":
+        return _after_minor_cycles(run, step)
+    if step.kind == "restored":
+        return _after_restoring(run, step)
+    return _after_solve(run, step) if step.solve and run.kind == "selfcal" else run
+
+
+def _after_minor_cycles(run: Run, step: Step) -> Run:
+    found, following = step.statistics, run.steps[run.steps_done]
+    own = [each for each in run.rounds if (each.series, each.thin) == (step.series, step.thin)]
+    if found.get("nothing_to_gain"):
+        return _dropping(run, _series(step))
+    if following.solve:
+        best = run.quietest
+        if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
+            cause = f"it diverged, and the noise rose {rise:.1f} times"
+            return _stopping(run, best, cause, "longer intervals or a lower --mgain")
+        if not (found["iterations"] or found["model_flux"]):
+            return _stopping(run, step, "no source is bright enough", "a lower auto_mask")
+    elif not step.thin:
+        before = own[-2:][0]
+        if _diverged(before, step):
+            return _dropping(_discarding(run, before, _left_out(before)), _series(step))
+        residual = run.latest("image")
+        if not found["iterations"] and residual and residual.gains == following.gains:
+            return _dropping(run, _series(step))  # what it read is still the residual
+    if step.thin and not following.thin:  # the cycle has yet to see its own data
+        return run
+    if not (found["converged"] or (following.solve and _stalled(own))):
+        return run
+    return _dropping(run, _series(step), spared=2 if following.kind == "solve" else 1)
+
+
+def _after_restoring(run: Run, step: Step) -> Run:
+    """Only now has the last major cycle been measured. If it diverged, restore the one before."""
+    last = next(each for each in reversed(run.steps) if each.kind == "model")
+    if last.discarded or last.thin or not _diverged(last, step):
+        return run
+    run = _discarding(run, last, _left_out(last))
+    *earlier, spoilt = run.steps
+    spoilt = replace(spoilt, name="diverged-image", share=step.share / 2)
+    again = replace(step, share=step.share / 2, manifest=None, statistics={})
+    return replace(run, steps=(*earlier, spoilt, again))
+
+
+def _diverged(before: Step, after: Step) -> bool:
+    return after.statistics["peak"] > DIVERGED * before.statistics["peak"]
+
+
+def _stalled(rounds: list[Step]) -> bool:
+    """A model that is made afresh may swing, and is still improving while its peak falls."""
+    if len(rounds) < 3:
+        return False
+    first, middle, last = (each.statistics for each in rounds[-3:])
+    afresh = rounds[-1].cleaning and rounds[-1].cleaning.afresh
+    noises = [each["noise"] for each in ((first, last) if afresh else (first, middle, last))]
+    return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
+
+
+def _left_out(step: Step) -> str:
+    return f"Cleaning diverged at {step.name}, which is left out: try a lower --mgain."
+
+
+def _after_solve(run: Run, step: Step) -> Run:
+    """Good gains are applied from here on. Poor ones get another try, with more data in each."""
+    found = step.statistics
+    if step.thin and (found["snr"] < WANTED_SNR or not step.calibrates):
+        return _applying(unthinned(run), step) if step.calibrates else unthinned(run)
+    pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
+    if step.pooling:
+        run = _changing(run, lambda each: each.pooling > 0, pooling=pooling)
+    if step.calibrates:
+        return _applying(run, step)
+    if pooling > step.pooling and any(each.pooling for each in run.steps[run.steps_done :]):
+        return run
+    cause = f"the solve flagged {found['flagged_fraction']:.0%} of its gains"
+    latest = run.latest("model")
+    return _stopping(run, latest or step, cause, "longer intervals or fewer bands")
+
+
+def _applying(run: Run, solve: Step) -> Run:
+    gains = solve.name if solve.helps else None
+    return _changing(run, lambda each: each.kind == "image", gains=gains)
+
+
+def _stopping(run: Run, first: Step, cause: str, remedy: str) -> Run:
+    """Go back to before `first`, and from there straight to the final clean.
+
+    If the data were thinned then that may be the cause, so the cycles go on with all of them.
+    """
+    last, sound = run.steps[run.steps_done - 1], run.sound_steps
+    earlier = sound[: sound.index(first)]
+    good = next(each for each in reversed(earlier) if each.kind == "image" and not each.expired)
+    first = next(each for each in sound[sound.index(good) :] if each.kind == "model")
+    kept = f"the gains of {good.gains}" if good.gains else "no gains"
+    if last.thin:
+        warning = (
+            f"Thinning stopped in cycle {last.series}, because {cause}. "
+            f"Self-calibration goes on from {good.name}, with {kept} and all the data."
+        )
+        run = unthinned(_discarding(run, first, warning))
+    else:
+        warning = (
+            f"Self-calibration stopped in cycle {last.series}, because {cause}. The final clean "
+            f"goes on from {good.name}, with {kept}: try {remedy}."
+        )
+        run = _dropping(_discarding(run, first, warning), lambda each: each.series != FINAL)
+    return _changing(run, lambda each: each.kind == "image", gains=good.gains)
+
+
+def _series(step: Step) -> Callable[[Step], bool]:
+    return lambda each: each.series == step.series
+
+
+def _changing(run: Run, chosen: Callable[[Step], bool], **fields: Any) -> Run:
+    """Of the steps that are yet to come."""
+    steps = [
+        replace(step, **fields) if not step.manifest and chosen(step) else step
+        for step in run.steps
+    ]
+    return replace(run, steps=tuple(steps))
+
+
+def _dropping(run: Run, chosen: Callable[[Step], bool], spared: int = 0) -> Run:
+    """Without these of the steps that are yet to come, but for the next few, and for restoring.
+
+    Their shares go to the step that has just ended, since progress is the sum of the shares.
+    """
+    *done, last = run.steps[: run.steps_done]
+    kept: list[Step] = []
+    for place, step in enumerate(run.steps[run.steps_done :]):
+        if chosen(step) and place >= spared and step.kind != "restored":
+            last = replace(last, share=last.share + step.share)
+        else:
+            kept.append(step)
+    return replace(run, steps=(*done, last, *kept))
+
+
+def _discarding(run: Run, first: Step, warning: str) -> Run:
+    """The finished steps from this one on stay readable by name, but nothing builds on them."""
+    places = range(run.steps.index(first), run.steps_done)
+    steps = [
+        replace(step, discarded=True) if place in places else step
+        for place, step in enumerate(run.steps)
+    ]
+    return replace(run, steps=tuple(steps), warnings=(*run.warnings, warning))

@@ -1,0 +1,202 @@
+"""A sealed observation's chunks, whether they are stored, generated, or chosen from others'."""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.contents import Contents
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.state.chunk_format import decode_coordinates, decode_visibilities, decode_weights
+from skyfacet.state.chunk_objects import Section, StoredChunk
+from skyfacet.state.chunk_table import ChunkTable
+from skyfacet.state.records import Observation, Recipe, decode
+from skyfacet.store import Store, read
+
+if TYPE_CHECKING:
+    from skyfacet.simulate import Simulation
+
+MAX_WEIGHTS_TO_SUM = 2 * 10**10
+"""Of a streamed simulation with uneven weights or flags, all of which are summed on adding it."""
+
+
+class OpenChunk(ABC):
+    """A chunk whose coordinates have been read. Reading the rest does not read them again."""
+
+    sampling: Sampling
+
+    @abstractmethod
+    def read(self, visibilities: bool = True) -> Chunk:
+        """Read the weights, and the visibilities if they are wanted.
+
+        If they are not, the chunk's visibilities mean nothing, and must not be written to.
+        """
+
+    @abstractmethod
+    def max_bytes(self, visibilities: bool = True) -> int:
+        """Give a bound on the memory that `read` takes."""
+
+
+class ChunkSource(ABC):
+    """Chunks 0 to n - 1, checksummed or generated. Safe to share between threads."""
+
+    @abstractmethod
+    def footprints(self) -> NDArray[np.void]: ...
+
+    @abstractmethod
+    def open(self, index: int) -> OpenChunk:
+        """Read a chunk's coordinates, which costs far less than reading the chunk."""
+
+    def sampling(self, index: int) -> Sampling:
+        return self.open(index).sampling
+
+    def chunk(self, index: int, visibilities: bool = True) -> Chunk:
+        return self.open(index).read(visibilities)
+
+
+class WholeSource(ChunkSource):
+    """All of one observation."""
+
+    @property
+    @abstractmethod
+    def contents(self) -> Contents:
+        """Raises `ConflictError` if the observation does not say."""
+
+    @abstractmethod
+    def summaries(self) -> Iterator[NDArray[np.void]]:
+        """At least the fields of `SUMMARY` for every chunk, some thousands at a time."""
+
+
+def whole_source(store: Store, observation: Observation) -> WholeSource:
+    if observation.state != "sealed":
+        raise ConflictError(f"{observation.name} is not all here yet: finish its ingest first.")
+    if observation.recipe and observation.streamed:
+        return _Generated(simulation_of(observation.recipe))
+    return _Stored(store, observation)
+
+
+def simulation_of(recipe: Recipe) -> "Simulation":
+    from skyfacet.simulate import Simulation  # slow to import, and only streaming needs it
+
+    return Simulation(recipe.preset, recipe.seed, **recipe.options)
+
+
+def require_cheap_to_add(recipe: Recipe) -> None:
+    """Refuse at once a streamed simulation whose weights would take hours to add up."""
+    from skyfacet.simulate.presets import configure
+
+    preset = configure(recipe.preset, recipe.options)
+    count = preset.antennas * (preset.antennas - 1) // 2 * preset.dumps * preset.channels
+    uneven = preset.uneven_weights or preset.flagged
+    if uneven and not preset.streams and count > MAX_WEIGHTS_TO_SUM:
+        raise BadInputError(
+            f"A streamed `{recipe.preset}` with flags or uneven weights may have "
+            f"{MAX_WEIGHTS_TO_SUM:.0e} visibilities, not {count:.0e}: shrink it, or use `karoo`."
+        )
+
+
+@dataclass(frozen=True)
+class OpenStoredChunk(OpenChunk):
+    store: Store
+    stored: StoredChunk
+    sampling: Sampling
+    weight_columns: int
+
+    @classmethod
+    def open(cls, store: Store, stored: StoredChunk) -> "OpenStoredChunk":
+        [section] = stored.read(store, Section.COORDINATES, Section.COORDINATES)
+        sampling, weight_columns = decode_coordinates(section)
+        return cls(store, stored, _with_shared_frequencies(sampling), weight_columns)
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        last = Section.VISIBILITIES if visibilities else Section.WEIGHTS
+        sections, shape = self.stored.read(self.store, Section.WEIGHTS, last), self.sampling.shape
+        weights = decode_weights(sections[0], (shape[0], self.weight_columns))
+        if visibilities:
+            return Chunk(self.sampling, decode_visibilities(sections[1], shape), weights)
+        return Chunk(self.sampling, np.broadcast_to(np.complex64(0), shape), weights)
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        sizes = self.stored.section_sizes
+        return sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
+
+
+def _with_shared_frequencies(sampling: Sampling) -> Sampling:
+    """Copy a sampling out of the buffer that it was read into, sharing its frequencies with others.
+
+    A unit holds thousands of samplings, and in each the frequencies may outweigh the rows.
+    """
+    arrays = {name: each for name, each in vars(sampling).items() if isinstance(each, np.ndarray)}
+    frequencies = _frequencies(arrays.pop("frequencies").tobytes())
+    copies: dict[str, Any] = {name: each.copy() for name, each in arrays.items()}
+    return replace(sampling, frequencies=frequencies, **copies)
+
+
+@lru_cache(maxsize=128)
+def _frequencies(encoded: bytes) -> NDArray[np.float64]:
+    return np.frombuffer(encoded, "<f8")
+
+
+class _Stored(WholeSource):
+    def __init__(self, store: Store, observation: Observation) -> None:
+        self._store, self._observation = store, observation
+
+    @cached_property
+    def contents(self) -> Contents:
+        if self._observation.contents is None:
+            raise ConflictError(
+                f"{self._observation.name} was stored without its windows, times and antennas, "
+                "which this needs: ingest it again under a new name."
+            )
+        return decode(Contents, read(self._store, self._observation.contents))
+
+    def summaries(self) -> Iterator[NDArray[np.void]]:
+        return self._table.summaries()
+
+    def footprints(self) -> NDArray[np.void]:
+        return self._table.footprints()
+
+    def open(self, index: int) -> OpenChunk:
+        stored = StoredChunk.at(self._observation.id, self._table.location(index))
+        return OpenStoredChunk.open(self._store, stored)
+
+    @cached_property
+    def _table(self) -> ChunkTable:
+        assert self._observation.table is not None
+        return ChunkTable(self._store, self._observation.table)
+
+
+class _Generated(WholeSource):
+    def __init__(self, simulation: "Simulation") -> None:
+        self._simulation = simulation
+
+    @property
+    def contents(self) -> Contents:
+        return self._simulation.contents
+
+    def summaries(self) -> Iterator[NDArray[np.void]]:
+        return self._simulation.summaries()
+
+    def footprints(self) -> NDArray[np.void]:
+        return self._simulation.footprints()
+
+    def open(self, index: int) -> OpenChunk:
+        return _OpenGeneratedChunk(self._simulation, self._simulation.sampling(index))
+
+
+@dataclass(frozen=True)
+class _OpenGeneratedChunk(OpenChunk):
+    simulation: "Simulation"
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        return self.simulation.observe(self.sampling)
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        return 12 * math.prod(self.sampling.shape)

@@ -1,0 +1,142 @@
+"""Users and their tokens. A token is shown once, and only its SHA-256 is kept.
+
+A token begins with its user's name, and lives in that user's record. So one read checks it, and
+one commit removes a user with all their tokens.
+"""
+
+import hashlib
+import hmac
+import re
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+
+from skyfacet.catalog import ABSENT, Catalog
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    ForbiddenError,
+    NotFoundError,
+)
+from skyfacet.state.records import decode, encode, readable
+
+MAX_TOKENS = 50
+
+_NAME = re.compile(r"\w[\w.@-]{0,63}", re.ASCII)
+
+
+@dataclass(frozen=True)
+class Token:
+    id: str
+    digest: str
+    label: str
+    created: float
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    admin: bool = False
+    share: float = 1.0  # of the cluster, against other users'
+    max_runs: int | None = 20  # queued, paused or running
+    max_bytes: int | None = None
+    tokens: tuple[Token, ...] = ()
+
+    def holds(self, token: str) -> bool:
+        digest = _digest(token)
+        return any(hmac.compare_digest(each.digest, digest) for each in self.tokens)
+
+    def owner(self, named: str) -> str:
+        """Whose a new thing is. Only the cluster's own token may act under another name."""
+        return named if self is CLUSTER else self.name
+
+    def require(self, owner: str, what: str) -> None:
+        """Raise, unless this user may change what `owner` owns."""
+        if not self.admin and owner != self.name:
+            raise ForbiddenError(f"{what} belongs to {owner}: ask them, or an admin.")
+
+    def require_admin(self, to: str) -> None:
+        if not self.admin:
+            raise ForbiddenError(f"Only an admin may {to}: ask one.")
+
+
+CLUSTER = User("cluster", admin=True, max_runs=None)
+"""Whoever holds the token that the nodes were started with."""
+
+
+def name_in(token: str) -> str | None:
+    """The user whose token this claims to be."""
+    name = token.rpartition("~")[0]
+    return name if _NAME.fullmatch(name) else None
+
+
+class Users:
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+
+    def find(self, name: str) -> User | None:
+        entry = self._catalog.get(_key(name))
+        return decode(User, entry.value) if entry else None
+
+    def get(self, name: str) -> User:
+        return self._versioned(name)[0]
+
+    def all(self) -> list[User]:
+        return list(readable(self._catalog.scan("users/"), partial(decode, User)).values())
+
+    def add(self, user: User) -> User:
+        """Adding the same user again is harmless until they have a token."""
+        key = _key(user.name)
+        if user.name != CLUSTER.name:
+            self._catalog.commit({key: ABSENT}, {key: encode(user)})
+        if self.find(user.name) != user:
+            raise ConflictError(f"The name {user.name} is taken: choose another.")
+        return user
+
+    def change(self, name: str, change: Callable[[User], User]) -> User:
+        while True:
+            user, version = self._versioned(name)
+            user = change(user)
+            if self._catalog.commit({_key(name): version}, {_key(name): encode(user)}) is not None:
+                return user
+
+    def remove(self, name: str) -> None:
+        """What they own stays, for an admin to keep or delete."""
+        self._catalog.commit({}, {}, [_key(name)])
+
+    def issue(self, name: str, label: str) -> tuple[Token, str]:
+        """A new token's record, and its text. With 256 random bits it needs no slow hash."""
+        text = f"{name}~{secrets.token_urlsafe(32)}"
+        token = Token(secrets.token_hex(4), _digest(text), label, time.time())
+
+        def with_token(user: User) -> User:
+            if len(user.tokens) >= MAX_TOKENS:
+                raise ConflictError(f"{name} has {MAX_TOKENS} tokens: revoke one first.")
+            return replace(user, tokens=(*user.tokens, token))
+
+        self.change(name, with_token)
+        return token, text
+
+    def revoke(self, name: str, id: str) -> None:
+        def without_token(user: User) -> User:
+            return replace(user, tokens=tuple(each for each in user.tokens if each.id != id))
+
+        self.change(name, without_token)
+
+    def _versioned(self, name: str) -> tuple[User, int]:
+        entry = self._catalog.get(_key(name))
+        if entry is None:
+            raise NotFoundError(f"There is no user {name}: `skyfacet users add` makes one.")
+        return decode(User, entry.value), entry.version
+
+
+def _key(name: str) -> str:
+    if not _NAME.fullmatch(name):
+        raise BadInputError(f"{name[:80]!r} cannot name a user: use up to 64 of a-z, 0-9 and _.@-")
+    return f"users/{name}"
+
+
+def _digest(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()

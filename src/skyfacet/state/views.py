@@ -1,0 +1,204 @@
+"""Views: what a run selects from one or more observations, made to look like one.
+
+A view is an `Observation` with `members`. Its chunks are those of the members that the selection
+touches, numbered afresh, and it has accepted what ingest accepted of just those. So the planner,
+the passes and the proof of exactly-once treat it as they do any other. It exists only in its run.
+"""
+
+import zlib
+from bisect import bisect_right
+from collections.abc import Callable, Collection, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import accumulate
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, Tally, tally_of
+from skyfacet.data.contents import Contents, band
+from skyfacet.data.cuts import Cut
+from skyfacet.data.selection import Selection
+from skyfacet.data.sky import Pointing
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.thinning import staggered
+from skyfacet.state.records import Observation, encode
+from skyfacet.state.sources import ChunkSource, OpenChunk, WholeSource, whole_source
+from skyfacet.store import Store, checksum, read
+
+_BLOCK_BITS = 4096
+
+
+def open_source(store: Store, observation: Observation) -> ChunkSource:
+    """The chunks of any sealed observation, or of a view whose picks are stored."""
+    members, picks = observation.members, observation.table
+    if not members:
+        return whole_source(store, observation)
+    assert picks is not None
+    sources = [whole_source(store, member) for member in members]
+    return View(observation, sources, lambda: bytes(read(store, picks)))
+
+
+class View(ChunkSource):
+    def __init__(
+        self, observation: Observation, sources: Sequence[WholeSource], picks: Callable[[], bytes]
+    ) -> None:
+        """`picks` gives a bit for each chunk of each member in turn, compressed: 1 if chosen."""
+        self.observation = observation
+        self._sources, self._read_picks = sources, picks
+        self._starts = [0, *accumulate(member.accepted.chunks for member in observation.members)]
+
+    @classmethod
+    def choose(
+        cls, members: Sequence[Observation], sources: Sequence[WholeSource], selection: Selection
+    ) -> "View":
+        """Reads the members' chunk tables, and stores nothing. The view may be empty."""
+        picks, accepted, pointings = list[NDArray[np.bool_]](), Tally(), list[Pointing]()
+        for member, source in zip(members, sources, strict=True):
+            before = accepted
+            if selection:
+                cut = Cut(selection, source.contents)
+                for summaries in source.summaries():
+                    picks.append(cut.touches(summaries))
+                    accepted += tally_of(summaries.compress(picks[-1]))
+            else:
+                picks.append(np.ones(member.accepted.chunks, bool))
+                accepted += member.accepted
+            if accepted != before:
+                pointings.append(_narrowed(member.pointing, source, selection))
+        identity = checksum(encode(([member.id for member in members], selection)))
+        observation = Observation(
+            name=", ".join(member.name for member in members),
+            id=identity,
+            owner=members[0].owner,
+            pointing=_joined(pointings) if pointings else members[0].pointing,
+            fingerprint=f"view-{identity}",
+            state="sealed",
+            accepted=accepted,
+            streamed=all(member.streamed for member in members),
+            members=tuple(members),
+            selection=selection,
+        )
+        bits = _packed(np.concatenate(picks))
+        return cls(observation, sources, lambda: bits)
+
+    def thinned(self, bands: Collection[Span], most: int) -> "View":
+        """With as little as 1 / `most` of its chunks, but each of its rows in each of the bands."""
+        blocks = [list[NDArray[np.float64]]() for _ in self._sources]
+        for member, summaries in self._pages():
+            blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
+        antennas = len(self._sources[0].contents.antennas)
+        kept = [staggered(np.concatenate(each), bands, antennas, most) for each in blocks if each]
+        picks = self._unpacked()
+        picks[picks.copy()] = np.concatenate(kept)
+        bits = _packed(picks)
+        view = View(self.observation, self._sources, lambda: bits)
+        accepted = sum((tally_of(summaries) for _, summaries in view._pages()), Tally())
+        identity = checksum(self.observation.id.encode(), bits)
+        view.observation = replace(
+            self.observation, id=identity, fingerprint=f"view-{identity}", accepted=accepted
+        )
+        return view
+
+    @property
+    def picks(self) -> bytes:
+        """Once this is stored as its record's `table`, any process can open the view."""
+        return self._read_picks()
+
+    def footprints(self) -> NDArray[np.void]:
+        out, start = np.empty(self.observation.accepted.chunks, FOOTPRINT), 0
+        for member, summaries in self._pages():
+            cut = self._cuts[member]
+            page = cut.footprints(summaries) if cut else summaries["footprint"]
+            out[start : (start := start + len(page))] = page
+        return out
+
+    def open(self, index: int) -> OpenChunk:
+        source, cut, own = self._locate(index)
+        whole = source.open(own)
+        return _OpenCutChunk(whole, cut, cut.sampling(whole.sampling)) if cut else whole
+
+    def _pages(self) -> Iterator[tuple[int, NDArray[np.void]]]:
+        """The summaries of the chunks that are picked, some at a time, each with its member."""
+        picks, start = self._unpacked(), 0
+        for member, source in enumerate(self._sources):
+            for summaries in source.summaries():
+                own = picks[start : (start := start + len(summaries))]
+                if own.any():
+                    yield member, summaries if own.all() else summaries.compress(own)
+
+    def _unpacked(self) -> NDArray[np.bool_]:
+        return np.unpackbits(np.frombuffer(zlib.decompress(self.picks), np.uint8)).view(bool)
+
+    def _locate(self, index: int) -> tuple[WholeSource, Cut | None, int]:
+        place = self._places[index]
+        member = bisect_right(self._starts, place) - 1
+        return self._sources[member], self._cuts[member], place - self._starts[member]
+
+    @cached_property
+    def _places(self) -> "_Ones":
+        return _Ones(zlib.decompress(self.picks))
+
+    @cached_property
+    def _cuts(self) -> list[Cut | None]:
+        selection = self.observation.selection
+        return [Cut(selection, each.contents) if selection else None for each in self._sources]
+
+
+@dataclass(frozen=True)
+class _OpenCutChunk(OpenChunk):
+    whole: OpenChunk
+    cut: Cut
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        return self.cut.chunk(self.whole.read(visibilities))
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        rows, channels = self.sampling.shape
+        return self.whole.max_bytes(visibilities) + 4 * rows * channels  # a copy of the weights
+
+
+class _Ones:
+    """The places of the ones among some bits. A list of them would take 64 times the memory."""
+
+    def __init__(self, bits: bytes) -> None:
+        padded = bits + bytes(-len(bits) % (_BLOCK_BITS // 8))
+        self._blocks = np.frombuffer(padded, np.uint8).reshape(-1, _BLOCK_BITS // 8)
+        self._before = [0, *accumulate(np.bitwise_count(self._blocks).sum(axis=1).tolist())]
+
+    def __getitem__(self, index: int) -> int:
+        if not 0 <= index < self._before[-1]:
+            raise IndexError(f"There is no chunk {index} among {self._before[-1]}.")
+        block = bisect_right(self._before, index) - 1
+        places = np.flatnonzero(np.unpackbits(self._blocks[block]))
+        return block * _BLOCK_BITS + int(places[index - self._before[block]])
+
+
+def _packed(picks: NDArray[np.bool_]) -> bytes:
+    return zlib.compress(np.packbits(picks).tobytes())
+
+
+def _first_frequencies(summaries: NDArray[np.void], contents: Contents) -> NDArray[np.float64]:
+    out = np.empty(len(summaries))
+    for window in contents.windows:
+        own = summaries["window"] == window.number
+        out[own] = np.take(window.frequencies, summaries["first_channel"][own])
+    return out
+
+
+def _narrowed(pointing: Pointing, source: WholeSource, selection: Selection) -> Pointing:
+    """With the band and the start of what is selected."""
+    if not selection:
+        return pointing
+    contents = source.contents
+    frequency, bandwidth = band(selection.channels_of(contents))
+    earliest = max(selection.times_of(contents)[0], contents.times[0])
+    start = next((time for time in contents.dumps if time >= earliest), earliest)
+    return replace(pointing, frequency=frequency, bandwidth=bandwidth, start=start)
+
+
+def _joined(pointings: list[Pointing]) -> Pointing:
+    frequency, bandwidth = band((each.frequency, each.bandwidth) for each in pointings)
+    start = min(each.start for each in pointings)
+    return replace(pointings[0], frequency=frequency, bandwidth=bandwidth, start=start)

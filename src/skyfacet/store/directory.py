@@ -1,0 +1,171 @@
+"""A store in a folder, on a local disk or a shared file system."""
+
+import errno
+import fcntl
+import mmap
+import os
+import shutil
+import time
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+
+from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.store import Bytes, check_key
+
+SLACK_BYTES = 2 * 2**30
+"""Left free, or a tenth of a smaller disk, for the catalog and logs that may share it."""
+
+ABANDONED_SECONDS = 3600
+"""A temporary file this old has lost its writer. If not, that writer's put fails cleanly."""
+
+SMALLEST_DIRECT = 2**18
+"""Bytes. For fewer, the copy costs less than a second wait for the disk."""
+
+_MAX_KNOWN_FOLDERS = 4096
+
+
+class DirectoryStore:
+    remote = False
+
+    def __init__(self, root: Path, create: bool = True, cache_puts: bool = True) -> None:
+        """Without `create`, it is unavailable for as long as the folder holds no store.
+
+        Without `cache_puts`, what is put goes past the page cache if it starts on a page. If not,
+        it leaves the cache once it is durable, so that the next put needs no fresh pages.
+        """
+        self._cache_puts = cache_puts
+        self._root = root.absolute()
+        self._incoming = self._root / ".incoming"  # no key starts with a dot
+        self._durable_folders: set[Path] = set()
+        self._next_sweep = 0.0
+        if create:
+            self._create()
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        path = self._root / check_key(key)
+        temporary = self._incoming / uuid.uuid4().hex
+        with self._unavailable_on_failure():
+            self._require_mounted()
+            self._sweep()
+            self._require_room(sum(memoryview(part).nbytes for part in parts))
+            try:
+                with temporary.open("xb") as file:
+                    if not self._cache_puts and len(parts) == 1:
+                        parts = (_write_directly(file.fileno(), memoryview(parts[0]).cast("B")),)
+                    file.writelines(parts)
+                    file.flush()
+                    os.fsync(file.fileno())
+                    if not self._cache_puts:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                self._make_folder(path.parent)
+                temporary.replace(path)
+            except BaseException:
+                temporary.unlink(missing_ok=True)
+                raise
+            _sync_folder(path.parent)
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        with self._unavailable_on_failure():
+            try:
+                file = (self._root / check_key(key)).open("rb")
+            except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
+                self._require_mounted()
+                raise NotFoundError(f"The store has no object {key}.") from None
+            with file:
+                size = max(os.fstat(file.fileno()).st_size - start, 0)
+                if start:
+                    file.seek(start)
+                # NumPy neither clears the memory nor faults it in 4 KB at a time. A mapping
+                # would save the copy, but would turn a disk error into SIGBUS.
+                data = np.empty(size if length is None else min(size, length), np.uint8).data
+                return data[: file.readinto(data)]
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        top = self._root / check_key(prefix.removesuffix("/")) if prefix else self._root
+        with self._unavailable_on_failure():
+            self._require_mounted()
+            for path in top.rglob("*"):
+                if path.parent != self._incoming and path.is_file():
+                    yield path.relative_to(self._root).as_posix()
+
+    def delete(self, key: str) -> None:
+        with self._unavailable_on_failure():
+            self._require_mounted()
+            (self._root / check_key(key)).unlink(missing_ok=True)
+
+    def _create(self) -> None:
+        with self._unavailable_on_failure():
+            missing = [path for path in self._incoming.parents if not path.exists()]
+            self._incoming.mkdir(parents=True, exist_ok=True)
+            for folder in (self._incoming, *missing):
+                _sync_folder(folder.parent)
+
+    def _make_folder(self, folder: Path) -> None:
+        """Sync the whole chain even if it exists: its maker may not have synced it yet."""
+        if folder == self._root or (folder in self._durable_folders and folder.is_dir()):
+            return
+        self._make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        _sync_folder(folder.parent)
+        if len(self._durable_folders) >= _MAX_KNOWN_FOLDERS:
+            self._durable_folders.clear()
+        self._durable_folders.add(folder)
+
+    def _require_room(self, size: int) -> None:
+        disk = shutil.disk_usage(self._root)
+        if disk.free - size < min(SLACK_BYTES, disk.total // 10):
+            raise UnavailableError("The store is full: free some space on its disk.", 5.0)
+
+    def _require_mounted(self) -> None:
+        """An empty mount point means that the store is away, not that its objects are lost."""
+        if not self._incoming.is_dir():
+            raise UnavailableError(
+                f"The store at {self._root} is missing its .incoming folder: mount or restore it.",
+                5.0,
+            )
+
+    def _sweep(self) -> None:
+        if time.monotonic() < self._next_sweep:
+            return
+        self._next_sweep = time.monotonic() + ABANDONED_SECONDS / 10
+        for path in self._incoming.iterdir():
+            with suppress(FileNotFoundError):
+                if path.stat().st_mtime < time.time() - ABANDONED_SECONDS:
+                    path.unlink()
+
+    @contextmanager
+    def _unavailable_on_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise UnavailableError(
+                f"The store at {self._root} failed ({error.strerror}): check its disk.", 5.0
+            ) from error
+
+
+def _write_directly(descriptor: int, data: memoryview) -> memoryview:
+    """Whole pages, if the file system will take them. Returns the rest."""
+    if len(data) < SMALLEST_DIRECT:
+        return data
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        return data[os.write(descriptor, data[: len(data) - len(data) % mmap.PAGESIZE]) :]
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return data
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,127 @@
+"""A store in an S3 bucket, through any of several gateways. Credentials are AWS_* variables."""
+
+import logging
+import os
+from collections.abc import Callable, Iterator, Sequence
+from datetime import timedelta
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+from obstore import exceptions
+from obstore.store import S3Store as Bucket
+
+from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.failover import Failover
+from skyfacet.store import Bytes, check_key
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+LARGEST_SINGLE_PUT = 64 * 2**20
+PART_BYTES = 16 * 2**20
+
+
+class S3Store:
+    """A gateway that is silent for `timeout` seconds is left for the next.
+
+    `ca` is a PEM file of an authority that may vouch for the gateways, beside the system's.
+    """
+
+    remote = True
+
+    def __init__(
+        self,
+        bucket: str,
+        prefix: str,
+        endpoints: Sequence[str],
+        timeout: float = 20.0,
+        ca: Path | None = None,
+    ) -> None:
+        self._name = f"s3://{bucket}"
+        buckets = [
+            _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
+        ]
+        self._gateways = Failover(buckets, patience=timeout / 2)
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        check_key(key)
+        views = [memoryview(part).cast("B") for part in parts if len(part)]
+        if sum(map(len, views)) <= LARGEST_SINGLE_PUT:
+            body = b"".join(views)
+            self._ask(lambda bucket: bucket.put(key, body, use_multipart=False))
+        else:
+            self._ask(
+                lambda bucket: bucket.put(
+                    key, _pieces(views), chunk_size=PART_BYTES, max_concurrency=3
+                )
+            )
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        return self._ask(partial(_download, check_key(key), length, start))
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        folder = check_key(prefix.removesuffix("/")) if prefix else None
+        yield from self._ask(
+            lambda bucket: [item["path"] for page in bucket.list(folder) for item in page]
+        )
+
+    def delete(self, key: str) -> None:
+        check_key(key)
+        self._ask(lambda bucket: bucket.delete(key))
+
+    def _ask(self, request: Callable[[Bucket], T]) -> T:
+        """Every request may be repeated, because a key only ever gets the same bytes."""
+
+        def attempt(bucket: Bucket) -> T:
+            try:
+                return request(bucket)
+            except (exceptions.BaseError, OSError) as error:
+                log.info("%s failed: %s", self._name, str(error).partition("\n")[0])
+                raise UnavailableError(
+                    f"The store {self._name} is full or out of reach: check its servers, "
+                    "the bucket and the AWS_* credentials."
+                ) from error
+
+        return self._gateways.repeat(attempt)
+
+
+def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path | None) -> Bucket:
+    trust: Any = {"root_certificate": ca.read_bytes()} if ca else {}
+    endpoint = endpoint or os.environ.get("AWS_ENDPOINT_URL", "")
+    return Bucket(
+        bucket,
+        prefix=prefix or None,
+        config={"endpoint": endpoint} if endpoint else {},
+        client_options={
+            "allow_http": endpoint.startswith("http://"),
+            "connect_timeout": timedelta(seconds=min(3, timeout)),
+            "read_timeout": timedelta(seconds=timeout),
+            "timeout": timedelta(minutes=15),  # a facet of several GB, over a slow link
+            **trust,
+        },
+        retry_config={"max_retries": 0},  # a retry should go to another gateway
+    )
+
+
+def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memoryview:
+    options: Any = {"range": {"offset": start}} if start else {}
+    if length is not None:
+        options = {"range": (start, start + (length or 1))}
+    try:
+        response = bucket.get(key, options=options)
+        return memoryview(response.bytes())[:length]
+    except (FileNotFoundError, exceptions.NotFoundError) as error:
+        if "NoSuchBucket" in str(error):
+            raise
+        raise NotFoundError(f"The store has no object {key}.") from None
+    except exceptions.GenericError as error:
+        if "InvalidRange" in str(error):  # the object ends before the start
+            return memoryview(b"")
+        raise
+
+
+def _pieces(views: list[memoryview]) -> Iterator[bytes]:
+    for view in views:
+        for start in range(0, len(view), PART_BYTES):
+            yield bytes(view[start : start + PART_BYTES])

@@ -1,0 +1,82 @@
+"""What gridders and facet workers have in common: they serve several jobs, and outlive them."""
+
+import gc
+import logging
+import os
+import threading
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Mapping
+from typing import ClassVar, Generic, TypeVar
+
+from skyfacet import allocator, runtime
+from skyfacet.runtime import served_by
+from skyfacet.scheduler.messages import GoneError, Job
+from skyfacet.store import Store
+
+log = logging.getLogger(__name__)
+
+State = TypeVar("State")
+
+TIDY_AFTER = 1.0
+"""Seconds after a job's end, by when the calls that it left running have given up."""
+
+
+class Actor(ABC, Generic[State]):
+    """A `Role` of the runtime. Its `control` pool answers promptly however busy the rest are."""
+
+    ROLE: ClassVar[str]
+    THREAD_POOLS: ClassVar[Mapping[str, int]]
+    CACHE_PUTS: ClassVar[bool] = True
+
+    def __init__(self, store: Store, memory: int) -> None:
+        self._store = store
+        self._jobs: dict[str, State] = {}
+        self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
+        self._jobs_lock = threading.Lock()
+
+    @served_by("control")
+    def ping(self) -> int:
+        """Shows that the process runs, and can be reached. Returns its id."""
+        return os.getpid()
+
+    @served_by("control")
+    def end(self, job: str) -> int:
+        """Free all that the job has here. Returns the process's peak memory while it ran."""
+        with self._jobs_lock:
+            self._ended.append(job)
+            if self._jobs.pop(job, None) is None:
+                return 0
+        self._tidy_soon()
+        return allocator.peak_memory()
+
+    @abstractmethod
+    def _new_state(self, job: Job) -> State: ...
+
+    def _open(self, job: Job) -> State:
+        with self._jobs_lock:
+            if job.id in self._ended:
+                raise GoneError
+            if job.id not in self._jobs:
+                self._jobs[job.id] = self._new_state(job)
+                if len(self._jobs) == 1:
+                    allocator.reset_peak_memory()
+                log.info("Starting on run %s", job.run, extra={"run": job.run})
+            return self._jobs[job.id]
+
+    def _state(self, job: str) -> State:
+        if (state := self._jobs.get(job)) is None:
+            raise GoneError
+        return state
+
+    def _tidy_soon(self) -> None:
+        threading.Timer(TIDY_AFTER, self._tidy).start()
+
+    def _tidy(self) -> None:
+        if not self._jobs:
+            runtime.current().forget_peers()
+        gc.collect()
+        self._return_memory()
+
+    def _return_memory(self) -> None:
+        allocator.return_memory()

@@ -1,0 +1,347 @@
+"""The facet worker: one process on each node, which keeps facets resident.
+
+In an invert it pulls contributions from the gridders' outboxes, as fast as its credit allows.
+In a predict the gridders pull contributions from it. A residual pass does both at once.
+"""
+
+import logging
+import pickle
+import random
+import threading
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from dataclasses import dataclass, field
+from queue import Empty, Queue
+from typing import Any, ClassVar, TypeVar
+from weakref import WeakValueDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.machine import usable_cores
+from skyfacet.planning.memory import FOLD_THREADS
+from skyfacet.runtime import served_by
+from skyfacet.scheduler.messages import (
+    Delivery,
+    GoneError,
+    Incarnation,
+    Job,
+    Offer,
+    Piece,
+    UnreachableError,
+    Worker,
+    explain,
+)
+from skyfacet.science.deconvolution import Orders
+from skyfacet.state.images import Region
+from skyfacet.state.records import StoredImage
+from skyfacet.store import Ref, Store
+from skyfacet.transform import FacetModel, Subgrid
+from skyfacet.workers.actor import Actor
+from skyfacet.workers.budget import Budget
+from skyfacet.workers.cleaner import (
+    MINOR_CYCLE_PROCESSES,
+    Cleaned,
+    FacetCleaner,
+    Materials,
+    Restored,
+    Surveyed,
+)
+from skyfacet.workers.means import copy_tile, mean_tile
+from skyfacet.workers.peers import MESSAGE_BYTES, Outbox, PeerCall
+from skyfacet.workers.resident import Resident, ResidentFacet, ResidentShard
+from skyfacet.workers.solver import ResidentSolver
+from skyfacet.workers.tile_cache import CacheKey, FacetReader, Pixels, TileCache
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+PULLS = 16
+"""Offers that one job works on at once, so that a silent gridder does not hold up the others."""
+
+POLL_SECONDS = 0.1
+"""How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
+
+FACETS_CLEANED_AT_ONCE = 8
+"""By one job on one worker. Their boxes share the threads of the job's owner."""
+
+_PROBE = np.broadcast_to(1e9, 2**18)
+"""Some 20 ms of work: longer than the turns that a scheduler gives a process which it throttles."""
+
+
+@dataclass
+class _State:
+    job: Job
+    credit: Budget
+    facets: dict[Incarnation, Resident[Any]] = field(default_factory=dict)
+    models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
+    cleaners: dict[Incarnation, FacetCleaner] = field(default_factory=dict)
+    outcomes: dict[Incarnation, Future[Any]] = field(default_factory=dict)  # of their cleaners
+    facet_threads: ThreadPoolExecutor = field(
+        default_factory=lambda: ThreadPoolExecutor(FACETS_CLEANED_AT_ONCE)
+    )
+    threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
+    deliveries: Queue[tuple[int, Delivery]] = field(default_factory=Queue)
+
+
+class FacetWorker(Actor[_State]):
+    ROLE = "facet_worker"
+    # The work is loading, saving and finishing.
+    THREAD_POOLS: ClassVar[Mapping[str, int]] = {
+        "work": 8,
+        "control": 2,
+        "collect": 8,
+        "serve": 8,
+        "clean": 8,
+    }
+
+    def __init__(self, store: Store, memory: int) -> None:
+        super().__init__(store, memory)
+        self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
+        self._kept = TileCache()
+        self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
+
+    def _new_state(self, job: Job) -> _State:
+        state = _State(job, Budget(job.facet_credit_bytes))
+        if job.kind in ("model", "restored"):
+            # An owner's runs share their threads, so that more runs win them no more cores.
+            threads = ThreadPoolExecutor(job.slots)
+            state.threads = self._box_threads.setdefault((job.owner, job.slots), threads)
+        if job.keeps:
+            MINOR_CYCLE_PROCESSES.start()
+        return state
+
+    @served_by("control")
+    def drop(self, job: str, incarnation: Incarnation) -> None:
+        if state := self._jobs.get(job):
+            state.facets.pop(incarnation, None)
+            state.models.pop(incarnation, None)
+            state.cleaners.pop(incarnation, None)
+            state.outcomes.pop(incarnation, None)
+
+    @served_by("control")
+    def probe(self) -> float:
+        """The seconds that a fixed task takes. It is one call, which does not need the GIL."""
+        start = time.monotonic()
+        np.sin(_PROBE, out=np.empty_like(_PROBE))
+        return time.monotonic() - start
+
+    # Tiles that are kept between steps
+
+    @served_by("control")
+    def make_room(self, run: str, facets: list[int]) -> None:
+        """These are to be the run's facets here. Memory is promised only to resident facets, so
+        tiles that are kept for any others, of whichever run, must go."""
+        staying = {(run, facet) for facet in facets}
+        for state in list(self._jobs.values()):
+            residents = [*state.facets, *state.models, *state.cleaners]
+            staying |= {(state.job.run, each.facet) for each in residents}
+        self._kept.give_up(lambda cache_key: (cache_key.run, cache_key.facet) not in staying)
+
+    @served_by("control")
+    def forget(self, run: str) -> None:
+        self._kept.forget(run)
+
+    @served_by("serve")
+    def margin(self, tile: Ref, part: Region) -> Pixels | None:
+        return self._kept.cut(tile, part)
+
+    # Invert
+
+    def restore(
+        self, job: Job, incarnation: Incarnation, checkpoint: Ref | None
+    ) -> NDArray[np.bool_]:
+        """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
+        state = self._open(job)
+        replaced = CacheKey(job.run, incarnation.facet, job.kind)
+        self._kept.give_up(lambda cache_key: cache_key == replaced)
+        facet = _kind_of(job)(self._store, job, incarnation.facet, checkpoint, self._spread)
+        state.facets[incarnation] = facet
+        return facet.ledger.units.copy()
+
+    @served_by("collect")
+    def collect(self, job: str, offers: bytes, linger: float) -> dict[int, Delivery | None]:
+        """Start on these offers, and report on all, new or earlier, that have been dealt with.
+
+        Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
+        The coordinator handles thousands a second, so it pickles them itself, by ticket, which is
+        quicker than Ray's way, and a flawless delivery is reported as None.
+        """
+        state = self._state(job)
+        tickets = pickle.loads(offers).items()
+        wait([state.threads.submit(self._take, state, *each) for each in tickets], linger)
+        deliveries = []
+        with suppress(Empty):
+            deliveries.append(state.deliveries.get(timeout=POLL_SECONDS))
+            while True:
+                deliveries.append(state.deliveries.get_nowait())
+        return {ticket: None if each.flawless else each for ticket, each in deliveries}
+
+    def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
+        return _resident(self._state(job).facets, incarnation).snapshot().save()
+
+    def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
+        state = self._state(job)
+        facet = _resident(state.facets, incarnation)
+        result = facet.finish()
+        if facet.tile:
+            self._kept.keep(state.job, incarnation.facet, state.job.kind, facet.tile)
+        return result
+
+    def average(self, job: Job, facet: int, manifests: list[Ref]) -> tuple[Ref, Tally]:
+        self._open(job)
+        return mean_tile(self._store, job, facet, manifests)
+
+    def copy(self, job: Job, tiles: list[Ref | None]) -> list[Ref | None]:
+        self._open(job)
+        return [tile and copy_tile(self._store, job, tile) for tile in tiles]
+
+    def _take(self, state: _State, ticket: int, offer: Offer) -> None:
+        """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
+        delivery = Delivery(offer)
+        at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
+        for start in range(0, len(offer.facets), at_once):
+            group = [each for each in offer.facets[start : start + at_once] if each in state.facets]
+            size = offer.contribution_bytes * len(group)
+            state.credit.take(size)
+            try:
+                if group and state.job.id in self._jobs:
+                    _apply(state, delivery, group, _pull(state.job, offer, group))
+            except GoneError:
+                break
+            except UnreachableError:
+                delivery.unreachable = True
+                break
+            except Exception as error:
+                log.exception("Pulling unit %d failed", offer.unit, extra={"run": state.job.run})
+                delivery.broken |= dict.fromkeys(group, explain(error))
+            finally:
+                state.credit.give(size)
+        state.deliveries.put((ticket, delivery))
+
+    # Cleaning
+
+    @served_by("clean")
+    def survey(
+        self, job: Job, incarnation: Incarnation, materials: Materials, hosts: dict[int, Worker]
+    ) -> Surveyed | None:
+        """Give the facet's residual and model their margins, from the hosts of other facets.
+
+        Like `clean` and `restore_image`, it returns None if it needs longer: ask for the `outcome`.
+        """
+        state, facet = self._open(job), incarnation.facet
+
+        def wanted() -> bool:
+            current = self._jobs.get(job.id)
+            return current is not None and incarnation in current.outcomes
+
+        def work() -> Surveyed:
+            if not wanted():
+                raise GoneError
+            parts = self._store, self._kept, job, facet, materials, hosts
+            state.cleaners[incarnation] = cleaner = FacetCleaner(*parts, state.threads, wanted)
+            return cleaner.survey()
+
+        return self._begin(job.id, incarnation, work)
+
+    @served_by("clean")
+    def clean(self, job: str, incarnation: Incarnation, orders: Orders) -> Cleaned | None:
+        cleaner = _resident(self._state(job).cleaners, incarnation)
+        return self._begin(job, incarnation, lambda: cleaner.clean(orders))
+
+    @served_by("clean")
+    def restore_image(self, job: str, incarnation: Incarnation, noise: float) -> Restored | None:
+        cleaner = _resident(self._state(job).cleaners, incarnation)
+        return self._begin(job, incarnation, lambda: cleaner.restore(noise))
+
+    @served_by("clean")
+    def outcome(self, job: str, incarnation: Incarnation) -> Any:
+        """The result of what was last begun on this facet, or None if it is not ready soon."""
+        return _result_soon(_resident(self._state(job).outcomes, incarnation))
+
+    def _begin(self, job: str, incarnation: Incarnation, work: Callable[[], T]) -> T | None:
+        state = self._state(job)
+        state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line
+        state.outcomes[incarnation] = outcome = state.facet_threads.submit(work)
+        return _result_soon(outcome)
+
+    # Predict
+
+    def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
+        state = self._open(job)
+        reader = FacetReader(self._store, self._kept, job, incarnation.facet, hosts={})
+        pixels = reader.read("model", model, job.layout.facet_region(incarnation.facet))
+        facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
+        state.models[incarnation] = facet, threading.Lock()
+        state.threads.submit(self._prepare, job, incarnation)
+
+    def _prepare(self, job: Job, incarnation: Incarnation) -> None:
+        """Unfold the first w-plane while the gridders are still sorting their first units."""
+        model, lock = _resident(self._state(job.id).models, incarnation)
+        with lock:
+            model.prepare(0)
+
+    @served_by("serve")
+    def extract(
+        self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
+    ) -> list[NDArray[np.complex128]]:
+        """For each subgrid, these facets' contributions as [facet, ky, kx]."""
+        out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+        for index, incarnation in _shuffled(list(enumerate(facets))):
+            model, lock = _resident(self._state(job).models, incarnation)
+            with lock:
+                model.extract(subgrids, [each[index] for each in out])
+        return out
+
+
+def _result_soon(outcome: Future[T]) -> T | None:
+    return outcome.result() if wait([outcome], POLL_SECONDS).done else None
+
+
+def _kind_of(job: Job) -> type[Resident[Any]]:
+    if job.solve:
+        return ResidentSolver
+    return ResidentShard if job.kind == "density" else ResidentFacet
+
+
+def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:
+    if (facet := facets.get(incarnation)) is None:
+        raise GoneError
+    return facet
+
+
+def _shuffled(facets: list[T]) -> list[T]:
+    """Threads that all took facets in one order would queue behind whichever is at an FFT."""
+    return random.sample(facets, len(facets))
+
+
+def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
+    """All of one gridding, for these facets. Nothing is applied until all of it is here."""
+    facets = [incarnation.facet for incarnation in group]
+    pieces: list[Piece] = []
+    start = 0
+    while not (pieces and pieces[-1].last):
+        arguments = job.id, offer.gridding, facets, start
+        pieces.append(PeerCall(offer.gridder, MESSAGE_BYTES, Outbox.cut, *arguments).result())
+        start += len(pieces[-1].subgrids)
+    return pieces
+
+
+def _apply(
+    state: _State, delivery: Delivery, group: list[Incarnation], pieces: list[Piece]
+) -> None:
+    subgrids = [subgrid for piece in pieces for subgrid in piece.subgrids]
+    for index, incarnation in _shuffled(list(enumerate(group))):
+        if facet := state.facets.get(incarnation):
+            contributions = [each[index] for piece in pieces for each in piece.contributions]
+            try:
+                facet.apply(delivery.offer.unit, pieces[0].tally, subgrids, contributions)
+            except Exception as error:
+                about = {"run": state.job.run}
+                log.exception("Adding unit %d failed", delivery.offer.unit, extra=about)
+                delivery.broken[incarnation] = explain(error)
+            else:
+                delivery.applied.append(incarnation)

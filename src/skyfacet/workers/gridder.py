@@ -1,0 +1,321 @@
+"""The gridder: one core that turns units into subgrid images, or subgrid images into chunks.
+
+It is given two units at a time. They take turns on the core, so that one reads while the other
+computes. Predicted chunks are written behind both. It holds nothing that cannot be made again.
+"""
+
+import secrets
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import ClassVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.planning.memory import IO_BYTES
+from skyfacet.runtime import served_by
+from skyfacet.scheduler.messages import (
+    MAX_WRITING,
+    GoneError,
+    Gridded,
+    Incarnation,
+    Job,
+    Piece,
+    Predicted,
+    Released,
+    Spent,
+    Worker,
+)
+from skyfacet.science.weighting.density import DensityUnit
+from skyfacet.state.records import Receipt
+from skyfacet.state.runs import folder
+from skyfacet.state.sources import ChunkSource
+from skyfacet.state.views import open_source
+from skyfacet.store import Ref, Store
+from skyfacet.transform import (
+    InvertUnit,
+    PredictUnit,
+    ResidualUnit,
+    Workspace,
+    join_contributions,
+)
+from skyfacet.workers.actor import Actor
+from skyfacet.workers.griddings import (
+    DensityPatches,
+    Gridding,
+    ImagesAndTerms,
+    Preparation,
+    SubgridImages,
+)
+from skyfacet.workers.model_reader import ModelReader
+from skyfacet.workers.read_ahead import ReadAhead
+from skyfacet.workers.reserve import Reserve
+from skyfacet.workers.write_behind import WriteBehind
+
+READ_THREADS = 8
+WRITE_THREADS = 12
+
+Hosts = dict[Worker, list[Incarnation]]
+
+
+@dataclass(frozen=True)
+class _Writes:
+    """Of one unit's predicted chunks."""
+
+    chunks: list[int]
+    refs: list[Future[Ref]]
+    tally: Tally
+
+
+@dataclass
+class _State:
+    source: ChunkSource
+    prepare: Preparation
+    outbox: dict[int, Gridding] = field(default_factory=dict)
+    """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
+    writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
+    running: set[int] = field(default_factory=set)
+
+
+class _Turn:
+    """Times one unit's turn on the core."""
+
+    def __init__(self) -> None:
+        self._start = time.monotonic()
+        self._waited = 0.0
+
+    @contextmanager
+    def waiting(self) -> Iterator[None]:
+        """For the store."""
+        start = time.monotonic()
+        yield
+        self._waited += time.monotonic() - start
+
+    def spent(self, awaiting_facets: float = 0.0) -> Spent:
+        busy = time.monotonic() - self._start - self._waited - awaiting_facets
+        return Spent(busy, self._waited, awaiting_facets)
+
+
+class Gridder(Actor[_State]):
+    ROLE = "gridder"
+    # The work is two units, and two that were called off and are giving up.
+    THREAD_POOLS: ClassVar[Mapping[str, int]] = {
+        "work": 4,
+        "control": 2,
+        "serve": 2,
+        "receipts": MAX_WRITING,
+    }
+    CACHE_PUTS = False
+
+    def __init__(self, store: Store, memory: int) -> None:
+        super().__init__(store, memory)
+        self._core = threading.Lock()
+        self._readers = ThreadPoolExecutor(READ_THREADS, "read")
+        self._ahead = ReadAhead(self._readers, IO_BYTES)
+        writers = ThreadPoolExecutor(WRITE_THREADS, "write")
+        self._behind = WriteBehind(self._store, writers, IO_BYTES)
+        self._reserve = Reserve(memory)
+        self._tidy_soon()
+
+    def _new_state(self, job: Job) -> _State:
+        # So that the job's peak is its own. An abandoned attempt may hold the core for long.
+        if not self._jobs and self._core.acquire(timeout=0.1):
+            self._reserve.workspace(job.layout)
+            self._core.release()
+        return _State(open_source(self._store, job.observation), Preparation(self._store, job))
+
+    def grid(
+        self,
+        job: Job,
+        attempt: int,
+        released: Released,
+        chunks: list[int],
+        hosts: Hosts | None = None,
+    ) -> Gridded:
+        """Grid a whole unit into the outbox, where it stays until it is released.
+
+        With `hosts`, the model that they hold is subtracted first, or solved against.
+        """
+        with self._attempt(job, attempt, released) as (state, check):
+            opened = list(self._readers.map(state.source.open, chunks))
+            samplings = deque(each.sampling for each in opened)
+            visibilities = job.kind not in ("density", "psf")
+            sizes = [(place, each.max_bytes(visibilities)) for place, each in enumerate(opened)]
+
+            def read(place: int) -> Chunk:
+                return opened[place].read(visibilities)
+
+            with self._ahead.reading(read, sizes) as reads, self._core:
+                turn, waited = _Turn(), 0.0
+                self._behind.release()  # the plan has room for reading or writing, not both
+                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
+                gridding: Gridding
+                if job.kind == "density":
+                    stream = map(state.prepare.corrected, stream)
+                    gridding = DensityPatches(DensityUnit(job.weight_grid, job.weighting, stream))
+                elif hosts:
+                    unit = ResidualUnit(job.layout, _draining(samplings), workspace)
+                    waited = _degrid(job, unit, hosts, check).waited
+                    gridding = _compare(job, unit, stream, state.prepare, check)
+                else:
+                    stream = map(state.prepare, stream)
+                    gridding = _grid(job, InvertUnit(job.layout, stream, workspace), check)
+                state.outbox[attempt] = gridding
+                return gridding.report(turn.spent(waited))
+
+    @served_by("serve")
+    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
+        if (gridding := self._state(job).outbox.get(attempt)) is None:
+            raise GoneError
+        return gridding.cut(facets, start)
+
+    @served_by("control")
+    def release(self, job: str, attempt: int) -> None:
+        """Free an attempt's images, or call it off if it is still running."""
+        self._release(job, attempt)
+
+    def _release(self, job: str, attempt: int) -> None:
+        if state := self._jobs.get(job):
+            state.running.discard(attempt)
+            state.outbox.pop(attempt, None)
+            state.writing.pop(attempt, None)
+
+    def predict(
+        self,
+        job: Job,
+        attempt: int,
+        released: Released,
+        chunks: list[int],
+        hosts: Hosts,
+    ) -> Predicted:
+        """Predict a whole unit. Returns as soon as the core is free: ask for the `receipt` next."""
+        with self._attempt(job, attempt, released) as (state, check):
+            samplings = deque(self._readers.map(state.source.sampling, chunks))
+            with self._core:
+                turn = _Turn()
+                check()
+                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(job))
+                model = _degrid(job, unit, hosts, check)
+                writes = []
+                arrays = unit.visibilities(turn.waiting()(self._behind.room))
+                for index, visibilities in zip(chunks, arrays, strict=True):
+                    check()
+                    writes.append(self._behind.write(_predicted_key(job, index), visibilities))
+                spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
+                del unit, arrays  # the next unit needs its memory
+            state.writing[attempt] = _Writes(chunks, writes, tally)
+            return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
+
+    @served_by("receipts")
+    def receipt(self, job: str, attempt: int) -> Receipt:
+        """On return the unit's chunks are durable, under keys that nothing names."""
+        if (writes := self._state(job).writing.pop(attempt, None)) is None:
+            raise GoneError
+        refs = tuple(each.result() for each in writes.refs)
+        return Receipt(tuple(writes.chunks), refs, writes.tally)
+
+    @contextmanager
+    def _attempt(
+        self, job: Job, attempt: int, released: Released
+    ) -> Iterator[tuple[_State, Callable[[], None]]]:
+        """Gives the job's state, and a check that raises once the attempt is no longer wanted."""
+        for each in released:
+            self._release(*each)
+        state = self._open(job)
+
+        def check() -> None:
+            if attempt not in self._state(job.id).running:
+                raise GoneError
+
+        state.running.add(attempt)
+        try:
+            yield state, check
+        except Exception:
+            self._tidy_soon()  # the traceback holds the unit
+            raise
+        finally:
+            state.running.discard(attempt)
+
+    def _return_memory(self) -> None:
+        if self._jobs:
+            return super()._return_memory()
+        with self._core:
+            self._behind.release()
+            return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
+
+    def _sole_workspace(self, job: Job) -> Workspace:
+        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
+        for id, other in list(self._jobs.items()):
+            if id != job.id:
+                other.prepare.release()
+        return self._reserve.workspace(job.layout)
+
+
+def _predicted_key(job: Job, index: int) -> str:
+    return f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
+
+
+def _grid(job: Job, unit: InvertUnit | ResidualUnit, check: Callable[[], None]) -> SubgridImages:
+    images = []
+    for index in range(len(unit.subgrids)):
+        check()
+        images.append(unit.grid(index))
+    return SubgridImages(job.layout, unit.subgrids, images, unit.tally)
+
+
+def _compare(
+    job: Job,
+    unit: ResidualUnit,
+    chunks: Iterator[Chunk],
+    prepare: Preparation,
+    check: Callable[[], None],
+) -> Gridding:
+    """Of the data and a degridded model: their difference, the sums for gains, or both."""
+    sums = prepare.new_sums() if job.solve else None
+
+    def pairs() -> Iterator[tuple[Chunk, NDArray[np.complex64]]]:
+        for chunk, model in zip(chunks, unit.visibilities(), strict=True):
+            if sums:
+                sums.add(
+                    chunk, model
+                )  # as stored: new gains replace the old, and do not add to them
+            yield prepare(chunk), model
+
+    if job.kind == "solve":
+        images = SubgridImages(
+            job.layout, [], [], sum((each.tally for each, _ in pairs()), Tally())
+        )
+    else:
+        unit.subtract(pairs())
+        images = _grid(job, unit, check)
+    return ImagesAndTerms(images, sums) if sums else images
+
+
+def _degrid(job: Job, unit: PredictUnit, hosts: Hosts, check: Callable[[], None]) -> ModelReader:
+    model = ModelReader(job, hosts, unit.subgrids)
+    for index, subgrid in enumerate(unit.subgrids):
+        check()
+        unit.degrid(index, join_contributions(job.layout, subgrid, model.next()))
+    return model
+
+
+def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:
+    """Each is freed as soon as it has been used."""
+    while samplings:
+        yield samplings.popleft()
+
+
+def _arrivals(
+    reads: Iterator[Future[Chunk]], turn: _Turn, check: Callable[[], None]
+) -> Iterator[Chunk]:
+    for read in reads:
+        check()
+        with turn.waiting():
+            chunk = read.result()
+        yield chunk

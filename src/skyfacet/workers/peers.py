@@ -1,0 +1,83 @@
+"""Calls from one worker to another, which tell a busy peer from one that cannot be reached."""
+
+import time
+from concurrent.futures import Future, wait
+from copy import copy
+from typing import Any, Generic, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet import runtime
+from skyfacet.runtime import Method, P, T, TransportError
+from skyfacet.scheduler.messages import Incarnation, Piece, UnreachableError, Worker
+from skyfacet.state.images import Region
+from skyfacet.store import Ref
+from skyfacet.transform import Subgrid
+
+MESSAGE_BYTES = 4 << 20
+"""What a reply should hold: enough to hide the cost of a call, little enough to copy cheaply."""
+
+COPIES = 3
+"""Of a message that exist at once while Ray receives it."""
+
+QUIET_SECONDS = 2
+PING_SECONDS = 10
+MAX_PINGS = 60
+SLOWEST_LINK = 1e5  # bytes/s
+
+
+class Outbox(Protocol):
+    """What facet workers may ask of a gridder."""
+
+    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
+
+
+class FacetHost(Protocol):
+    """What other workers may ask of a facet worker."""
+
+    def ping(self) -> int: ...
+
+    def margin(self, tile: Ref, part: Region) -> NDArray[np.floating[Any]] | None: ...
+
+    def extract(
+        self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
+    ) -> list[NDArray[np.complex128]]: ...
+
+
+class PeerCall(Generic[T]):
+    """A call that is under way, whose reply is expected to hold about `size` bytes."""
+
+    def __init__(
+        self, peer: Worker, size: int, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    ) -> None:
+        self.peer = peer
+        self.size = size
+        self._times = times = [time.monotonic()]
+        self._reply = runtime.current().send(peer.name, method, *args, **kwargs)
+        # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
+        self._reply.add_done_callback(lambda _: times.append(time.monotonic()))
+
+    @property
+    def seconds(self) -> float:
+        return self._times[-1] - self._times[0]
+
+    def result(self) -> T:
+        """The reply, or the peer's own exception. We wait only while the peer answers pings."""
+        for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
+            if _arrives(self._reply, QUIET_SECONDS):
+                error = self._reply.exception()
+                if error is None:
+                    return self._reply.result()
+                if not isinstance(error, TransportError):
+                    raise copy(error)  # the original would tie our caller's frame in a cycle
+                break
+            ping = runtime.current().send(self.peer.name, FacetHost.ping)
+            if not (_arrives(ping, PING_SECONDS) and not ping.exception()):
+                break
+        raise UnreachableError(self.peer)
+
+
+def _arrives(reply: Future[Any], seconds: int) -> bool:
+    """Waits a second at a time, so that a pause of this process is not held against the peer."""
+    return any(wait([reply], timeout=1).done for _ in range(seconds))

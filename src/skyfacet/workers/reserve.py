@@ -1,0 +1,45 @@
+"""Memory that an idle gridder keeps faulted in, so that a short pass does not wait for pages."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from skyfacet import allocator
+from skyfacet.planning.memory import IO_BYTES, MAX_SCRATCH, MIB
+from skyfacet.transform import Layout, Workspace
+from skyfacet.transform.towers import scratch_bytes
+
+SMALLEST_CAP = 1024 * MIB
+"""A gridder with less keeps nothing."""
+
+SCRATCH_BYTES = 256 * MIB
+HEAP_BYTES = IO_BYTES + 64 * MIB  # less than any plan allows for chunks and messages
+_STEP = 16 * MIB
+
+
+class Reserve:
+    """For whoever holds the gridder's core."""
+
+    def __init__(self, cap: int) -> None:
+        self._steps = range(0, SCRATCH_BYTES * (cap >= SMALLEST_CAP), _STEP)
+        if self._steps:
+            allocator.reuse_buffers(HEAP_BYTES + 4 * _STEP)
+        self._workspace = Workspace()
+        self._workspace.scratch(MAX_SCRATCH)  # addresses only, so that it seldom has to move
+
+    def workspace(self, layout: Layout) -> Workspace:
+        """With no more pages than the layout's plan counts on."""
+        allocator.drop_pages(self._workspace.scratch(0)[scratch_bytes(layout) :])
+        return self._workspace
+
+    def restore(self, idle: Callable[[], bool]) -> None:
+        """Give back all but the reserve, and fault that in for as long as there is no work."""
+        scratch, buffers = self._workspace.scratch(0), []
+        allocator.drop_pages(scratch[self._steps.stop :])
+        for start in self._steps:
+            if not idle():
+                return
+            scratch[start : start + _STEP : allocator.PAGE] = 0
+            if start < HEAP_BYTES:
+                buffers.append(np.ones(_STEP, np.uint8))
+        allocator.return_memory()  # the buffers are freed after this, and so stay in the heap

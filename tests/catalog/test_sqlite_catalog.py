@@ -1,0 +1,46 @@
+"""Commits that share a transaction."""
+
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from skyfacet.catalog import ABSENT
+from skyfacet.catalog.sqlite import SqliteCatalog
+from skyfacet.errors import UnavailableError
+from tests.support.clusters import wait_for
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    return SqliteCatalog(tmp_path / "catalog")
+
+
+def together(catalog, commits):
+    """Their futures, once all have ended. The database is held until they have all begun."""
+    with ThreadPoolExecutor(len(commits)) as pool, catalog._writer.held():
+        futures = [pool.submit(catalog.commit, *commit) for commit in commits]
+        wait_for(lambda: len(catalog._gathering.changes) == len(commits), "the commits")
+    return futures
+
+
+def test_each_is_judged_on_its_own(catalog):
+    rivals = [({"prize": ABSENT}, {"prize": b"", f"mark/{n}": b""}) for n in range(4)]
+    others = [({}, {f"mark/{n}": b""}) for n in range(4, 8)]
+    versions = [future.result() for future in together(catalog, rivals + others)]
+    made = {f"mark/{n}": version for n, version in enumerate(versions) if version}
+    assert len(set(made.values())) == 1 + len(others)
+    assert {key: entry.version for key, entry in catalog.scan("mark/").items()} == made
+
+
+def test_none_is_confirmed_if_the_transaction_fails(catalog, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "catalog")) as database:
+        database.execute(
+            "CREATE TRIGGER fault BEFORE INSERT ON entries WHEN NEW.value = x'ff' "
+            "BEGIN SELECT RAISE(ABORT, 'fault'); END"
+        )
+    for future in together(catalog, [({}, {f"{n}": bytes([n])}) for n in range(252, 256)]):
+        assert isinstance(future.exception(), UnavailableError)
+    assert not catalog.scan("")
+    assert catalog.commit({}, {"later": b""})

@@ -1,0 +1,365 @@
+"""A state machine over ledgers, checkpoints and epochs.
+
+The schedule, the facets, the commits, the store and the catalog are the real ones. In place of
+Ray and the event loop, each activity is a generator that stops at every message and commit, and
+Hypothesis chooses which goes next and what goes wrong in between.
+"""
+
+import random
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import replace
+from functools import cache, partial
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+from hypothesis import HealthCheck, settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.scheduler.dispatch import choose
+from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
+from skyfacet.scheduler.messages import Delivery, Gridded, Incarnation, Job, Offer, Spent, Worker
+from skyfacet.scheduler.placement import place
+from skyfacet.scheduler.schedule import Attempt, Fail, Load, Release
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.checkpoints import read_checkpoint
+from skyfacet.state.commits import NEARLY_COMPLETE, DeposedError, FencedRun, RunEndedError
+from skyfacet.state.records import Manifest, StoredImage
+from skyfacet.state.runs import Runs
+from skyfacet.transform import FacetAccumulator, InvertUnit, cut_contributions
+from skyfacet.workers.resident import ResidentFacet
+from tests.support.plans import GIB, TINY, new_epoch, observe, one_pass, plan_of, simulation_of
+
+FACETS, UNITS = 4, 20
+RECIPE = replace(TINY, options=TINY.options | {"channels": 96})
+PLAN = plan_of(RECIPE, UNITS, FACETS)
+PLAN = replace(PLAN, outbox_bytes=2 * PLAN.unit_image_bytes)
+Activity = Iterator[None]
+picks = st.integers(0, 10_000)
+
+
+@cache
+def gridded(unit: int, facet: int) -> tuple[Tally, list, list]:
+    made = InvertUnit(PLAN.layout, map(simulation_of(RECIPE).chunk, PLAN.unit(unit).tolist()))
+    cuts = [
+        cut_contributions(PLAN.layout, subgrid, made.grid(index), [facet])[0]
+        for index, subgrid in enumerate(made.subgrids)
+    ]
+    return made.tally, made.subgrids, cuts
+
+
+@cache
+def summed(facet: int, units: tuple[int, ...]) -> FacetAccumulator:
+    """The facet with each of these units exactly once."""
+    accumulator = FacetAccumulator(PLAN.layout, facet, PLAN.slots)
+    for unit in units:
+        accumulator.add(*gridded(unit, facet)[1:])
+    return accumulator
+
+
+def assert_close(out: np.ndarray, expected: np.ndarray) -> None:
+    assert np.abs(out - expected).max() <= 1e-6 * np.abs(expected).max()
+
+
+class DoubtfulCatalog:
+    """Can lose the answer to a commit, before or after the real catalog has seen it."""
+
+    def __init__(self, url: str) -> None:
+        self.real = open_catalog(url)
+        self.get, self.get_many, self.scan = self.real.get, self.real.get_many, self.real.scan
+        self.doubts: list[str] = []
+        self.delayed: list[Callable[[], object]] = []
+
+    def commit(self, *arguments):
+        commit = partial(self.real.commit, *arguments)
+        if not self.doubts:
+            return commit()
+        if self.doubts.pop() == "landed":
+            commit()
+        else:
+            self.delayed.append(commit)
+        raise UnavailableError("No answer.")
+
+
+class Epoch:
+    """A coordinator with its workers. Those that it has given up carry on as zombies."""
+
+    def __init__(self, runs: Runs) -> None:
+        self.runs = runs
+        self.fenced = FencedRun(runs, runs.get("run"), new_epoch(runs.catalog.real))
+        self.now = 0.0
+        self.names = count()
+        self.gridders = [self.worker() for _ in range(2)]
+        self.hosts = [self.worker() for _ in range(2)]
+        self.facets: dict[Incarnation, ResidentFacet] = {}
+        self.outbox: set[int] = set()
+        self.schedule: InvertSchedule | None = None
+        self.committing = False
+        self.activities: list[Activity] = [self.start()]
+
+    def worker(self) -> Worker:
+        name = str(next(self.names))
+        return Worker(name, name, 4 * GIB)
+
+    def work(self, seed: int, most_steps: int) -> None:
+        order = random.Random(seed)
+        for _ in range(order.randrange(most_steps)):
+            self.step(order.randrange(10_000))
+
+    def step(self, pick: int) -> None:
+        self.now += 0.05
+        if self.activities:
+            activity = self.activities.pop(pick % len(self.activities))
+            with suppress(StopIteration, DeposedError, RunEndedError):
+                next(activity)
+                self.activities.append(activity)
+        if schedule := self.schedule:
+            schedule.tick(self.now)
+            schedule.place(place(schedule.demand(self.now), (), self.hosts))
+            for gridder in self.gridders:
+                if choice := choose(gridder, [schedule], len(self.gridders), self.now):
+                    self.activities.append(self.grid(schedule.begin(choice[1], gridder, self.now)))
+            while schedule.actions:
+                self.perform(schedule.actions.popleft())
+
+    def perform(self, action: object) -> None:
+        match action:
+            case Load(incarnation):
+                self.activities.append(self.load(incarnation))
+            case Collect(host):
+                self.activities.append(self.collect(host))
+            case Save(incarnation):
+                self.activities.append(self.save(incarnation))
+            case Finish(incarnation):
+                self.activities.append(self.finish(incarnation))
+            case Release(attempt):
+                self.outbox.discard(attempt.id)
+            case Fail(reason):
+                raise AssertionError(f"Outside faults failed the run: {reason}")
+
+    def commit(self, step: Callable, *arguments: object):
+        """Make a commit, as often as it takes for its outcome to be certain."""
+        while True:
+            with suppress(UnavailableError):
+                return step(*arguments)
+            self.committing = True
+            yield
+            self.committing = False
+
+    def turn(self) -> Activity:
+        while self.committing:
+            yield
+
+    def start(self) -> Activity:
+        yield from self.commit(self.fenced.start)
+        run = self.fenced.run
+        self.job = Job("job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0, 0)
+        self.schedule = InvertSchedule(PLAN, run.checkpoints, 1.5, self.now)
+
+    def grid(self, attempt: Attempt) -> Activity:
+        self.outbox.add(attempt.id)
+        yield
+        self.schedule.gridded(attempt, Gridded(PLAN.unit_image_bytes, 1, 1, 1, Spent()), self.now)
+
+    def collect(self, host: Worker) -> Activity:
+        while self.schedule.backlog[host]:
+            self.activities += [self.take(host, each) for each in self.schedule.take_offers(host)]
+            yield
+
+    def take(self, host: Worker, offer: Offer) -> Activity:
+        delivery = Delivery(offer)
+        for incarnation in offer.facets:
+            if offer.gridding in self.outbox:
+                self.apply(offer.unit, incarnation)
+                delivery.applied.append(incarnation)
+                yield
+        if host in self.hosts:
+            self.schedule.delivered(host, delivery, self.now)
+
+    def apply(self, unit: int, incarnation: Incarnation) -> None:
+        self.facets[incarnation].apply(unit, *gridded(unit, incarnation.facet))
+
+    def load(self, incarnation: Incarnation) -> Activity:
+        yield from self.turn()
+        named = self.fenced.run.checkpoints.get(incarnation.facet)
+        yield
+        restore = partial(ResidentFacet, self.runs.store, self.job, incarnation.facet)
+        for copy in (*(named.copies if named else ()), None):
+            with suppress(DamagedError):
+                facet = restore(copy)
+                break
+            yield from self.turn()
+            yield from self.commit(self.fenced.discard_copy, incarnation.facet, copy, FACETS)
+        self.facets[incarnation], ledger = facet, facet.ledger.units.copy()
+        yield
+        self.schedule.loaded(incarnation, ledger)
+
+    def save(self, incarnation: Incarnation) -> Activity:
+        copies, ledger = self.facets[incarnation].snapshot().save()
+        yield
+        yield from self.turn()
+        garbage = copies
+        if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
+            arguments = incarnation.facet, checkpoint, FACETS
+            garbage = yield from self.commit(self.fenced.name_checkpoint, *arguments)
+        yield
+        self.fenced.delete(garbage)
+        self.schedule.saved(incarnation, self.now)
+
+    def finish(self, incarnation: Incarnation) -> Activity:
+        tile, tally = self.facets[incarnation].finish()
+        yield
+        self.schedule.finished(incarnation, tile, tally)
+        if self.schedule.done:
+            observation, layout = self.fenced.run.observation, PLAN.layout
+            tiles, tallies = zip(*map(self.schedule.tiles.get, range(FACETS)), strict=True)
+            size = layout.facet_size
+            image = StoredImage(layout.image, observation.pointing, size, "float32", tiles)
+            manifest = self.fenced.write_manifest(Manifest(observation.accepted, tallies, image))
+            yield
+            yield from self.commit(self.fenced.complete, manifest, {})
+
+    def lose(self, pick: int) -> None:
+        workers = self.gridders if pick % 2 else self.hosts
+        lost = workers.pop(pick // 2 % len(workers))
+        workers.append(self.worker())
+        if self.schedule:
+            self.schedule.worker_lost(lost, self.now)
+            self.schedule.quarantine.outside_fault()
+
+
+class ExactlyOnce(RuleBasedStateMachine):
+    def __init__(self) -> None:
+        super().__init__()
+        self.folder = Path(tempfile.mkdtemp())
+        self.catalog = DoubtfulCatalog(f"sqlite:///{self.folder}/catalog.sqlite")
+        self.store = open_store(str(self.folder / "store"))
+        self.runs = Runs(self.catalog, self.store)
+        observation = observe(self.catalog, self.store, RECIPE)
+        drafts = one_pass(observation, PLAN)
+        self.seen = self.runs.submit("run", "tester", "invert", observation, drafts, 0.1)
+        self.epochs = [Epoch(self.runs)]
+        self.damaged: set[str] = set()
+        self.destroyed = False  # every copy of some checkpoint
+
+    @initialize(seed=picks)
+    def get_under_way(self, seed: int) -> None:
+        self.epochs[-1].work(seed, 150)
+
+    @rule(seed=picks)
+    def work(self, seed: int) -> None:
+        self.epochs[-1].work(seed, 60)
+
+    @precondition(lambda self: len(self.epochs) > 1)
+    @rule(which=picks, seed=picks)
+    def deposed_coordinator_works(self, which: int, seed: int) -> None:
+        before = self.runs.versioned("run")
+        self.epochs[which % (len(self.epochs) - 1)].work(seed, 60)
+        assert self.runs.versioned("run") == before
+
+    @precondition(lambda self: len(self.epochs) < 4 and self.epochs[-1].now > 1)
+    @rule()
+    def change_leader(self) -> None:
+        self.epochs.append(Epoch(self.runs))
+
+    @rule(pick=picks)
+    def lose_worker(self, pick: int) -> None:
+        self.epochs[-1].lose(pick)
+        self.epochs[-1].work(pick, 30)
+
+    @precondition(lambda self: self.epochs[-1].schedule)
+    @rule(pick=picks)
+    def move_facets(self, pick: int) -> None:
+        epoch = self.epochs[-1]
+        if not epoch.schedule.facets.away:
+            epoch.schedule.move(epoch.schedule.facets.on(epoch.hosts[pick % 2]), epoch.now)
+
+    @precondition(lambda self: self.epochs[-1].facets)
+    @rule(pick=picks)
+    def deliver_again(self, pick: int) -> None:
+        epoch = self.epochs[-1]
+        incarnation = list(epoch.facets)[pick % len(epoch.facets)]
+        for unit in np.flatnonzero(epoch.facets[incarnation].ledger.units).tolist():
+            epoch.apply(unit, incarnation)
+
+    @rule(fate=st.sampled_from(["landed", "delayed"]))
+    def lose_an_answer(self, fate: str) -> None:
+        self.catalog.doubts.append(fate)
+
+    @precondition(lambda self: self.catalog.delayed)
+    @rule()
+    def land_a_delayed_commit(self) -> None:
+        self.catalog.delayed.pop(0)()
+
+    @precondition(lambda self: self.seen.checkpoints)
+    @rule(pick=picks)
+    def damage_a_checkpoint(self, pick: int) -> None:
+        named = list(self.seen.checkpoints.values())
+        copies = [ref.key for ref in named[pick % len(named)].copies]
+        key = copies[pick // len(named) % len(copies)]
+        self.destroyed |= bool(self.damaged) and self.damaged | {key} >= set(copies)
+        self.damaged.add(key)
+        (self.folder / "store" / key).write_bytes(b"rot")
+
+    @precondition(lambda self: self.seen.state == "running" and self.seen.progress > 0.6)
+    @rule()
+    def cancel(self) -> None:
+        Runs(self.catalog.real, self.store).cancel("run")
+
+    @invariant()
+    def progress_is_durable_and_never_falls(self) -> None:
+        before, run = self.seen, self.runs.get("run")
+        self.seen = run
+        assert run.progress >= before.progress
+        assert (run.progress == 1) == (run.state == "complete")
+        if before.finished:
+            assert run == before
+        durable = 0.0
+        for facet, checkpoint in run.checkpoints.items():
+            if sound := [ref for ref in checkpoint.copies if ref.key not in self.damaged]:
+                ledger, pixels = read_checkpoint(self.store, sound[-1])
+                units = tuple(np.flatnonzero(ledger.units).tolist())
+                assert_close(pixels, summed(facet, units).fold())
+                assert ledger.tally == sum((gridded(unit, facet)[0] for unit in units), Tally())
+                durable += len(units) / UNITS / FACETS
+        if not (self.destroyed or run.finished):
+            assert run.progress <= durable + 1e-12
+        if not run.finished:
+            named = sum(each.units for each in run.checkpoints.values()) / UNITS / FACETS
+            assert abs(run.progress - run.lost_progress - min(named, NEARLY_COMPLETE)) < 1e-12
+        assert all(any(key in warning for key in self.damaged) for warning in run.warnings)
+
+    def teardown(self) -> None:
+        try:
+            self.completes_once_faults_stop()
+        finally:
+            shutil.rmtree(self.folder)
+
+    def completes_once_faults_stop(self) -> None:
+        for _ in range(5000):
+            if self.runs.get("run").finished:
+                break
+            self.epochs[-1].step(0)
+        self.catalog.doubts.clear()
+        self.progress_is_durable_and_never_falls()
+        self.runs.sweep("run")
+        assert not [key for key in self.store.keys("runs/") if "checkpoints" in key]
+        if self.seen.state != "cancelled":
+            assert self.runs.verify(self.seen) == []
+            manifest = self.runs.manifest(self.seen)
+            weight = float(manifest.counted[0].gridded_weight)
+            for facet, tile in enumerate(manifest.image.tiles):
+                expected = summed(facet, tuple(range(UNITS))).finish(weight)
+                assert_close(np.frombuffer(self.store.get(tile.key), "<f4"), expected.ravel())
+
+
+TestExactlyOnce = ExactlyOnce.TestCase
+TestExactlyOnce.settings = settings(
+    max_examples=40, stateful_step_count=50, deadline=None, suppress_health_check=list(HealthCheck)
+)

@@ -1,0 +1,229 @@
+from dataclasses import replace
+
+import pytest
+from hypothesis import settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
+
+from skyfacet.node.election import (
+    GIVE_WAY_SECONDS,
+    LEASE_SECONDS,
+    RELUCTANT_SECONDS,
+    Election,
+    Health,
+    Proposal,
+    View,
+    should_give_way,
+)
+from skyfacet.state.records import Node
+
+WELL, UNFIT = Health(), Health(unfit=True)
+
+
+class World:
+    """The two keys under compare-and-swap, a clock, and some nodes."""
+
+    def __init__(self, names: str = "ab") -> None:
+        self.view = View()
+        self.now = 0.0
+        self.nodes = {name: Election(name, f"{name}:1") for name in names}
+
+    def commit(self, proposal: Proposal | None) -> None:
+        if proposal is None or proposal.seen != self.view:
+            return
+        version = self.view.lease_version + 1
+        self.view = replace(self.view, lease=proposal.lease, lease_version=version)
+        if proposal.leader:
+            self.view = replace(self.view, leader=proposal.leader, fence=version)
+
+    def step(self, name: str, health: Health = WELL) -> Proposal | None:
+        return self.nodes[name].step(self.view, self.now, health)
+
+    def run(self, names: str, seconds: float, **health: Health) -> None:
+        for _ in range(int(seconds)):
+            self.now += 1
+            for name in names:
+                self.commit(self.step(name, health.get(name, WELL)))
+
+    def restart(self, name: str) -> None:
+        self.nodes[name] = Election(name, f"{name}:1")
+
+    def leaders(self) -> list[str]:
+        return [name for name, node in self.nodes.items() if node.leads(self.view)]
+
+
+@pytest.fixture
+def world() -> World:
+    """Node a leads epoch 1, and b follows."""
+    world = World()
+    world.run("ab", 3)
+    return world
+
+
+def test_a_leader_that_renews_keeps_its_fence(world):
+    fence = world.view.fence
+    world.run("ab", 100)
+    assert (world.leaders(), world.view.fence) == (["a"], fence)
+
+
+def test_a_follower_takes_over_when_the_lease_has_stood_still(world):
+    world.run("b", LEASE_SECONDS - 1)
+    assert world.leaders() == ["a"]
+    world.run("b", 1)
+    assert (world.leaders(), world.view.leader.epoch) == (["b"], 2)
+    world.run("ab", 100)
+    assert world.leaders() == ["b"]
+
+
+def test_a_paused_follower_does_not_count_the_pause(world):
+    world.now += 3600
+    world.run("b", 3)
+    assert world.leaders() == ["a"]
+
+
+def test_an_outage_of_the_catalog_starts_the_count_again(world):
+    world.run("b", LEASE_SECONDS - 1)
+    world.nodes["b"].lost_contact()
+    world.run("b", LEASE_SECONDS - 1)
+    assert world.leaders() == ["a"]
+
+
+def test_a_node_that_may_not_lead_never_claims():
+    election = Election("a", "a:1", may_lead=False)
+    assert not any(election.step(View(), now, WELL) for now in range(100))
+
+
+def test_a_claim_that_lands_late_is_recognised(world):
+    world.run("b", LEASE_SECONDS - 1)
+    world.now += 1
+    delayed = world.step("b")
+    world.nodes["b"].lost_contact()
+    assert world.step("b") is None
+    world.commit(delayed)
+    assert world.leaders() == ["b"]
+
+
+def test_a_restarted_leader_opens_an_epoch_at_once_even_if_a_commit_is_lost(world):
+    world.restart("a")
+    assert world.leaders() == []
+    assert world.step("a") is not None
+    world.run("a", 1)
+    assert (world.leaders(), world.view.leader.epoch) == (["a"], 2)
+
+
+def test_namesakes_do_not_depose_each_other_for_ever(world):
+    world.nodes["c"] = Election("a", "elsewhere:1")
+    world.run("cab", 100)
+    assert (world.leaders(), world.view.leader.epoch) == (["c"], 2)
+
+
+def test_a_released_lease_is_taken_at_once(world):
+    world.commit(world.nodes["a"].resign(world.view))
+    world.run("b", 1)
+    assert world.leaders() == ["b"]
+
+
+def test_a_lost_head_means_one_new_epoch(world):
+    world.run("ab", 5, a=Health(spent_epoch=1))
+    assert (world.leaders(), world.view.leader.epoch) == (["a"], 2)
+
+
+def test_a_lost_coordinator_is_fenced_off_within_the_epoch(world):
+    before = world.view
+    world.run("ab", 1, a=Health(spent_fence=before.fence))
+    fence = world.view.fence
+    world.run("ab", 5, a=Health(spent_fence=before.fence))
+    assert world.view.leader == before.leader
+    assert world.view.fence == fence != before.fence
+
+
+def test_an_unfit_leader_gives_way(world):
+    world.run("ab", GIVE_WAY_SECONDS - 1, a=UNFIT)
+    assert world.leaders() == ["a"]
+    world.run("ab", 1, a=UNFIT)
+    assert world.leaders() == ["b"]
+
+
+def test_a_leader_that_gave_way_returns_for_longer_if_nobody_steps_in(world):
+    world.run("a", GIVE_WAY_SECONDS + RELUCTANT_SECONDS - 1, a=UNFIT)
+    assert world.leaders() == []
+    world.run("a", 2 * GIVE_WAY_SECONDS - 1, a=UNFIT)
+    assert world.leaders() == ["a"]
+
+
+def node(name: str, epoch: int, **fields: bool) -> Node:
+    return Node(name, "host", 1, 1, 1, 1, None, 0.0, epoch, **fields)
+
+
+@pytest.mark.parametrize(
+    ("live", "failing", "expected"),
+    [
+        ([node("a", 7), node("b", 7), node("c", 0)], False, False),
+        ([node("a", 7), node("b", 0)], False, False),
+        ([node("a", 7), node("b", 0), node("c", 6)], False, True),
+        ([node("a", 7), node("b", 0, may_lead=False), node("c", 0, may_lead=False)], False, False),
+        ([node("a", 7, reaches_store=False), node("b", 7)], False, True),
+        ([node("a", 7, reaches_store=False), node("b", 7, reaches_store=False)], False, False),
+        ([node("a", 7), node("b", 7)], True, True),
+        ([node("a", 7)], True, False),
+    ],
+)
+def test_a_leader_gives_way_only_to_a_better_one(live, failing, expected):
+    assert should_give_way(live[0], 7, live, failing) == expected
+
+
+class AnySchedule(RuleBasedStateMachine):
+    """Nodes pause, restart and fail, and commits are delayed, reordered and lost."""
+
+    names = st.sampled_from("abc")
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.world = World("abc")
+        self.in_flight: list[Proposal] = []
+        self.holders: dict[int, Election] = {}
+        self.epoch = 0
+
+    @rule(name=names, beats=st.integers(1, 35), fault=st.sampled_from(["", "head", "unfit"]))
+    def look(self, name, beats, fault):
+        health = Health(self.epoch if fault == "head" else None, unfit=fault == "unfit")
+        for _ in range(beats):
+            self.world.now += 1
+            proposal = self.world.step(name, health)
+        self.in_flight += filter(None, [proposal])
+
+    @precondition(lambda self: self.in_flight)
+    @rule(index=st.integers(0, 3))
+    def land(self, index):
+        self.world.commit(self.in_flight.pop(-1 - index % len(self.in_flight)))
+
+    @rule(name=names)
+    def restart(self, name):
+        self.world.restart(name)
+
+    @invariant()
+    def each_epoch_has_one_leader(self):
+        if leader := self.world.view.leader:
+            assert leader.epoch >= self.epoch
+            self.epoch = leader.epoch
+        for name in self.world.leaders():
+            election = self.world.nodes[name]
+            assert self.holders.setdefault(self.epoch, election) is election
+
+    def teardown(self):
+        self.world.run("abc", RELUCTANT_SECONDS + 2)
+        settled = self.world.view.fence
+        self.world.run("abc", 2 * RELUCTANT_SECONDS)
+        assert len(self.world.leaders()) == 1
+        assert self.world.view.fence == settled
+
+
+TestAnySchedule = AnySchedule.TestCase
+TestAnySchedule.settings = settings(deadline=None)
+
+
+def test_a_drained_leader_stands_down_only_for_its_present_coordinator(world):
+    world.run("ab", 3, a=Health(relieved_fence=world.view.fence - 1))
+    assert world.leaders() == ["a"]
+    world.run("ab", 1, a=Health(relieved_fence=world.view.fence))
+    assert world.leaders() == ["b"]

@@ -1,0 +1,220 @@
+"""Nodes as real processes, which are killed and paused."""
+
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import httpx
+import psutil
+import pytest
+
+from skyfacet.api.schemas import CHECKSUM_HEADER
+from skyfacet.errors import BadInputError
+from skyfacet.node.election import LEASE_SECONDS
+from skyfacet.node.membership import read_view
+from skyfacet.node.settings import reserve_port
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.nodes import all_nodes
+from skyfacet.store import checksum
+from tests.support.clusters import (
+    LocalCluster,
+    Nodes,
+    await_end,
+    client_environment,
+    has_ended,
+    listening,
+    local_cluster,
+    signal_all,
+    tree,
+    wait_for,
+)
+
+NAMES = ["node0", "node1"]
+PORTS_OF_A_NODE = 21  # with one core
+
+kill_or_pause = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=repr)
+
+
+@pytest.fixture
+def cluster(tmp_path) -> Iterator[LocalCluster]:
+    with local_cluster(tmp_path, nodes=len(NAMES)) as cluster:
+        cluster.await_engine(NAMES)
+        yield cluster
+
+
+def follower(cluster: Nodes) -> str:
+    return next(name for name in NAMES if name != cluster.leader().node)
+
+
+@kill_or_pause
+def test_a_lost_head_is_replaced_in_a_new_epoch(cluster, fault):
+    old = cluster.leader()
+    engine = [cluster.process(old.node, role) for role in ("head", "coordinator")]
+    engine += [cluster.process(name, "gridder") for name in NAMES]
+    engine[0].send_signal(fault)
+    cluster.await_engine(NAMES, after_epoch=old.epoch)
+    await_end(engine)
+
+
+@kill_or_pause
+def test_a_lost_coordinator_raylet_and_api_are_replaced_within_the_epoch(cluster, fault):
+    leader, fence, other = cluster.leader(), cluster.fence(), follower(cluster)
+    victims = [cluster.process(leader.node, "coordinator")]
+    victims += [cluster.process(other, "api"), *tree(cluster.process(other, "raylet"))]
+    address = listening([victims[1]])
+    signal_all(victims[:3], fault)
+    await_end(victims)
+
+    successor = cluster.process(leader.node, "coordinator")
+    assert cluster.fence() != fence and f"--fence={fence}" not in successor.cmdline()
+    assert cluster.await_engine(NAMES) == leader
+    wait_for(lambda: listening(cluster.processes(other, "api")) == address, "the API to listen")
+
+
+def test_a_killed_supervisor_takes_its_processes_with_it_and_is_restarted(cluster):
+    old = cluster.leader()
+    supervisor, *descendants = cluster.processes(old.node)
+    signal_all(descendants, signal.SIGSTOP)
+    supervisor.kill()
+    await_end(descendants)
+    cluster.await_engine(NAMES, after_epoch=old.epoch)
+    assert cluster.nodes()[old.node].url in cluster.urls
+
+
+def test_a_node_whose_scratch_folder_is_taken_away_starts_afresh(cluster):
+    old = cluster.leader()
+    (cluster.home / "nodes" / old.node).rename(cluster.home / "lost")
+    cluster.await_engine(NAMES, after_epoch=old.epoch)
+
+
+def test_a_paused_leader_is_deposed_and_then_follows(cluster):
+    old, heir = cluster.leader(), follower(cluster)
+    paused = cluster.processes(old.node)
+    deposed = [cluster.process(old.node, role) for role in ("head", "coordinator")]
+    signal_all(paused, signal.SIGSTOP)
+    new = cluster.await_engine([heir], after_epoch=old.epoch)
+    assert new.node == heir
+
+    signal_all(paused, signal.SIGCONT)
+    await_end(deposed)
+    assert cluster.await_engine(NAMES) == new
+
+
+def test_an_outage_of_the_catalog_leaves_the_engine_alone(cluster):
+    fence, workers = cluster.fence(), [cluster.process(name, "facet_worker") for name in NAMES]
+    cluster.up.suspend()  # it serves the catalog
+    time.sleep(LEASE_SECONDS + 7)
+    cluster.up.resume()
+    beat = read_view(cluster.catalog).lease.beat
+    wait_for(lambda: read_view(cluster.catalog).lease.beat > beat + 2, "the lease to be renewed")
+    assert cluster.fence() == fence and not any(map(has_ended, workers))
+
+
+def test_a_worker_that_passes_its_cap_is_killed_and_counted(tmp_path):
+    with local_cluster(tmp_path, nodes=1, gridder_memory=2**20) as cluster:
+        wait_for(lambda: cluster.nodes()["node0"].memory_kills, "a kill to be reported")
+    log = (tmp_path / "logs" / "node0.log").read_text()
+    assert "killed ray::Gridder" in log and "killed ray::FacetWorker" not in log
+
+
+def free_port_base() -> int:
+    """Below the range from which the kernel hands out ports."""
+    for base in random.sample(range(10_000, 16_000, 50), 50):
+        try:
+            for port in range(base, base + PORTS_OF_A_NODE):
+                reserve_port("127.0.0.1", port).close()
+        except BadInputError:
+            continue
+        return base
+    raise AssertionError("No range of ports is free.")
+
+
+@contextmanager
+def node(folder: Path, name: str, *flags: str) -> Iterator[psutil.Popen]:
+    command = [sys.executable, "-m", "skyfacet", "node", f"--name={name}"]
+    command += [f"--catalog=sqlite://{folder}/catalog", f"--store={folder}/store", *flags]
+    environment = client_environment(folder) | {"SKYFACET_TOKEN": "a token"}
+    process = psutil.Popen(command, env=environment, stdin=subprocess.DEVNULL)
+    try:
+        yield process
+    finally:
+        signal_all([process], signal.SIGKILL)
+        process.wait()
+
+
+def test_separate_nodes_keep_to_their_ports_and_hand_over_when_they_leave(tmp_path):
+    cluster = Nodes(open_catalog(f"sqlite://{tmp_path}/catalog"))
+    with ExitStack() as stack:
+
+        def join(name: str, *flags: str) -> psutil.Popen:
+            base = free_port_base()
+            process = stack.enter_context(node(tmp_path, name, f"--port-base={base}", *flags))
+            cluster.await_engine([name])
+            ports = {port for _, port in listening(tree(process))}
+            assert ports and ports <= set(range(base, base + PORTS_OF_A_NODE))
+            return process
+
+        first = join("first", "--cores=1")
+        join("worker", "--cores=1", "--no-lead", "--no-api")
+        join("heir", "--cores=0")
+        assert cluster.nodes()["worker"].url is None and not cluster.processes("worker", "api")
+
+        leaving = tree(first)
+        first.terminate()
+        assert first.wait() == 0 and all(map(has_ended, leaving))
+        view = read_view(cluster.catalog)
+        assert view.lease.released or view.leader.node == "heir"
+        assert [each.name for each in all_nodes(cluster.catalog)] == ["heir", "worker"]
+        assert cluster.await_engine(["heir", "worker"], after_epoch=1).node == "heir"
+
+
+def test_a_node_that_alone_has_lost_the_store_is_given_no_work_until_it_is_back(tmp_path):
+    cluster, mount = Nodes(open_catalog(f"sqlite://{tmp_path}/catalog")), tmp_path / "mount"
+    mount.symlink_to(tmp_path / "store")
+    flags = "--cores=1", "--no-api"
+    with node(tmp_path, "sound", *flags, f"--port-base={free_port_base()}"):
+        cluster.await_engine(["sound"])
+        with node(
+            tmp_path, "astray", *flags, f"--port-base={free_port_base()}", f"--store={mount}"
+        ):
+            cluster.await_engine(["astray"])
+            kept, lost = (cluster.process(name, "facet_worker") for name in ("sound", "astray"))
+            mount.unlink()
+            await_end([lost])
+            time.sleep(3)
+            assert not cluster.processes("astray", "facet_worker") and not has_ended(kept)
+            mount.symlink_to(tmp_path / "store")
+            cluster.await_engine(["sound", "astray"])
+
+
+def test_a_node_with_another_store_neither_leads_nor_works_nor_accepts_data(tmp_path):
+    cluster = Nodes(open_catalog(f"sqlite://{tmp_path}/catalog"))
+    with node(
+        tmp_path, "sound", "--cores=0", "--no-api", f"--port-base={free_port_base()}"
+    ) as first:
+        cluster.await_engine(["sound"])
+        first.terminate()
+        first.wait()
+    open_store(tmp_path / "other")
+    base, fence = free_port_base(), cluster.fence()
+    with node(tmp_path, "astray", "--cores=1", f"--port-base={base}", f"--store={tmp_path}/other"):
+        url = wait_for(lambda: cluster.nodes().get("astray"), "a report").url
+        time.sleep(LEASE_SECONDS)  # the lease is free, and any other node would take it
+        assert cluster.fence() == fence and not cluster.nodes()["astray"].reaches_store
+        assert not cluster.processes("astray", "raylet")
+
+        tile = bytes(16)
+        headers = {"Authorization": "Bearer a token", CHECKSUM_HEADER: checksum(tile)}
+        path = f"{url}/models/sky/tiles?tile=2&dtype=float32"
+        answer = httpx.post(path, content=tile, headers=headers, trust_env=False, timeout=60)
+        assert answer.status_code == 503 and "--store" in answer.text
+        assert not list(open_store(tmp_path / "other").keys(""))
+
+        (tmp_path / "other").rename(tmp_path / "gone")
+        (tmp_path / "other").symlink_to(tmp_path / "store")
+        assert cluster.await_engine(["astray"], after_epoch=1).node == "astray"

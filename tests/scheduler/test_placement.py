@@ -1,0 +1,112 @@
+from dataclasses import replace
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.placement import MAX_RUNS, Demand, admit, place
+
+
+def worker(name: str, room: int) -> Worker:
+    return Worker(name, name, PROCESS_BYTES + room)
+
+
+def wanting(facets: int, held: dict[Worker, int] | None = None) -> Demand:
+    return Demand(10, 5, range(facets), held or {})
+
+
+A, B = worker("a", 45), worker("b", 45)
+
+
+@given(st.lists(st.integers(0, 200), max_size=6), st.integers(1, 40), st.integers(0, 5))
+def test_facets_are_placed_in_blocks_within_caps_whenever_they_fit(rooms, facets, taken) -> None:
+    workers = [worker(str(index), room) for index, room in enumerate(rooms)]
+    other = wanting(0, dict.fromkeys(workers[:1], taken))
+    free = {each: each.memory - PROCESS_BYTES - other.bytes_on(each) for each in workers}
+    homes = place(wanting(facets), [other], workers)
+    assert (homes is not None) == (sum(max(0, (n - 5) // 10) for n in free.values()) >= facets)
+    if homes:
+        assert [facet for block in homes.values() for facet in block] == list(range(facets))
+        assert all(10 * len(block) + 5 <= free[each] for each, block in homes.items())
+
+
+def test_lost_facets_go_to_the_emptiest_worker() -> None:
+    assert place(wanting(2), [], [A, B]) == {A: range(1), B: range(1, 2)}
+    assert place(wanting(2, {A: 2}), [], [A, B]) == {B: range(2)}
+
+
+def test_a_shunned_worker_is_the_last_resort() -> None:
+    assert place(Demand(10, 5, range(5), {}, {A}), [], [A, B]) == {A: range(1), B: range(1, 5)}
+
+
+def test_nothing_overtakes_a_run_that_waits_for_memory() -> None:
+    queue = {"first": wanting(4), "large": wanting(8), "small": wanting(1)}
+    assert list(admit(queue, [A, B]).homes) == ["first"]
+
+
+def test_nothing_waits_behind_a_run_that_can_never_fit() -> None:
+    assert list(admit({"vast": wanting(9), "small": wanting(1)}, [A, B]).homes) == ["small"]
+
+
+def test_only_so_many_runs_are_active() -> None:
+    queue = {str(index): replace(wanting(1), owner=str(index)) for index in range(MAX_RUNS + 3)}
+    assert len(admit(queue, [worker("vast", 10**6)]).homes) == MAX_RUNS
+
+
+def test_each_owner_leaves_places_for_the_next() -> None:
+    runs = [(owner, index) for owner in "abcd" for index in range(MAX_RUNS)]
+    queue = {f"{owner}{index}": replace(wanting(1), owner=owner) for owner, index in runs}
+    assert "".join(run[0] for run in admit(queue, [worker("vast", 10**6)]).homes) == "aaaabbcd"
+
+
+def test_runs_that_hold_each_others_memory_do_not_wait_for_ever() -> None:
+    queue = {"old": wanting(3, {A: 3}), "new": wanting(3, {B: 3})}
+    assert admit(queue, [A, B]).suspend is None
+    assert admit(queue, [A, B], overdue=queue).suspend == "new"
+
+
+def test_a_run_that_no_longer_fits_keeps_its_facets_until_another_waits() -> None:
+    stranded = {"stranded": wanting(4, {A: 4})}
+    assert admit(stranded, [A], overdue=stranded).suspend is None
+    assert admit(stranded | {"next": wanting(1)}, [A], overdue=stranded).suspend == "stranded"
+
+
+def test_a_run_that_has_lost_a_worker_is_not_kept_behind_one_that_waits_for_it() -> None:
+    queue = {"early": wanting(8), "hurt": wanting(2, {A: 2})}
+    assert admit(queue, [A, B]).homes == {"hurt": {B: range(2)}}
+
+
+def test_an_overdue_run_with_none_behind_it_gives_up_its_outboxes() -> None:
+    queue = {"whole": wanting(0, {A: 2}), "hurt": wanting(2, {A: 1})}
+    assert admit(queue, [A]).suspend is None
+    assert admit(queue, [A], overdue=["hurt"]).suspend == "hurt"
+
+
+@given(
+    st.lists(st.tuples(st.integers(1, 6), st.integers(0, 3), st.booleans()), max_size=11),
+    st.integers(1, 2),
+)
+def test_every_run_that_fits_alone_ends(runs, survivors) -> None:
+    """Runs end only while no active run lacks facets, as such a run can fill every outbox."""
+    workers, sizes, queue, active = [A, B][:survivors], {}, {}, set()
+    for index, (facets, kept, alone) in enumerate(runs):
+        name, sizes[str(index)] = str(index), facets
+        held = {A: min(kept, facets)}
+        room = A.memory - PROCESS_BYTES - sum(each.bytes_on(A) for each in queue.values())
+        if not kept or wanting(0, held).bytes_on(A) > room:
+            held = {}
+        queue[name] = replace(wanting(facets - held.get(A, 0), held), alone=alone)
+        if kept:
+            active.add(name)
+    for _ in range(100):
+        admission = admit(queue, workers, {name for name in active if queue[name].homeless})
+        for name, homes in admission.homes.items():
+            queue[name] = queue[name].housed(homes)
+            active.add(name)
+        if name := admission.suspend:
+            queue[name] = replace(queue[name], homeless=range(sizes[name]), held={})
+            active.remove(name)
+        elif active and not any(queue[name].homeless for name in active):
+            del queue[active.pop()]
+    assert not any(place(wanting(sizes[name]), (), workers) for name in queue)

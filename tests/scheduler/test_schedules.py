@@ -1,0 +1,490 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.data.chunks import Tally
+from skyfacet.scheduler.dispatch import choose
+from skyfacet.scheduler.draining import occupied_nodes, vacate
+from skyfacet.scheduler.invert import Finish, InvertSchedule, Save
+from skyfacet.scheduler.messages import MAX_WRITING, Delivery, Gridded, Predicted, Spent, Worker
+from skyfacet.scheduler.predict import PredictSchedule
+from skyfacet.scheduler.residual import ResidualSchedule
+from skyfacet.scheduler.schedule import Attempt, Drop, Fail, Release, Schedule
+from skyfacet.state.commits import MAX_RECEIPTS
+from skyfacet.state.records import Receipt
+from skyfacet.store import Ref
+from tests.support.plans import GIB, plan_of
+
+G1, G2, G3, A, B = (Worker(name, name, 4 * GIB) for name in ("g1", "g2", "g3", "a", "b"))
+REF = Ref("key", 1, "checksum")
+IMAGES = 100
+
+
+def plan(units: int):
+    return replace(plan_of(units=units), unit_image_bytes=IMAGES, outbox_bytes=3 * IMAGES)
+
+
+def inverting(
+    units: int = 20, checkpoint_seconds: float = 1e6, kind: type = InvertSchedule
+) -> InvertSchedule:
+    schedule = kind(plan(units), (), checkpoint_seconds, 0.0)
+    schedule.place({A: [0, 1], B: [2, 3]})
+    for incarnation in schedule.facets.current.values():
+        schedule.loaded(incarnation, np.zeros(units, bool))
+    return schedule
+
+
+def predicting(units: int, committed=()) -> PredictSchedule:
+    schedule = PredictSchedule(plan(units), committed, 0.0)
+    schedule.place({A: [0, 1], B: [2, 3]})
+    for incarnation in schedule.facets.current.values():
+        schedule.loaded(incarnation)
+    return schedule
+
+
+def feed(schedule: Schedule, gridder: Worker, now: float = 0.0) -> Attempt | None:
+    choice = choose(gridder, [schedule], 2, now)
+    return schedule.begin(choice[1], gridder, now) if choice else None
+
+
+def finish(schedule: InvertSchedule, attempt: Attempt, now: float = 0.0) -> Attempt:
+    schedule.gridded(attempt, Gridded(IMAGES, 10, 1, 1, Spent()), now)
+    return attempt
+
+
+def grid(schedule: InvertSchedule, gridder: Worker, now: float = 0.0) -> Attempt:
+    return finish(schedule, feed(schedule, gridder, now), now)
+
+
+def deliver(schedule: InvertSchedule, *hosts: Worker, now: float = 0.0) -> None:
+    for host in hosts:
+        for offer in schedule.take_offers(host):
+            schedule.delivered(host, Delivery(offer, list(offer.facets)), now)
+
+
+def cut(schedule: InvertSchedule, host: Worker) -> None:
+    for offer in schedule.take_offers(host):
+        schedule.delivered(host, Delivery(offer, unreachable=True), 0.0)
+
+
+def taken(schedule: Schedule, kind: type) -> list:
+    found = [action for action in schedule.actions if isinstance(action, kind)]
+    schedule.actions.clear()
+    return found
+
+
+def receipt(unit: int) -> Receipt:
+    return Receipt((unit,), (REF,), Tally(1, 10))
+
+
+def write(schedule: PredictSchedule, attempt: Attempt, now: float = 0.0) -> None:
+    schedule.predicted(attempt, Predicted(Spent(), 1, {}), receipt(attempt.unit), now)
+
+
+class TestInvert:
+    def test_a_gridding_is_released_when_every_facet_has_it(self) -> None:
+        schedule = inverting()
+        attempt = grid(schedule, G1)
+        deliver(schedule, A)
+        assert taken(schedule, Release) == []
+        deliver(schedule, B)
+        assert taken(schedule, Release) == [Release(attempt)]
+
+    def test_a_full_outbox_holds_its_gridder_back(self) -> None:
+        schedule = inverting()
+        for _ in range(3):
+            grid(schedule, G1)
+        assert feed(schedule, G1) is None
+        assert feed(schedule, G2)
+        deliver(schedule, A, B)
+        assert feed(schedule, G1)
+
+    def test_a_replay_goes_only_to_the_facets_that_lack_it(self) -> None:
+        schedule = inverting()
+        for _ in range(3):
+            grid(schedule, G1)
+            deliver(schedule, A, B)
+        schedule.worker_lost(B, 0.0)
+        schedule.place({A: [2, 3]})
+        schedule.loaded(schedule.facets.current[2], np.arange(20) < 3)
+        schedule.loaded(schedule.facets.current[3], np.arange(20) < 2)
+        assert grid(schedule, G1).unit == 2
+        assert [[each.facet for each in o.facets] for o in schedule.take_offers(A)] == [[3]]
+        assert grid(schedule, G1).unit == 3
+
+    def test_what_is_gridded_while_a_facet_is_away_is_kept_for_it(self) -> None:
+        schedule = inverting()
+        schedule.worker_lost(B, 0.0)
+        attempt = grid(schedule, G1)
+        deliver(schedule, A)
+        schedule.place({A: [2, 3]})
+        for facet in (2, 3):
+            assert taken(schedule, Release) == []
+            schedule.loaded(schedule.facets.current[facet], np.zeros(20, bool))
+            deliver(schedule, A)
+        assert taken(schedule, Release) == [Release(attempt)]
+        assert feed(schedule, G1).unit == 1
+
+    def test_a_resumed_pass_grids_only_what_its_checkpoints_lack(self) -> None:
+        schedule = InvertSchedule(plan(20), range(4), 1e6, 0.0)
+        schedule.place({A: range(4)})
+        assert feed(schedule, G1) is None
+        for facet in range(4):
+            schedule.loaded(schedule.facets.current[facet], np.arange(20) < 15 + facet)
+        assert feed(schedule, G1).unit == 15
+
+    def test_a_zombie_is_not_believed(self) -> None:
+        schedule = inverting(units=1)
+        grid(schedule, G1)
+        (offer,), zombie = schedule.take_offers(B), schedule.facets.current[2]
+        schedule.evict(zombie)
+        schedule.delivered(B, Delivery(offer, list(offer.facets)), 0.0)
+        assert taken(schedule, Finish) == [Finish(schedule.facets.current[3])]
+        assert schedule.checkpoint(zombie, (REF,), np.ones(1, bool)) is None
+        schedule.finished(zombie, REF, Tally())
+        assert not schedule.tiles
+
+    def test_checkpoints_are_staggered_and_only_of_new_work(self) -> None:
+        schedule = inverting(checkpoint_seconds=60)
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        times = {}
+        for now in range(200):
+            schedule.tick(now)
+            for action in taken(schedule, Save):
+                assert times.setdefault(action.incarnation.facet, now) == now
+                schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
+                schedule.saved(action.incarnation, now)
+        assert times == {0: 30, 1: 40, 2: 50, 3: 60}
+
+    def test_slow_checkpoints_leave_most_of_the_time_to_the_stream(self) -> None:
+        schedule, begun = inverting(100, checkpoint_seconds=1), []
+        for now in range(1, 62, 5):  # each save takes one round
+            for action in taken(schedule, Save):
+                schedule.saved(action.incarnation, now)
+                begun += [action.incarnation.facet] * (action.incarnation.host == A)
+            grid(schedule, G1)
+            deliver(schedule, A, B)
+            schedule.tick(now)
+        assert begun == [0, 1, 0, 1]
+
+    def test_a_slow_store_is_not_asked_for_every_checkpoint_at_once(self, monkeypatch) -> None:
+        monkeypatch.setattr("skyfacet.scheduler.invert.FEW_SAVES", 1)
+        schedule, begun = inverting(checkpoint_seconds=1), []
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        for now in range(10, 40, 10):
+            schedule.tick(now)
+            [save] = taken(schedule, Save)
+            schedule.saved(save.incarnation, now + 1)
+            begun.append(save.incarnation.facet)
+        assert begun == [0, 1, 2]
+
+    def test_a_straggling_unit_is_gridded_again_and_the_loser_called_off(self) -> None:
+        schedule = inverting(units=2)
+        slow = feed(schedule, G1)
+        finish(schedule, feed(schedule, G2), 1.0)
+        assert feed(schedule, G2, 1.0) is None
+        assert grid(schedule, G2, 10.0).unit == slow.unit
+        assert taken(schedule, Release) == [Release(slow)]
+        finish(schedule, slow, 11.0)
+        assert [offer.gridder for offer in schedule.take_offers(A)] == [G2, G2]
+
+    def test_a_unit_goes_round_a_cut_through_another_gridder(self) -> None:
+        schedule = inverting()
+        unit = grid(schedule, G1).unit
+        deliver(schedule, A)
+        cut(schedule, B)
+        schedule.relieve_straggler([], {A, B}, 3, 0.0)
+        assert feed(schedule, G1) is None
+        assert grid(schedule, G2).unit == unit
+        assert not schedule.take_offers(A)
+        assert schedule.take_offers(B)
+
+    def test_a_facet_worker_that_most_gridders_cannot_reach_loses_its_facets(self) -> None:
+        schedule = inverting()
+        grid(schedule, G1), grid(schedule, G2)
+        cut(schedule, B)
+        schedule.relieve_straggler([], {A, B}, 3, 0.0)
+        assert schedule.facets.homeless == {2, 3}
+        assert feed(schedule, G1)
+
+    @pytest.mark.parametrize(("working", "moved"), [([A], {2, 3}), ([], set())])
+    def test_facets_move_only_off_a_worker_that_is_slower_than_the_rest(self, working, moved):
+        schedule = inverting()
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        for gridder in (G1, G2) * 3:
+            grid(schedule, gridder)
+        for now in range(7):
+            deliver(schedule, *working)
+            schedule.tick(now)
+            schedule.relieve_straggler([], {A, B}, 2, now)
+        assert {action.incarnation.facet for action in taken(schedule, Save)} == moved
+        assert not schedule.facets.homeless
+        schedule.tick(20.0)  # no checkpoint came, and by now a replay is cheaper
+        assert {action.incarnation.facet for action in taken(schedule, Drop)} == moved
+
+
+class TestMoving:
+    C, D = (Worker(name, name, 4 * GIB) for name in "cd")
+
+    @pytest.mark.parametrize(("joined", "moved"), [([], set()), ([C], set()), ([C, D], {1, 3})])
+    def test_facets_spread_to_new_workers_if_the_busiest_gains(self, joined, moved) -> None:
+        schedule = predicting(4)
+        schedule.rebalance([], {A, B, *joined}, 10.0)
+        assert schedule.facets.homeless == moved
+
+    def test_a_facet_is_saved_before_it_makes_way(self) -> None:
+        schedule = inverting()
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        schedule.rebalance([], {A, B, self.C, self.D}, 10.0)
+        assert not schedule.facets.homeless
+        for action in taken(schedule, Save):
+            schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
+            schedule.saved(action.incarnation, 11.0)
+        assert schedule.facets.homeless == {1, 3}
+
+    def test_the_heir_of_a_lost_facet_is_no_laggard_for_being_the_only_one_at_work(self) -> None:
+        schedule = inverting()
+        for _ in range(18):
+            grid(schedule, G1)
+            deliver(schedule, A, B)
+        schedule.worker_lost(B, 0.0)
+        schedule.place({self.C: [2, 3]})
+        for facet in (2, 3):
+            schedule.loaded(schedule.facets.current[facet], np.zeros(20, bool))
+        for now in range(6):
+            deliver(schedule, self.C)
+            grid(schedule, G1, now), grid(schedule, G2, now)
+            schedule.tick(now)
+            schedule.relieve_straggler([], {A, self.C}, 2, now)
+        assert not schedule.facets.away
+
+    def test_facets_stay_if_the_new_workers_have_no_room(self) -> None:
+        schedule = predicting(4)
+        schedule.rebalance([], {A, B, *(w._replace(memory=1) for w in (self.C, self.D))}, 10.0)
+        assert not schedule.facets.homeless
+
+    def test_probes_cannot_crowd_the_facets_onto_ever_fewer_workers(self) -> None:
+        schedule, workers = predicting(4), {A, B, self.C, self.D}
+        schedule.relieve_straggler([], workers, 2, 0.0, sluggish={B})
+        schedule.place({self.C: [2, 3]})
+        for facet in (2, 3):
+            schedule.loaded(schedule.facets.current[facet])
+        schedule.relieve_straggler([], workers, 2, 1.0, sluggish={self.C})
+        assert not schedule.facets.homeless
+
+    def test_a_sluggish_worker_is_relieved_and_not_soon_used_again(self) -> None:
+        schedule = predicting(4)
+        schedule.relieve_straggler([], {A, B}, 2, 0.0, sluggish={B})
+        schedule.place({A: [2, 3]})
+        for facet in (2, 3):
+            schedule.loaded(schedule.facets.current[facet])
+        schedule.rebalance([], {A, B}, 100.0)
+        assert not schedule.facets.homeless
+        schedule.rebalance([], {A, B}, 130.0)
+        assert schedule.facets.homeless == {2, 3}
+
+
+class TestFailingUnits:
+    def run(self, outside_faults: bool, died: bool) -> list[Fail]:
+        """Unit 0 is on every gridder that dies."""
+        schedule = inverting(units=1)
+        for now in range(2000):
+            gridder = Worker(f"g{now}", f"node{now % 3}", 4 * GIB)
+            if attempt := feed(schedule, gridder, now):
+                schedule.failed(attempt, "It breaks.", now, died)
+            elif outside_faults:
+                schedule.quarantine.outside_fault()
+            if failures := taken(schedule, Fail):
+                return failures
+        return []
+
+    @pytest.mark.parametrize("died", [False, True])
+    def test_a_unit_that_fails_every_time_fails_the_run(self, died: bool) -> None:
+        assert self.run(False, died) == [Fail("Unit 0 fails every time. It breaks.")]
+
+    def test_deaths_prove_nothing_while_other_workers_die_too(self) -> None:
+        assert self.run(outside_faults=True, died=True) == []
+
+    def test_other_workers_deaths_do_not_excuse_an_exception(self) -> None:
+        assert self.run(outside_faults=True, died=False)
+
+    def test_a_unit_is_tried_alone_and_one_success_acquits_it(self) -> None:
+        schedule, other = inverting(), inverting()
+        for gridder in (G1, G2):
+            feed(schedule, gridder)
+            schedule.worker_lost(gridder, 0.0)
+        trial = feed(schedule, G3)
+        assert trial.trial
+        assert choose(G3, [schedule, other], 2, 0.0) is None
+        assert feed(schedule, G1) is None
+        finish(schedule, trial)
+        assert not feed(schedule, G1).trial
+
+
+class TestResidual:
+    def half_finished(self) -> InvertSchedule:
+        """A's facets have written their tiles, and B's lack the only unit."""
+        schedule = inverting(1, kind=ResidualSchedule)
+        grid(schedule, G1)
+        deliver(schedule, A)
+        for action in taken(schedule, Finish):
+            schedule.finished(action.incarnation, REF, Tally())
+        return schedule
+
+    def test_a_replay_waits_for_the_models_of_finished_facets_too(self) -> None:
+        schedule = self.half_finished()
+        assert taken(schedule, Drop) == []
+        for worker in (G1, A):
+            schedule.worker_lost(worker, 0.0)
+        assert feed(schedule, G2) is None
+        schedule.take_offers(B)
+        schedule.place({B: [0, 1]})
+        for facet in (0, 1):
+            schedule.loaded(schedule.facets.current[facet], np.zeros(1, bool))
+        grid(schedule, G2)
+        deliver(schedule, B)
+        assert [action.incarnation.facet for action in taken(schedule, Finish)] == [2, 3]
+
+    def test_a_finished_facet_can_leave_a_worker_that_is_cut_off(self) -> None:
+        schedule = self.half_finished()
+        schedule.move(schedule.facets.on(A), 0.0)
+        assert schedule.demand(0.0).homeless == [0, 1]
+
+
+class TestPredict:
+    def test_only_committed_receipts_count(self) -> None:
+        schedule = predicting(4, [(0, receipt(0)), (2, receipt(2))])
+        for unit in (1, 3):
+            attempt = feed(schedule, G1)
+            assert attempt.unit == unit
+            write(schedule, attempt)
+        assert (schedule.share_with([]), schedule.streamed, schedule.done) == (0.5, 1, False)
+        schedule.committed(schedule.batch())
+        assert (schedule.tally, schedule.done) == (Tally(4, 40), True)
+
+    def test_the_first_receipt_wins(self) -> None:
+        schedule = predicting(2)
+        slow = feed(schedule, G1)
+        write(schedule, feed(schedule, G2), 1.0)
+        write(schedule, feed(schedule, G2, 10.0), 10.0)
+        schedule.committed(schedule.batch())
+        write(schedule, slow, 11.0)
+        assert (schedule.tally, schedule.done) == (Tally(2, 20), True)
+
+    def test_units_that_only_write_leave_the_core_to_others_up_to_a_bound(self) -> None:
+        schedule, writing = predicting(MAX_WRITING + 1), []
+        while attempt := feed(schedule, G1):
+            schedule.computed(attempt)
+            writing.append(attempt)
+        assert (len(writing), schedule.on_cores, schedule.streamed) == (MAX_WRITING, 0, 0)
+        assert not schedule.at_rest and "g1" in occupied_nodes(schedule)
+        write(schedule, writing[0])
+        assert feed(schedule, G1).unit == MAX_WRITING
+
+    def test_a_unit_whose_gridder_dies_before_its_receipt_is_predicted_again(self) -> None:
+        schedule = predicting(1)
+        schedule.computed(attempt := feed(schedule, G1))
+        schedule.worker_lost(G1, 0.0)
+        write(schedule, attempt)
+        assert (schedule.batch(), feed(schedule, G2).unit) == ({}, attempt.unit)
+
+    def test_a_unit_whose_writes_hang_is_repeated_by_another_gridder(self) -> None:
+        schedule = predicting(2)
+        schedule.computed(stuck := feed(schedule, G1))
+        write(schedule, feed(schedule, G2), 1.0)
+        assert feed(schedule, G1, 10.0) is None
+        assert feed(schedule, G2, 10.0).unit == stuck.unit
+
+    def test_a_batch_fits_in_one_commit(self) -> None:
+        schedule = predicting(150)
+        while attempt := feed(schedule, G1):
+            write(schedule, attempt)
+        assert len(schedule.batch()) == MAX_RECEIPTS
+
+    def test_units_wait_while_a_facet_is_reloaded(self) -> None:
+        schedule = predicting(4)
+        attempt = feed(schedule, G1)
+        schedule.worker_lost(B, 0.0)
+        schedule.unreachable(attempt, B, 0.0)
+        schedule.place({A: [2, 3]})
+        for facet in (2, 3):
+            assert feed(schedule, G1) is None
+            schedule.loaded(schedule.facets.current[facet])
+        assert feed(schedule, G1).unit == attempt.unit
+
+
+class TestSharing:
+    def test_a_new_run_gets_the_next_free_place(self) -> None:
+        large, small = inverting(1000), inverting(4)
+        feed(large, G1), feed(large, G2), feed(large, G2)
+        assert choose(G2, [large, small], 2, 0.0) is None
+        assert choose(G1, [large, small], 2, 0.0) == (small, 0)
+
+    def test_outboxes_of_different_runs_share_the_cap(self) -> None:
+        first, second = inverting(), inverting()
+        snug = Worker("snug", "snug", first.plan.gridder_bytes)
+        grid(first, snug), grid(first, snug), grid(second, snug)
+        assert choose(snug, [first, second], 2, 0.0) is None
+        deliver(first, A, B)
+        assert choose(snug, [first, second], 2, 0.0)
+
+    def test_the_last_unit_is_not_queued_behind_another(self) -> None:
+        schedule = inverting(units=2)
+        assert feed(schedule, G1)
+        assert feed(schedule, G1) is None
+        assert feed(schedule, G2)
+
+    def test_a_unit_is_not_queued_behind_one_that_will_outlast_the_rest(self) -> None:
+        schedule = inverting(units=20)
+        schedule.plan.costs[0] = 15
+        assert feed(schedule, G1).unit == 0
+        assert feed(schedule, G1) is None
+        assert feed(schedule, G2) and feed(schedule, G2)
+
+    def test_a_small_runs_last_unit_does_not_wait_for_a_long_run_to_end(self) -> None:
+        long, small = inverting(units=20), inverting(units=1)
+        assert feed(long, G1)
+        assert choose(G1, [long, small], 2, 0.0) == (small, 0)
+
+
+@pytest.mark.parametrize(("slots", "wanted"), [(100, [1, 3, 2, 4, 0, 5]), (0, [0, 1, 2, 3, 4, 5])])
+def test_a_predict_mixes_dense_units_with_costly_ones_if_all_planes_are_resident(slots, wanted):
+    costs, sizes = np.array([7.0, 9, 8, 3, 2, 1]), np.array([1, 1, 1, 50, 50, 50])
+    schedule = PredictSchedule(replace(plan(6), slots=slots, costs=costs, sizes=sizes), (), 0.0)
+    schedule.facets.away.clear()
+    units = []
+    while attempt := feed(schedule, G1):
+        units.append(attempt.unit)
+        write(schedule, attempt)
+    assert units == wanted
+
+
+class TestDraining:
+    def test_gridders_empty_and_then_facets_move_by_a_checkpoint(self) -> None:
+        schedule, leaving = inverting(), {G1.node, B.node}
+        attempt = feed(schedule, G1)
+        for step in (lambda: finish(schedule, attempt), lambda: deliver(schedule, A, B)):
+            vacate(schedule, leaving, 10.0)
+            assert not schedule.facets.away and leaving <= occupied_nodes(schedule)
+            step()
+        vacate(schedule, leaving, 10.0)
+        vacate(schedule, leaving, 10.0)
+        saves = taken(schedule, Save)
+        assert [each.incarnation.facet for each in saves] == [2, 3]
+        for action in saves:
+            assert occupied_nodes(schedule) == {A.node, B.node}
+            schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
+            schedule.saved(action.incarnation, 11.0)
+        assert (occupied_nodes(schedule), schedule.counts["facets_moved"]) == ({A.node}, 2)
+
+    def test_an_outbox_that_is_kept_for_a_homeless_facet_holds_up_no_drain(self) -> None:
+        schedule = inverting()
+        schedule.worker_lost(B, 0.0)
+        grid(schedule, G1)
+        deliver(schedule, A)
+        assert occupied_nodes(schedule) == {A.node}

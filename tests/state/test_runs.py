@@ -1,0 +1,225 @@
+"""Runs and the fenced commits on them. Checkpoints are covered by `cluster/test_exactly_once`."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
+from skyfacet.state.records import (
+    Checkpoint,
+    Live,
+    Manifest,
+    Receipt,
+    Run,
+    StoredImage,
+    decode_run,
+    encode,
+)
+from skyfacet.state.runs import Runs
+from skyfacet.state.steps import Draft
+from skyfacet.store import Ref, write
+from tests.support.plans import new_epoch, observe, one_pass, plan_of
+
+PLAN = plan_of(units=2)
+LIVE = Live(0.5, 1.0, 1, "the gridders", 0.0)
+
+
+@pytest.fixture
+def runs(tmp_path: Path) -> Runs:
+    return Runs(open_catalog(f"sqlite:///{tmp_path}/catalog"), open_store(str(tmp_path / "store")))
+
+
+def submit(runs: Runs, id: str = "run", kind: str = "predict", owner: str = "tester") -> Run:
+    observation = observe(runs.catalog, runs.store)
+    model = StoredImage(PLAN.layout.image, observation.pointing, 64, "float32", (None,))
+    model = model if kind == "predict" else None
+    return runs.submit(id, owner, kind, observation, one_pass(observation, PLAN, model), 60.0)
+
+
+def started(runs: Runs, kind: str = "predict") -> FencedRun:
+    fenced = FencedRun(runs, submit(runs, kind=kind), new_epoch(runs.catalog))
+    fenced.start()
+    return fenced
+
+
+def receipt(runs: Runs, unit: int, content: str, tally: Tally | None = None) -> Receipt:
+    chunks = tuple(PLAN.unit(unit).tolist())
+    refs = [write(runs.store, f"runs/run/{content}-{i}", f"{content}{i}".encode()) for i in chunks]
+    return Receipt(chunks, tuple(refs), tally or Tally())
+
+
+def test_runs_queue_in_order_and_a_repeat_changes_nothing(runs: Runs) -> None:
+    first, _ = submit(runs, "z"), submit(runs, "a")
+    assert submit(runs, "z") == first
+    assert runs.waiting() == ["z", "a"]
+    runs.cancel("z")
+    assert submit(runs, "z").state == "cancelled"
+    assert runs.waiting() == ["a"]
+    with pytest.raises(ConflictError):
+        submit(runs, "a", owner="someone-else")
+    with pytest.raises(NotFoundError):
+        runs.get("other")
+
+
+def test_nothing_is_committed_after_a_cancellation(runs: Runs) -> None:
+    fenced = started(runs)
+    fenced.publish(LIVE)
+    assert runs.live("run") == LIVE
+    run = runs.cancel("run")
+    with pytest.raises(RunEndedError):
+        fenced.name_receipts({0: receipt(runs, 0, "late")}, 0.5)
+    fenced.publish(LIVE)
+    assert (runs.cancel("run"), runs.live("run"), runs.predicted(run)) == (run, None, [])
+
+
+def test_a_run_is_said_to_wait_for_its_owner_only_while_it_is_paused_and_at_rest(runs):
+    fenced = FencedRun(runs, submit(runs), new_epoch(runs.catalog))
+    fenced.publish(replace(LIVE, waiting_for="memory"))
+    for paused in (False, True, False, True):
+        run = runs.amend("run", paused=paused)
+        assert runs.live("run").of(run).waiting_for.startswith("its owner" if paused else "memory")
+    assert not fenced.start() and fenced.run.state == "queued" and runs.live("run")
+    runs.amend("run", paused=False)
+    assert fenced.start() and runs.live("run") is None
+    fenced.publish(working := replace(LIVE, placement={"node": [0]}))
+    assert fenced.start()
+    assert runs.live("run").of(runs.amend("run", paused=True)) == working
+
+
+def test_a_report_outlasts_a_change_of_priority_at_the_same_moment(runs, monkeypatch):
+    fenced = started(runs)
+
+    def overtaken(*change):
+        monkeypatch.undo()
+        runs.amend("run", priority="high")
+        return runs.catalog.commit(*change)
+
+    monkeypatch.setattr(runs.catalog, "commit", overtaken)
+    fenced.publish(LIVE)
+    assert runs.live("run") == LIVE
+
+
+def test_a_deposed_coordinator_commits_nothing(runs: Runs) -> None:
+    fenced = started(runs)
+    new_epoch(runs.catalog)
+    with pytest.raises(DeposedError):
+        fenced.fail("It says so.")
+    fenced.publish(LIVE)
+    assert (runs.get("run"), runs.live("run")) == (fenced.run, None)
+
+
+def test_a_chunk_is_absent_until_named_and_then_never_changes(runs: Runs) -> None:
+    fenced = started(runs)
+    first = receipt(runs, 0, "first")
+    chunk = first.chunks[-1]
+    assert runs.predicted_chunk(fenced.run, chunk) is None
+    fenced.name_receipts({0: first}, 0.5)
+    assert runs.predicted(fenced.run) == sorted(first.chunks)
+    fenced.name_receipts({0: receipt(runs, 0, "second"), 1: receipt(runs, 1, "second")}, 1.0)
+    assert runs.predicted_chunk(fenced.run, chunk) == f"first{chunk}".encode()
+    assert runs.predicted(fenced.run) == list(range(len(PLAN.chunks)))
+    assert runs.get("run").progress < 1
+
+
+def checkpoint(units: int) -> Checkpoint:
+    return Checkpoint(tuple(Ref(f"{units}{copy}", 1, "") for copy in "ab"), units, units / 4)
+
+
+def test_a_checkpoint_is_named_until_its_last_copy_is_damaged(runs: Runs) -> None:
+    fenced, saved = started(runs, "invert"), checkpoint(2)
+    fenced.name_checkpoint(0, saved, 1)
+    for _ in range(2):
+        fenced.discard_copy(0, saved.copies[0], 1)
+    assert fenced.run.lost_progress == 0
+    assert fenced.run.checkpoints == {0: replace(saved, copies=saved.copies[1:])}
+    fenced.discard_copy(0, saved.copies[1], 1)
+    assert (fenced.run.checkpoints, len(fenced.run.warnings)) == ({}, 2)
+    assert (fenced.run.progress, fenced.run.lost_progress) == (0.5, 0.5)
+    for units, progress, lost in ((1, 0.5, 0.25), (3, 0.75, 0)):
+        fenced.name_checkpoint(0, checkpoint(units), 1)
+        assert (fenced.run.progress, fenced.run.lost_progress) == (progress, lost)
+
+
+def test_a_checkpoint_is_replaced_only_by_a_better_one(runs: Runs) -> None:
+    fenced = started(runs, "invert")
+    poor, fair, good = (checkpoint(n) for n in (1, 2, 3))
+    assert fenced.name_checkpoint(0, fair, 2) == []
+    assert fenced.name_checkpoint(0, fair, 2) == []
+    assert fenced.name_checkpoint(0, poor, 2) == list(poor.copies)
+    assert fenced.name_checkpoint(0, good, 2) == list(fair.copies)
+    assert runs.get("run").progress == 3 / 8
+
+
+@pytest.mark.parametrize("count", ["chunks", "visibilities", "weight_sum"])
+def test_a_miscount_cannot_be_made_a_manifest(runs: Runs, count: str) -> None:
+    fenced = started(runs, "invert")
+    accepted = fenced.run.observation.accepted
+    wrong = replace(accepted, **{count: getattr(accepted, count) + 1})
+    with pytest.raises(ConflictError, match="Facet 1 counted"):
+        fenced.write_manifest(Manifest(accepted, (accepted, wrong)))
+
+
+def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Path) -> None:
+    fenced = started(runs)
+    accepted = fenced.run.observation.accepted
+    named = {0: receipt(runs, 0, "named", accepted), 1: receipt(runs, 1, "named")}
+    receipt(runs, 0, "orphan")
+    fenced.name_receipts(named, 1.0)
+    for refused in (lambda: runs.sweep("run"), lambda: runs.manifest(fenced.run)):
+        with pytest.raises(ConflictError):
+            refused()
+    fenced.complete(fenced.write_manifest(Manifest(accepted, (accepted,))), {})
+    assert (runs.waiting(), runs.unswept()) == ([], ["run"])
+    runs.sweep("run")
+    assert not runs.unswept()
+    assert not [key for key in runs.store.keys("runs/") if "orphan" in key]
+    assert runs.verify(fenced.run) == []
+
+    key = named[1].refs[0].key
+    (tmp_path / "store" / key).write_bytes(b"rot")
+    assert [key in problem for problem in runs.verify(fenced.run)] == [True]
+    with pytest.raises(DamagedError):
+        runs.predicted_chunk(fenced.run, named[1].chunks[0])
+
+
+def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Runs) -> None:
+    observation, fence = observe(runs.catalog, runs.store), new_epoch(runs.catalog)
+    drafts = [Draft(name, name, observation, PLAN) for name in ("psf", "image")]
+    first = FencedRun(runs, runs.submit("run", "me", "invert", observation, drafts, 1), fence)
+    first.name_checkpoint(0, checkpoint(2), 1)
+    assert (first.run.progress, first.run.step_progress) == (0.25, 0.5)
+    manifest = first.write_manifest(Manifest(observation.accepted, (observation.accepted,)))
+    assert first.complete(manifest, {}) == list(checkpoint(2).copies)
+
+    run = runs.get("run")
+    assert (run.progress, run.checkpoints, run.products) == (0.5, {}, ["psf"])
+    assert runs.waiting() == ["run"]
+    with pytest.raises(StepEndedError):
+        first.complete(manifest, {})
+    with pytest.raises(StepEndedError):
+        first.name_checkpoint(0, checkpoint(3), 1)
+    assert runs.get("run") == run
+
+    second = FencedRun(runs, run, fence)
+    second.name_checkpoint(0, checkpoint(1), 1)
+    assert second.run.progress == 0.625
+    for copy in checkpoint(1).copies:
+        second.discard_copy(0, copy, 1)
+    assert (second.run.progress, second.run.lost_progress) == (0.625, 0.125)
+    second.complete(manifest, {})
+    assert (second.run.state, second.run.progress, runs.waiting()) == ("complete", 1, [])
+
+
+@pytest.mark.parametrize("kind", ["invert", "predict"])
+def test_a_record_from_before_runs_had_steps_is_read_as_one_step(runs: Runs, kind: str) -> None:
+    run = submit(runs, kind=kind)
+    old = json.loads(encode(run))
+    (step,) = old.pop("steps")
+    del old["provenance"]
+    old |= {name: step[name] for name in ("plan", "model", "manifest")}
+    assert decode_run(json.dumps(old).encode()) == run

@@ -1,0 +1,194 @@
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.data.chunks import Tally, footprints
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats import sorting
+from skyfacet.formats.ms import MeasurementSet
+from skyfacet.simulate import Simulation, simulation
+from skyfacet.state import chunk_table, records, views
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import Recipe
+from skyfacet.state.sources import whole_source
+from skyfacet.state.views import View, open_source
+from skyfacet.store import write
+from tests.support.encoded_chunks import encoded
+from tests.support.measurement_sets import Setup, all_chunks, build
+
+SETUPS = [  # windows 2, 1 and 0
+    Setup(np.geomspace(1.7e9, 0.9e9, 130), spectrum=1),
+    Setup(np.array([1.1e9, 1.3e9, 1.15e9, 1.4e9]), "LL RR"),
+    Setup(np.linspace(1.0e9, 1.2e9, 70)),
+]
+START = 5e9  # and a row each second
+
+
+class Stores:
+    def __init__(self, folder):
+        self.store = open_store(folder / "store")
+        self.observations = Observations(open_catalog(f"sqlite://{folder}/catalog"), self.store)
+
+    def ingest(self, name, recording, chunks, declared=True):
+        contents = recording.contents if declared else None
+        self.observations.open(name, "ann", recording.pointing, name, contents=contents)
+        for index, chunk in enumerate(chunks):
+            self.observations.accept(name, index, encoded(chunk))
+        return self.observations.seal(name, len(chunks))
+
+    def view(self, members, selection, thinning=1):
+        """Its record, and its chunks as another process would open them."""
+        view = View.choose(members, [whole_source(self.store, each) for each in members], selection)
+        view = view.thinned([(0, np.inf)], thinning) if thinning > 1 else view
+        table = write(self.store, f"runs/run/{view.observation.id}", view.picks)
+        kept = replace(view.observation, table=table)
+        record = records.decode(records.Observation, records.encode(kept))
+        return record, open_source(self.store, record)
+
+
+@pytest.fixture
+def stores(tmp_path, monkeypatch):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 7)
+    monkeypatch.setattr(views, "_BLOCK_BITS", 8)
+    return Stores(tmp_path)
+
+
+@pytest.fixture(scope="module")
+def recording(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(sorting, "_BLOCK_ROWS", 10)
+        return MeasurementSet(build(tmp_path_factory.mktemp("views") / "a.ms", SETUPS, rows=90))
+
+
+def samples(chunk):
+    """(window, channel, frequency, time, visibility, weight) for each."""
+    sampling, weights = chunk.sampling, np.broadcast_to(chunk.weights, chunk.sampling.shape)
+    for i, j in np.ndindex(sampling.shape):
+        place = sampling.window, sampling.first_channel + j, sampling.frequencies[j]
+        yield *place, sampling.times[i], chunk.visibilities[i, j], weights[i, j]
+
+
+def weighted(chunks, wanted=lambda *_: True):
+    return Counter(s for chunk in chunks for s in samples(chunk) if s[-1] and wanted(*s[:4]))
+
+
+def assert_holds(footprint, sampling):
+    exact = footprints(sampling.uvw, [sampling.frequencies])[0]
+    assert footprint[["rows", "channels"]] == exact[["rows", "channels"]]
+    for side, sign in (("low", -1), ("high", 1)):
+        assert (sign * footprint[side] >= sign * exact[side]).all()
+    for name in ("low", "high", "track", "span"):
+        np.testing.assert_allclose(footprint[name], exact[name], rtol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("selection", "wanted"),
+    [
+        (EVERYTHING, lambda *_: True),
+        (Selection(windows=(0, 1)), lambda window, *_: window < 2),
+        (Selection(channels=(3, 50)), lambda _, channel, *__: 3 <= channel < 50),
+        (Selection(frequencies=(1.1e9, 1.16e9)), lambda w, c, hertz, t: 1.1e9 <= hertz <= 1.16e9),
+        (Selection(times=(START + 5, START + 20)), lambda w, c, f, time: 5 <= time - START <= 20),
+        (
+            Selection(windows=(2,), channels=(64, 66), dumps=(70, 99), times=(0, START + 80)),
+            lambda w, channel, f, time: w == 2 and channel in (64, 65) and 70 <= time - START <= 80,
+        ),
+    ],
+)
+def test_a_view_has_the_selected_samples_and_counts_their_chunks(
+    stores, recording, selection, wanted
+):
+    chunks = all_chunks(recording)
+    doubled = [replace(chunk, weights=2 * chunk.weights) for chunk in reversed(chunks)]
+    members = [stores.ingest("a", recording, chunks), stores.ingest("b", recording, doubled)]
+    view, source = stores.view(members, selection)
+    seen = [source.chunk(index) for index in range(view.accepted.chunks)]
+    assert weighted(seen) == weighted(chunks + doubled, wanted)
+
+    touched = [c for c in chunks + doubled if any(wanted(*each[:4]) for each in samples(c))]
+    assert [chunk.tally for chunk in seen] == [chunk.tally for chunk in touched]
+    assert view.accepted == sum((chunk.tally for chunk in touched), Tally())
+    for index, (chunk, footprint) in enumerate(zip(seen, source.footprints(), strict=True)):
+        assert_holds(footprint, chunk.sampling)
+        assert np.array_equal(source.sampling(index).frequencies, chunk.sampling.frequencies)
+    with pytest.raises(IndexError):
+        source.chunk(len(seen))
+
+    *_, hertz, times, _, _ = zip(*weighted(seen), strict=True)
+    band = (min(hertz) + max(hertz)) / 2, max(hertz) - min(hertz)
+    assert (view.pointing.frequency, view.pointing.bandwidth) == pytest.approx(band)
+    assert view.pointing.start <= min(times) < view.pointing.start + 10
+
+
+@pytest.mark.parametrize("grouping", ["rows", "squares", "baselines"])
+def test_a_streamed_observation_is_selected_as_if_it_were_stored(stores, monkeypatch, grouping):
+    options = {"antennas": 12, "dumps": 6, "channels": 70, "size": 4096, "flagged": 0.2}
+    monkeypatch.setattr(simulation, "_SUMMARIES_AT_ONCE", 10)
+    if grouping != "rows":
+        monkeypatch.setattr(simulation, "_MAX_ROWS_TO_SORT", 1)
+        monkeypatch.setattr(simulation, "_MAX_ROWS_TO_COUNT", 10**9 * (grouping == "squares"))
+    made = Simulation("standin", 1, **options)
+    chunks = [made.chunk(index) for index in range(made.chunk_count)]
+    selection = Selection(channels=(10, 30), dumps=(1, 2))
+    stored, _ = stores.view([stores.ingest("stored", made, chunks)], selection)
+    member = stores.observations.add_streamed("streamed", "ann", Recipe("standin", 1, options))
+    view, source = stores.view([member], selection)
+    assert (view.accepted, view.pointing) == (stored.accepted, stored.pointing)
+    assert 0 < view.accepted.chunks <= len(chunks) // 2
+    assert weighted(map(source.chunk, range(view.accepted.chunks))) == weighted(
+        chunks, lambda w, channel, f, time: 10 <= channel < 30 and time == made.contents.dumps[1]
+    )
+
+
+def test_an_observation_without_contents_is_combined_but_not_selected(stores, recording):
+    def unlabelled(chunk):
+        return replace(chunk, sampling=replace(chunk.sampling, window=0, times=None, antennas=None))
+
+    chunks, store = list(map(unlabelled, all_chunks(recording))), stores.store
+    new = stores.ingest("a", recording, chunks, declared=False)
+    view, source = stores.view([new, new], EVERYTHING)
+    assert view.accepted == new.accepted + new.accepted
+    assert np.array_equal(source.footprints(), np.tile(open_source(store, new).footprints(), 2))
+    for index, chunk in enumerate(chunks):
+        assert encoded(source.chunk(index)) == encoded(chunk)
+    with pytest.raises(ConflictError, match="a was stored without its windows"):
+        stores.view([new], Selection(channels=(0, 1)))
+
+
+@pytest.mark.parametrize(
+    "flaw",
+    [
+        lambda sampling: {"window": 9},
+        lambda sampling: {"first_channel": sampling.first_channel + 1},
+        lambda sampling: {"times": sampling.times + 1000},
+        lambda sampling: {"antennas": sampling.antennas + 9},
+        lambda sampling: {"times": None, "antennas": None},
+    ],
+)
+def test_a_chunk_must_agree_with_the_contents_that_choose_it(stores, recording, flaw):
+    chunk = all_chunks(recording)[0]
+    wrong = replace(chunk, sampling=replace(chunk.sampling, **flaw(chunk.sampling)))
+    with pytest.raises(BadInputError):
+        stores.ingest("a", recording, [wrong])
+    assert stores.observations.received("a") == []
+
+
+@pytest.mark.parametrize("selection", [EVERYTHING, Selection(windows=(2,), channels=(3, 128))])
+def test_a_thinned_view_has_a_part_of_the_chunks_and_counts_just_those(
+    stores, recording, selection
+):
+    chunks = all_chunks(recording)
+    members = [stores.ingest(name, recording, chunks) for name in "ab"]
+    (whole, all_of_it), (thin, source) = (stores.view(members, selection, k) for k in (1, 2))
+    seen = [source.chunk(index) for index in range(thin.accepted.chunks)]
+    every = [all_of_it.chunk(index) for index in range(whole.accepted.chunks)]
+    assert weighted(seen) < weighted(every)
+    assert len(seen) == pytest.approx(len(every) / 2, rel=0.25)
+    assert sum((chunk.tally for chunk in seen), Tally()) == thin.accepted
+    assert thin.id != whole.id and thin.pointing == whole.pointing
+    for footprint, chunk in zip(source.footprints(), seen, strict=True):
+        assert_holds(footprint, chunk.sampling)

@@ -1,0 +1,99 @@
+import errno
+import mmap
+import os
+import resource
+import shutil
+from pathlib import Path
+
+import pytest
+
+from skyfacet.errors import UnavailableError
+from skyfacet.store import directory as directory_store
+from skyfacet.store.directory import ABANDONED_SECONDS, DirectoryStore
+
+
+def files_in(root: Path) -> list[str]:
+    return [path.name for path in root.rglob("*") if path.is_file()]
+
+
+def test_data_is_synced_before_it_is_named_and_every_folder_after(tmp_path, monkeypatch):
+    store, target = DirectoryStore(tmp_path), tmp_path / "a/b/c"
+    target.parent.mkdir(parents=True)  # by a writer that has not synced them yet
+    synced, fsync = [], os.fsync
+
+    def record(descriptor: int) -> None:
+        synced.append((os.fstat(descriptor), target.exists()))
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record)
+    store.put("a/b/c", b"data")
+    (data, named_then), *_, (folder, named_last) = synced
+    assert (data.st_ino, data.st_size, named_then) == (target.stat().st_ino, 4, False)
+    assert (folder.st_ino, named_last) == (target.parent.stat().st_ino, True)
+    assert {path.stat().st_ino for path in target.parents[:3]} <= {s.st_ino for s, _ in synced}
+
+
+@pytest.mark.parametrize("start", [0, 1])
+@pytest.mark.parametrize("size", [0, 5, 2**20, 2**20 + 5])
+def test_what_is_put_past_the_cache_is_whole_wherever_it_starts_and_ends(tmp_path, start, size):
+    store, pages = DirectoryStore(tmp_path, cache_puts=False), mmap.mmap(-1, 2**21)
+    pages.write(os.urandom(len(pages)))
+    store.put("a/b", memoryview(pages)[start : start + size])
+    assert store.get("a/b") == pages[start : start + size]
+
+
+def test_a_write_that_fails_midway_leaves_nothing(tmp_path):
+    store = DirectoryStore(tmp_path)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with pytest.raises(UnavailableError):
+        try:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (1000, limits[1]))
+            store.put("a/b", bytes(100_000))
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert files_in(tmp_path) == []
+
+
+def test_a_failed_sync_is_not_acknowledged(tmp_path, monkeypatch):
+    def fail(descriptor: int) -> None:
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    store = DirectoryStore(tmp_path)
+    monkeypatch.setattr(os, "fsync", fail)
+    with pytest.raises(UnavailableError, match="Input/output"):
+        store.put("a/b", b"data")
+    assert files_in(tmp_path) == []
+
+
+def test_a_nearly_full_disk_refuses_puts_but_still_reads_and_deletes(tmp_path, monkeypatch):
+    store = DirectoryStore(tmp_path)
+    store.put("old", b"data")
+    disk = shutil.disk_usage(tmp_path)._replace(total=2**40, free=directory_store.SLACK_BYTES + 10)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: disk)
+    with pytest.raises(UnavailableError, match="full"):
+        store.put("new", bytes(11))
+    assert store.get("old") == b"data"
+    store.delete("old")
+    assert files_in(tmp_path) == []
+
+
+def test_only_old_temporary_files_are_swept(tmp_path):
+    store = DirectoryStore(tmp_path)
+    old, recent = tmp_path / ".incoming/old", tmp_path / ".incoming/recent"
+    old.touch()
+    recent.touch()
+    os.utime(old, (0, old.stat().st_mtime - ABANDONED_SECONDS - 60))
+    store.put("object", b"")
+    assert sorted(files_in(tmp_path)) == ["object", "recent"]
+    assert list(store.keys("")) == ["object"]
+
+
+def test_an_unmounted_store_is_unavailable_rather_than_empty(tmp_path):
+    root = tmp_path / "store"
+    store = DirectoryStore(root)
+    store.put("a/b", b"data")
+    root.rename(tmp_path / "away")
+    root.mkdir()
+    for call in (store.get, store.put, store.delete, lambda _: list(store.keys("a/"))):
+        with pytest.raises(UnavailableError):
+            call("a/b")

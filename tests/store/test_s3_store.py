@@ -1,0 +1,136 @@
+"""SeaweedFS's servers die and lose their disks, and no acknowledged object goes with them."""
+
+import os
+import shutil
+import subprocess
+import uuid
+from collections.abc import Iterator
+
+import pytest
+
+from skyfacet.errors import UnavailableError
+from skyfacet.state.backends import open_store
+from skyfacet.store import Ref, Store, read, write
+from skyfacet.store.s3 import S3Store
+from tests.support.servers import EtcdCluster, Seaweed, Server, wait_until
+
+OBJECTS = 20
+
+
+@pytest.fixture
+def cluster(tmp_path) -> Iterator[Seaweed]:
+    with EtcdCluster(tmp_path, 1) as etcd, Seaweed(tmp_path, gateways=2, etcd=etcd) as cluster:
+        yield cluster
+
+
+def fill(store: Store) -> list[Ref]:
+    return [write(store, f"objects/{uuid.uuid4()}", os.urandom(100_000)) for _ in range(OBJECTS)]
+
+
+def check(store: Store, refs: list[Ref]) -> None:
+    for ref in refs:
+        read(store, ref)
+
+
+def syncs_while_filling(store: Store, server: Server) -> int:
+    command = ["strace", "-f", "-e", "trace=fsync", f"-p{server.process.pid}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            if "attached" not in tracer.stderr.readline():
+                pytest.skip("this user may not trace processes")
+            fill(store)
+        finally:
+            tracer.terminate()
+        return tracer.stderr.read().count("fsync(")
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_every_gateway_has_both_copies_synced(cluster):
+    stores = [
+        S3Store("skyfacet", "", [endpoint], ca=cluster.keys.ca) for endpoint in cluster.endpoints
+    ]
+    for store in stores:
+        for volume in cluster.volumes:
+            assert syncs_while_filling(store, volume) >= OBJECTS
+    cluster.gateways[1].wipe()
+    cluster.gateways[1].start()
+    cluster.wait_until_whole()
+    assert syncs_while_filling(stores[1], cluster.volumes[0]) >= OBJECTS
+
+
+def test_a_paused_or_dead_gateway_is_left_for_another(cluster):
+    store = S3Store("skyfacet", "", cluster.endpoints, timeout=3, ca=cluster.keys.ca)
+    refs = fill(store)
+    first, second = cluster.gateways
+    with first.paused():
+        refs += fill(store)
+    second.kill()
+    check(store, refs + fill(store))
+    first.kill()
+    with pytest.raises(UnavailableError):
+        store.get(refs[0].key)
+
+
+@pytest.mark.parametrize("disk", ["empty", "rolled back"])
+def test_a_volume_server_is_replaced(cluster, disk):
+    store = open_store(cluster.url)
+    replaced, other = cluster.volumes
+    refs = fill(store)
+    with replaced.rolled_back():
+        refs += fill(store)
+    if disk == "empty":
+        replaced.wipe()
+    check(store, refs)
+    wait_until(lambda: cluster.volume_servers_known() == 1)
+    replaced.start()
+    cluster.wait_until_whole()
+    check(store, refs)
+    cluster.administer("repair")
+    refs += fill(store)
+    other.wipe()
+    for gateway in cluster.gateways:  # so that no cache can answer
+        gateway.kill()
+        gateway.start()
+    wait_until(lambda: store.get("ready"))
+    check(store, refs)
+
+
+def test_volumes_that_a_power_cut_left_empty_or_torn_do_not_stop_their_servers(cluster):
+    store = open_store(cluster.url)
+    refs = fill(store)
+    for server in cluster.volumes:
+        server.kill()
+        for data in server.directory.glob("*.dat"):
+            with data.open("ab") as file:
+                file.write(b"\xf0" * 4096)
+        (server.directory / "999.dat").touch()
+    wait_until(lambda: cluster.volume_servers_known() == 0)
+    for server in cluster.volumes:
+        server.start()
+    cluster.wait_until_whole()
+    for gateway in cluster.gateways:  # so that no cache can answer
+        gateway.kill()
+        gateway.start()
+    wait_until(lambda: store.get("ready"))
+    check(store, refs + fill(store))
+
+
+def test_the_kernel_syncs_volumes_whatever_a_gateway_asks(cluster, tmp_path):
+    (tmp_path / "trial").touch()
+    if (
+        not shutil.which("chattr")
+        or subprocess.run(["chattr", "+S", tmp_path / "trial"]).returncode
+    ):
+        pytest.skip("this file system has no synchronous files")
+    files = [data for server in cluster.volumes for data in server.directory.glob("*.dat")]
+    listing = subprocess.check_output(["lsattr", *files], text=True).splitlines()
+    assert files
+    assert all("S" in line.split()[0] for line in listing)
+
+
+def test_a_missing_bucket_or_a_wrong_key_is_not_a_lost_object(seaweed, monkeypatch):
+    with pytest.raises(UnavailableError):
+        S3Store("no-such-bucket", "", seaweed.endpoints, timeout=1, ca=seaweed.keys.ca).get("ready")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(UnavailableError):
+        S3Store("skyfacet", "", seaweed.endpoints, timeout=1, ca=seaweed.keys.ca).get("ready")

@@ -1,0 +1,112 @@
+"""What every store must do."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from skyfacet.errors import BadInputError, DamagedError, NotFoundError
+from skyfacet.state.backends import open_store
+from skyfacet.store import Store, checksum, find_damage, read, write
+from skyfacet.store.s3 import LARGEST_SINGLE_PUT
+
+
+@pytest.fixture
+def store(store_url: str) -> Store:
+    return open_store(store_url)
+
+
+def test_parts_become_one_object_that_another_client_reads(store, store_url):
+    numbers = np.arange(6.0).reshape(2, 3)
+    store.put("a/b/c", b"one", b"", bytearray(b"two"), numbers.data)
+    assert open_store(store_url).get("a/b/c") == b"onetwo" + numbers.tobytes()
+
+
+@pytest.mark.parametrize("data", [b"", b"0123456789"])
+def test_a_start_and_a_length_give_part_of_an_object(store, data):
+    store.put("object", data)
+    for length in (None, 0, 1, 10, 11):
+        assert store.get("object", length) == data[:length]
+        for start in (3, 9, 10, 20):
+            assert store.get("object", length, start) == data[start:][:length]
+
+
+def test_absent_objects_and_folders_are_not_found(store):
+    store.put("a/b", b"x")
+    for key in ("c", "a/c", "a", "a/b/c"):
+        for length in (None, 1):
+            with pytest.raises(NotFoundError):
+                store.get(key, length)
+
+
+def test_keys_are_listed_by_folder_and_deleted(store):
+    for key in ("a/1", "a/deep/2", "ab/3"):
+        store.put(key, b"x")
+    assert sorted(store.keys("a/")) == ["a/1", "a/deep/2"]
+    assert list(store.keys("none/")) == []
+    store.delete("a/1")
+    store.delete("a/1")
+    assert sorted(store.keys("")) == ["a/deep/2", "ab/3"]
+
+
+def test_a_listing_may_be_longer_than_a_page(store):
+    keys = [f"many/{number:04d}" for number in range(1010)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(store.put, keys))
+    assert sorted(store.keys("many/")) == keys
+
+
+@pytest.mark.parametrize(
+    "key", ["", "/etc/passwd", "../x", "a/../../x", "a//b", "a\0", ".incoming"]
+)
+def test_keys_cannot_leave_the_store(store, key):
+    for call in (store.put, store.get, store.delete, lambda key: list(store.keys(key + "/"))):
+        with pytest.raises(BadInputError):
+            call(key)
+
+
+def test_a_big_object(store):
+    parts = b"head", os.urandom(LARGEST_SINGLE_PUT + 12345)
+    store.put("big", *parts)
+    assert checksum(store.get("big")) == checksum(*parts)
+    store.delete("big")
+
+
+def test_readers_see_an_object_whole_or_not_at_all(store):
+    data = os.urandom(6_000_000)
+    for key in ("first", "second", "third"):
+        with ThreadPoolExecutor(2) as pool:
+            writers = [pool.submit(store.put, key, data) for _ in range(2)]
+            while not all(writer.done() for writer in writers):
+                try:
+                    seen = checksum(store.get(key))
+                except NotFoundError:
+                    continue
+                assert seen == checksum(data)
+        assert [writer.result() for writer in writers] == [None, None]
+        assert checksum(store.get(key)) == checksum(data)
+
+
+@pytest.mark.parametrize("damage", [b"contenu", b"cont", b"", None])
+def test_damage_is_reported_by_name(store, damage):
+    ref = write(store, "some/object", b"content")
+    assert read(store, ref) == b"content"
+    store.delete(ref.key)
+    if damage is not None:
+        store.put(ref.key, damage)
+    with pytest.raises(DamagedError, match="some/object"):
+        read(store, ref)
+
+
+def test_among_many_objects_just_the_damaged_are_found(store):
+    large = os.urandom(9 * 2**20)
+    refs = [write(store, f"many/{i}", large if i < 3 else os.urandom(69 - i)) for i in range(70)]
+    assert not list(find_damage(store, refs))
+    store.put("many/1", large[:-1], bytes([large[-1] ^ 1]))
+    store.put("many/2", large[:-1])
+    store.delete("many/69")
+    found = [sentence.partition(":")[0] for sentence in find_damage(store, refs)]
+    assert found == [
+        f"The store has {each}" for each in ("damaged many/1", "damaged many/2", "lost many/69")
+    ]

@@ -1,0 +1,40 @@
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from skyfacet.catalog.socket_server import serve_catalog
+from skyfacet.state.backends import open_catalog
+from tests.support.servers import EtcdCluster, Seaweed
+
+
+@pytest.fixture(scope="session")
+def etcd(tmp_path_factory: pytest.TempPathFactory) -> Iterator[EtcdCluster]:
+    with EtcdCluster(tmp_path_factory.mktemp("etcd")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def seaweed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Seaweed]:
+    with Seaweed(tmp_path_factory.mktemp("seaweed")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["directory", "s3"])
+def store_url(request: pytest.FixtureRequest, tmp_path: Path) -> str:
+    if request.param == "s3":
+        return request.getfixturevalue("seaweed").url_of(uuid.uuid4().hex)
+    return f"file://{tmp_path}/store"
+
+
+@pytest.fixture(params=["sqlite", "socket", "etcd"])
+def catalog_url(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
+    sqlite = f"sqlite://{tmp_path}/catalog.sqlite"
+    if request.param == "etcd":
+        yield request.getfixturevalue("etcd").url_of(uuid.uuid4().hex)
+    elif request.param == "socket":
+        with serve_catalog(open_catalog(sqlite), tmp_path / "catalog.sock") as url:
+            yield url
+    else:
+        yield sqlite

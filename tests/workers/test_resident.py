@@ -1,0 +1,86 @@
+import weakref
+from dataclasses import replace
+from fractions import Fraction
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import BadInputError, DamagedError, UnavailableError
+from skyfacet.scheduler.messages import Job
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.transform import InvertUnit, cut_contributions
+from skyfacet.workers.resident import ResidentFacet
+from tests.support.plans import TINY, observe, plan_of, simulation_of
+
+
+@pytest.fixture
+def store(tmp_path: Path):
+    return open_store(str(tmp_path / "store"))
+
+
+@pytest.fixture
+def facet(tmp_path: Path, store) -> ResidentFacet:
+    observation = observe(open_catalog(f"sqlite:///{tmp_path}/catalog"), store)
+    plan = plan_of()
+    return ResidentFacet(store, Job("job", "run", observation, plan.layout, 1, 8, 0, 0), 0, None)
+
+
+def unit() -> tuple[Tally, list, list]:
+    layout = plan_of().layout
+    made = InvertUnit(layout, [simulation_of(TINY).chunk(0)])
+    images = [(subgrid, made.grid(index)) for index, subgrid in enumerate(made.subgrids)]
+    return made.tally, made.subgrids, [cut_contributions(layout, *each, [0])[0] for each in images]
+
+
+def test_half_a_unit_poisons_the_facet(facet: ResidentFacet) -> None:
+    tally, subgrids, contributions = unit()
+    facet.apply(0, tally, subgrids, contributions)
+    with pytest.raises(IndexError):
+        facet.apply(1, tally, subgrids * 2, contributions)
+    for use in (facet.snapshot, facet.finish, lambda: facet.apply(2, *unit())):
+        with pytest.raises(RuntimeError, match="half changed"):
+            use()
+
+
+def test_no_weight_on_the_grid_is_a_plain_error(facet: ResidentFacet) -> None:
+    facet.apply(0, replace(unit()[0], gridded_weight=Fraction(0)), [], [])
+    with pytest.raises(BadInputError, match="smaller pixel scale"):
+        facet.finish()
+
+
+def test_an_image_that_is_not_finite_is_not_written(facet: ResidentFacet, store) -> None:
+    tally, subgrids, contributions = unit()
+    facet.apply(0, tally, subgrids, [each * np.nan for each in contributions])
+    with pytest.raises(BadInputError, match="overflows"):
+        facet.finish()
+    assert not list(store.keys("runs/"))
+
+
+def test_a_tile_that_does_not_read_back_is_not_reported(facet, store, monkeypatch) -> None:
+    facet.apply(0, *unit())
+    put = store.put
+    monkeypatch.setattr(store, "put", lambda key, data: put(key, bytes(len(data))))
+    with pytest.raises(DamagedError):
+        facet.finish()
+
+
+def test_a_checkpoint_with_no_sound_copy_is_not_reported(facet, store, monkeypatch) -> None:
+    facet.apply(0, *unit())
+    put, spoilt = store.put, iter([True, True, True, False])
+    monkeypatch.setattr(store, "put", lambda key, *parts: put(key, *parts[next(spoilt) :]))
+    with pytest.raises(UnavailableError):
+        facet.snapshot().save()
+    assert not list(store.keys("runs/"))
+    assert facet.snapshot().save()[1].sum() == 1
+
+
+def test_a_facet_is_freed_while_its_snapshot_is_still_to_be_saved(facet, store) -> None:
+    dropped = ResidentFacet(store, facet._job, 0, None)
+    dropped.apply(0, *unit())
+    snapshot, remains = dropped.snapshot(), weakref.ref(dropped)
+    del dropped
+    assert remains() is None
+    copies, _ = snapshot.save()
+    assert 0 in ResidentFacet(store, facet._job, 0, copies[0]).ledger

@@ -1,0 +1,62 @@
+"""A shard of sums by itself, and the table that it leaves."""
+
+import tracemalloc
+from dataclasses import replace
+
+import numpy as np
+
+from skyfacet.data.chunks import Tally
+from skyfacet.scheduler.messages import Job
+from skyfacet.science.calibration import Calibration, Intervals, Solving
+from skyfacet.science.calibration.gain_sums import UnitSums
+from skyfacet.science.calibration.gain_table import SOLUTION
+from skyfacet.science.calibration.stefcal import Fit
+from skyfacet.state import gains
+from skyfacet.state.backends import open_store
+from skyfacet.state.records import Recipe, StoredGains, encode
+from skyfacet.store import write
+from skyfacet.workers.solver import ResidentSolver
+from tests.support.gains import ERRORS, chunks_and_models, referred
+from tests.support.plans import plan_of, simulation_of
+
+OPTIONS = {"antennas": 12, "channels": 2, "dumps": 17, "size": 64, "noise": 0, "extended": 0}
+RECIPE = Recipe("standin", 1, OPTIONS | ERRORS)
+
+
+def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(gains, "TILE_BYTES", 2 * 12 * SOLUTION.itemsize)
+    store, simulation, layout = open_store(tmp_path), simulation_of(RECIPE), plan_of(RECIPE).layout
+    solving = Solving.of(Calibration("amplitude", normalise=False), [simulation.contents])
+    solve = write(store, "solve", encode(solving))
+    job = Job("job", "run", None, layout, 1, 2, 0, 0, "solve", solve=solve)
+    halves = UnitSums(solving, 4), UnitSums(solving, 4)
+    for chunk, model in chunks_and_models(simulation):
+        for half, sign in zip(halves, (1, -1), strict=True):  # errors that cancel only in the sum
+            half.add(replace(chunk, visibilities=chunk.visibilities + sign), model)
+
+    tiles = []
+    for facet in range(4):
+        first = ResidentSolver(store, job, facet, None)
+        first.apply(0, Tally(), [], [halves[0].cut(facet)])
+        second = ResidentSolver(store, job, facet, first.snapshot().save()[0][0])
+        for unit, half in enumerate(halves):
+            second.apply(unit, Tally(), [], [half.cut(facet)])
+        tiles += second.finish()[0].gains
+    assert len(tiles) == 3 + 3 + 3 + 1
+    table = gains.open_gains(store, StoredGains(solving, Fit().summary(), tuple(tiles)))
+    found = [table.row(interval)["gain"] for interval in range(17)]
+    np.testing.assert_allclose(found, referred(simulation.gains()[:, 0]), atol=1e-6)
+
+
+def test_a_large_table_is_never_held_whole(tmp_path):
+    store, antennas = open_store(tmp_path), 2000
+    rows = np.zeros((gains.TILE_BYTES // SOLUTION.itemsize // antennas, antennas), SOLUTION)
+    tiles = (gains.write_gain_tile(store, "run", rows),) * 200
+    times = tuple((float(time), float(time)) for time in range(200 * len(rows)))
+    solving = Solving(Calibration(), Intervals(times, ((1.0, 2.0),), ("",) * antennas))
+    table = gains.open_gains(store, StoredGains(solving, Fit().summary(), tiles))
+    tracemalloc.start()
+    assert all(len(table.row(interval)) == antennas for interval in range(len(times)))
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert rows.nbytes < peak < gains.GAIN_CACHE_BYTES + 4 * rows.nbytes
