@@ -4,6 +4,8 @@ import pytest
 import scipy.linalg  # noqa: F401 (it brings a BLAS of its own, which must be loaded to be limited)
 from threadpoolctl import threadpool_limits
 
+pytest_plugins = ["tests.support.backend_fixtures"]
+
 
 @pytest.fixture(autouse=True, scope="session")
 def one_blas_thread() -> Iterator[None]:

@@ -25,7 +25,7 @@ ROLES = {
     "api": "-m skyfacet.service",
     "head": "/gcs_server ",
     "raylet": "/raylet/raylet ",
-    "coordinator": "-m skyfacet.coordinator.loop",
+    "coordinator": "-m skyfacet.coordinator",
     "gridder": "ray::Gridder",
     "facet_worker": "ray::FacetWorker",
 }

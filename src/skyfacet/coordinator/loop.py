@@ -4,12 +4,9 @@ It is a single event loop, and keeps nothing that matters: its successor starts 
 What it decides is in `decisions`, and what it commits is in `skyfacet.state.commits`.
 """
 
-import argparse
 import asyncio
-import gc
 import logging
 import math
-import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +22,6 @@ from skyfacet.coordinator.housekeeping import chores
 from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
 from skyfacet.coordinator.passes.kinds import new_pass
 from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
-from skyfacet.logs import log_to_stderr
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.runtime import Runtime
 from skyfacet.scheduler.dispatch import choose
@@ -35,7 +31,6 @@ from skyfacet.scheduler.placement import Demand, Homes
 from skyfacet.scheduler.run_quarantine import RunQuarantine, Tenant
 from skyfacet.scheduler.schedule import Fail
 from skyfacet.scheduler.sharing import Sharing
-from skyfacet.state.backends import open_catalog
 from skyfacet.state.commits import (
     DeposedError,
     FencedRun,
@@ -45,7 +40,6 @@ from skyfacet.state.commits import (
     publish_standing,
 )
 from skyfacet.state.drains import all_drains
-from skyfacet.state.identity import establish_store, open_cluster_store
 from skyfacet.state.nodes import live_nodes
 from skyfacet.state.records import Live, Run, Standing
 from skyfacet.state.runs import Runs
@@ -53,7 +47,7 @@ from skyfacet.state.users import Users
 from skyfacet.store import exists
 from skyfacet.workers.facet_worker import FacetWorker
 
-log = logging.getLogger("skyfacet.coordinator.loop")
+log = logging.getLogger(__name__)
 
 Delay = Callable[[], Awaitable[None]]
 
@@ -465,36 +459,3 @@ class Coordinator:
             tenants[guilty].schedule.actions.append(Fail(reason))
         for id in list(tenants)[1:]:
             self._suspend(id, "to try it alone")
-
-
-OBJECTS_BETWEEN_COLLECTIONS = 100_000
-"""Offers live for a second or two. By default, the collector would walk them all several times."""
-
-
-def main() -> None:
-    from skyfacet.runtime.ray import RayRuntime  # the simulation has no use for Ray
-
-    parser = argparse.ArgumentParser(description="Started by the leading node's supervisor.")
-    for name in ("catalog", "store", "engine", "host", "node"):
-        parser.add_argument(f"--{name}", required=True)
-    parser.add_argument("--fence", type=int, required=True, help="the version of `leader`")
-    parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
-    flags = parser.parse_args()
-    log_to_stderr("INFO", "coordinator")
-    gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
-    try:
-        catalog = open_catalog(flags.catalog)
-        runs = Runs(catalog, open_cluster_store(flags.store, catalog))
-        identity = asyncio.run(retry_until_available(establish_store, flags.store, catalog))
-        runtime = RayRuntime.attach(flags.engine, flags.host, flags.store, identity)
-        coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
-        asyncio.new_event_loop().run_until_complete(coordinator.run())
-    except* DeposedError:
-        log.info("The coordinator on %s has been deposed", flags.node)
-    except* Exception:
-        log.exception("The coordinator on %s failed", flags.node)
-    os._exit(1)  # without waiting for threads that are stuck in an outage
-
-
-if __name__ == "__main__":
-    main()

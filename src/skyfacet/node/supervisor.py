@@ -114,7 +114,7 @@ class Supervisor:
 
     def _coordinator_launch(self, term: Term) -> Launch:
         command = self._command(
-            "skyfacet.coordinator.loop",
+            "skyfacet.coordinator",
             engine=term.leader.engine,
             node=self._settings.name,
             fence=term.fence,

@@ -1,0 +1,51 @@
+"""The coordinator's process, as the leading node's supervisor starts it."""
+
+import argparse
+import asyncio
+import gc
+import logging
+import os
+from pathlib import Path
+
+from skyfacet.coordinator.loop import Coordinator
+from skyfacet.coordinator.passes.base import retry_until_available
+from skyfacet.logs import log_to_stderr
+from skyfacet.runtime.ray import RayRuntime
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.commits import (
+    DeposedError,
+)
+from skyfacet.state.identity import establish_store, open_cluster_store
+from skyfacet.state.runs import Runs
+
+log = logging.getLogger("skyfacet.coordinator")
+
+OBJECTS_BETWEEN_COLLECTIONS = 100_000
+"""Offers live for a second or two. By default, the collector would walk them all several times."""
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Started by the leading node's supervisor.")
+    for name in ("catalog", "store", "engine", "host", "node"):
+        parser.add_argument(f"--{name}", required=True)
+    parser.add_argument("--fence", type=int, required=True, help="the version of `leader`")
+    parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
+    flags = parser.parse_args()
+    log_to_stderr("INFO", "coordinator")
+    gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
+    try:
+        catalog = open_catalog(flags.catalog)
+        runs = Runs(catalog, open_cluster_store(flags.store, catalog))
+        identity = asyncio.run(retry_until_available(establish_store, flags.store, catalog))
+        runtime = RayRuntime.attach(flags.engine, flags.host, flags.store, identity)
+        coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
+        asyncio.new_event_loop().run_until_complete(coordinator.run())
+    except* DeposedError:
+        log.info("The coordinator on %s has been deposed", flags.node)
+    except* Exception:
+        log.exception("The coordinator on %s failed", flags.node)
+    os._exit(1)  # without waiting for threads that are stuck in an outage
+
+
+if __name__ == "__main__":
+    main()
