@@ -89,16 +89,21 @@ def _means(recipe_json: str, y: tuple[int, ...], x: tuple[int, ...]) -> np.ndarr
     recipe = SimulationRecipe.model_validate_json(recipe_json)
     rows = simulation_of(recipe).tracks.rows
     work = partial(_row_sums, recipe, np.array([y, x]))
-    return sum(in_processes(work, range(0, rows, _ROWS_AT_ONCE), usable_cores())) / rows
+    sums = sum(in_processes(work, range(0, rows, _ROWS_AT_ONCE), usable_cores()))
+    return sums[:-1] / sums[-1]
 
 
 def _row_sums(recipe: SimulationRecipe, pixels: np.ndarray, start: int) -> np.ndarray:
+    """The weighted sum at each pixel, followed by the sum of the weights."""
     simulation = simulation_of(recipe)
     tracks, image = simulation.tracks, simulation.image
-    uvw = tracks.uvw(np.arange(start, min(start + _ROWS_AT_ONCE, tracks.rows)))
+    rows = np.arange(start, min(start + _ROWS_AT_ONCE, tracks.rows))
+    weights, kept = simulation.periodic_weights(rows)
+    weight = weights.sum(axis=0, dtype=float)[np.flatnonzero(kept) % weights.shape[1]].sum()
     where = simulation.frequencies, simulation.sky.points, image.size, image.pixel
     with threadpool_limits(1):
-        return len(uvw) * reference.closed_form_invert(uvw, *where, *pixels)
+        means = reference.closed_form_invert(tracks.uvw(rows), *where, *pixels, weights, kept)
+    return weight * np.append(means, 1)
 
 
 class SparseModel:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from skyfacet.data import chunks
+from skyfacet.data import chunks, ordering
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
@@ -136,7 +136,7 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
 def _plan(
     whole: Sampling, image: ImageGeometry, options: Options, memory: int, data: Chunk | None = None
 ) -> tuple[list[_Piece], Plan]:
-    blocks = chunks.channel_blocks(whole.frequencies)
+    blocks = ordering.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
     groups = list(_row_groups(whole, image, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
@@ -150,8 +150,7 @@ def _plan(
 def _row_groups(
     whole: Sampling, image: ImageGeometry, channels: int
 ) -> Iterator[NDArray[np.int64] | slice]:
-    rows = len(whole.uvw)
-    most = chunks.rows_per_chunk(channels, rows * len(whole.frequencies))
     if image.size > _SORTED_PIXELS:
-        return chunks.partition_rows(whole.uvw, most)
-    return (slice(first, first + most) for first in range(0, rows, most))
+        return iter(ordering.group_rows(whole.uvw, whole.frequencies))
+    most = min(2**20 // channels, ordering.MAX_CHUNK_ROWS)
+    return (slice(first, first + most) for first in range(0, len(whole.uvw), most))

@@ -251,28 +251,46 @@ def closed_form_invert(
     pixel: float,
     y: ArrayLike,
     x: ArrayLike,
+    weights: Array | None = None,
+    kept_channels: Array | None = None,
 ) -> Array:
     """The dirty image at pixels (y, x) of noiseless point `sources` (y, x, fluxes).
 
-    The cost does not depend on the number of channels C, which must be evenly spaced, equally
-    weighted and on the grid. For a row whose phase, source minus pixel, is t f at frequency f,
+    The cost does not depend on the number of channels, which must be evenly spaced and on the grid.
+    `weights` is [row, M], and repeats every M channels. `kept_channels` is [channel], and is False
+    in a few bands that have no weight in any row. For a row whose phase, source minus pixel, is t f
+    at frequency f, a run of whole periods from frequency a up to, but not including, b sums to
 
-        sum cos(t f) = (sin(t top) - sin(t bottom)) / (2 sin(t step/2))
+        sum W exp(i t f) = (sum over m of W[m] exp(i t m step)) (exp(i t b) - exp(i t a))
+                           / (exp(i t M step) - 1)
 
-    where top and bottom are the band's edges. To share the work among processes, split the rows
-    and average the results, weighted by the number of rows.
+    To share the work among processes, split the rows and average the results, weighted by the sums
+    of their weights.
     """
-    count, step = len(frequencies), _even_step(frequencies)
+    weights = np.ones((len(uvw), 1)) if weights is None else weights.astype(float)
+    kept = np.ones(len(frequencies), bool) if kept_channels is None else kept_channels
+    step, period = _even_step(frequencies), weights.shape[1]
     if not _on_grid(uvw, frequencies.max(keepdims=True), pixel).all():
         raise ValueError("The closed form needs every sample to be on the grid.")
+    whole = kept[: len(kept) // period * period].reshape(-1, period).all(axis=1)
+    runs = period * np.flatnonzero(np.diff(whole, prepend=False, append=False)).reshape(-1, 2)
+    singles = np.setdiff1d(np.flatnonzero(kept), np.flatnonzero(whole.repeat(period)))
     to_radians = 2 * np.pi / SPEED_OF_LIGHT
     at_sources = _directions(size, pixel, *sources[:2]) * to_radians
     at_pixels = _directions(size, pixel, y, x) * to_radians
     total = np.zeros((at_sources.shape[1], at_pixels.shape[1]))
     for part in _slices(len(uvw), total.size):
-        slopes = uvw[part] @ at_sources, uvw[part] @ at_pixels
-        total += _band_sums(*slopes, frequencies[0], step, count).sum(axis=0)
-    return (np.ravel(sources[2]) @ total).reshape(np.broadcast(y, x).shape) / (len(uvw) * count)
+        slopes, own = (uvw[part] @ at_sources, uvw[part] @ at_pixels), weights[part]
+        sums = _run_sums(*slopes, frequencies[0], step, period, runs)
+        if period > 1:
+            sums *= _phasor_sums(*slopes, step * np.arange(period), own)
+        else:
+            sums *= own[:, :, None]
+        if len(singles):
+            sums += _phasor_sums(*slopes, frequencies[singles], own[:, singles % period])
+        total += sums.real.sum(axis=0)
+    weight = weights.sum(axis=0) @ np.bincount(np.flatnonzero(kept) % period, minlength=period)
+    return (np.ravel(sources[2]) @ total).reshape(np.broadcast(y, x).shape) / weight
 
 
 def _even_step(frequencies: Array) -> float:
@@ -283,24 +301,43 @@ def _even_step(frequencies: Array) -> float:
     return step
 
 
-def _band_sums(sources: Array, pixels: Array, first: float, step: float, count: int) -> Array:
-    """sum cos((source - pixel) f) as [row, source, pixel], from phases per hertz."""
-    # sin(a - b) = sin a cos b - cos a sin b leaves no sine to take for each triple.
-    bottom = first - step / 2
-    marks = np.array([bottom + count * step, bottom, step / 2])
-    a, b = sources[:, :, None] * marks, pixels[:, None, :] * marks[:, None]
-    left = np.stack([np.sin(a), -np.cos(a)], axis=3) * np.array([[1.0], [-1.0], [2.0]])
-    right = np.stack([np.cos(b), np.sin(b)], axis=2)
-    left, right = left.reshape(len(a), -1, 6), right.reshape(len(b), 6, -1)
-    sums, divisors = left[:, :, :4] @ right[:, :4], left[:, :, 4:] @ right[:, 4:]
+def _phasor_sums(sources: Array, pixels: Array, frequencies: Array, factors: Array) -> Array:
+    """sum factor exp(i (source - pixel) f) as [row, source, pixel], from phases per hertz.
 
-    # Near 0/0 that expansion cancels badly, so use the Dirichlet kernel about the nearest zero.
-    near = np.unravel_index(np.flatnonzero(np.abs(divisors) < 0.1 / count), sums.shape)
-    slopes = sources[near[0], near[1]] - pixels[near[0], near[2]]
-    turns = slopes * step / (2 * np.pi)
+    The exponential of a difference is a product, which leaves no sine to take for each triple.
+    """
+    left = _unit_phasors(sources[:, :, None] * frequencies) * factors[..., None, :]
+    return left @ _unit_phasors(pixels[:, None, :] * -frequencies[:, None])
+
+
+def _unit_phasors(radians: Array) -> Array:
+    """exp(i radians) by the half-angle tangent, which NumPy vectorises, unlike the sine."""
+    turns = radians / (2 * np.pi)
+    tangent = np.tan(np.pi * (turns - np.rint(turns)))
+    out, scale = np.empty(radians.shape, complex), 2 / (1 + tangent**2)
+    out.real, out.imag = scale - 1, scale * tangent
+    return out
+
+
+def _run_sums(
+    sources: Array, pixels: Array, first: float, step: float, period: int, runs: Array
+) -> Array:
+    """sum exp(i (source - pixel) f) over every `period`-th channel of [run, (start, stop)]."""
+    stride = period * step
+    edges = first - stride / 2 + step * runs.ravel()
+    sums = _phasor_sums(sources, pixels, edges, np.tile([1j, -1j], len(runs)))
+    divisors = 2 * _phasor_sums(sources, pixels, np.array([stride / 2]), np.ones(1)).imag
+
+    # Near 0/0 that quotient is inexact, so use the Dirichlet kernel about the nearest zero.
+    counts = (runs[:, 1] - runs[:, 0]) / period
+    small = np.abs(divisors) < 0.1 / counts.max(initial=1)
+    near = np.unravel_index(np.flatnonzero(small), sums.shape)
+    slopes = (sources[near[0], near[1]] - pixels[near[0], near[2]])[:, None]
+    turns = slopes * stride / (2 * np.pi)
     turns -= turns.round()
-    middle = slopes * first + np.pi * (count - 1) * turns
-    sums[near], divisors[near] = count * np.cos(middle) * np.sinc(count * turns), np.sinc(turns)
+    middles = slopes * (first + step * runs[:, 0]) + np.pi * (counts - 1) * turns
+    sums[near] = (counts * np.exp(1j * middles) * np.sinc(counts * turns)).sum(axis=1)
+    divisors[near] = np.sinc(turns[:, 0])
     return sums / divisors
 
 

@@ -1,4 +1,5 @@
 from fractions import Fraction
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -35,42 +36,19 @@ def test_folding_brings_a_patch_and_its_mirror_image_together(centre):
 
 
 @examples(200)
-@given(ROWS, st.integers(1, 70))
-def test_every_row_is_in_one_group_of_no_more_than_the_limit(uvw, most):
-    groups = list(chunks.partition_rows(uvw, most))
-    assert sorted(np.concatenate(groups)) == list(range(len(uvw)))
-    assert all(0 < len(group) <= most for group in groups)
+@given(ROWS, st.data())
+def test_many_groups_have_the_extents_that_each_has_alone(uvw, data):
+    edges = np.array(sorted({0, len(uvw)} | data.draw(st.sets(st.integers(0, len(uvw))))))
+    alone = [chunks.folded_extent(uvw[start:stop]) for start, stop in pairwise(edges)]
+    assert np.array_equal(chunks.group_extents(uvw, edges), np.concatenate(alone))
 
 
-@pytest.mark.parametrize("wild", [(6e9, 1e9, 0), (1, 1, -1e300)])
-def test_a_wild_row_does_not_spoil_the_groups_of_the_rest(wild):
-    uvw = Samples.scattered(geometry(64, 1), 2000, band(1), w_depth=0).uvw
-    usual = len(list(chunks.partition_rows(uvw, 1000)))
-    assert len(list(chunks.partition_rows(np.vstack([uvw, wild]), 1000))) > 0.7 * usual
-
-
-def test_groups_of_rows_hardly_overlap():
-    uvw = Samples.scattered(geometry(64, 1), 20000, band(1), w_depth=0).uvw
-    areas = [
-        np.ptp(chunks.folded_extent(uvw[rows])[0][:, :2], axis=0).prod()
-        for rows in chunks.partition_rows(uvw, 100)
-    ]
-    assert sum(areas) < 0.6 * np.ptp(uvw[:, :2], axis=0).prod()
-
-
-@examples(100)
-@given(FREQUENCIES)
-def test_blocks_cover_the_channels_in_order_and_evenly(frequencies):
-    blocks = [range(len(frequencies))[block] for block in chunks.channel_blocks(frequencies)]
-    assert [channel for block in blocks for channel in block] == list(range(len(frequencies)))
-    lengths = [len(block) for block in blocks]
-    assert max(lengths) <= min(min(lengths) + 1, chunks.MAX_CHANNELS)
-
-
-@examples(100)
-@given(st.integers(1, chunks.MAX_CHANNELS), st.integers(1, 10**14))
-def test_a_chunk_is_never_too_large(channels, visibilities):
-    assert 0 < chunks.rows_per_chunk(channels, visibilities) * channels <= chunks.LARGEST_CHUNK
+def test_directions_go_once_around_the_origin():
+    angles = np.linspace(-3.1, np.pi, 1000)
+    radius, direction, slope = chunks.polar_coordinates(np.cos(angles), np.sin(angles), angles)
+    assert (np.diff(direction) > 0).all()
+    np.testing.assert_allclose(direction, angles * 4 / np.pi, atol=0.1)
+    np.testing.assert_allclose(slope * radius, angles)
 
 
 def test_a_weight_for_a_whole_row_counts_for_each_channel():

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, reject
 from hypothesis import strategies as st
 
-from skyfacet.data import chunks
+from skyfacet.data import chunks, ordering
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, Plan, Resources, make_plan, memory
 from skyfacet.simulate import Simulation
@@ -145,7 +145,7 @@ def test_bad_footprints_are_refused():
 
 def test_a_facet_worker_with_little_room_gets_fewer_planes_instead_of_a_refusal():
     samples = Samples.scattered(geometry(512, 12), 3000, band(16), w_depth=60)
-    groups = chunks.partition_rows(samples.uvw, 50)
+    groups = ordering.group_rows(samples.uvw, band(2000)[:256])
     boxes = np.concatenate(
         [chunks.footprints(samples.uvw[g], [samples.frequencies]) for g in groups]
     )

@@ -12,7 +12,7 @@ def test_a_plan_made_from_sheaves_has_every_chunk_once_and_keeps_its_bounds(monk
     footprints = simulation.footprints()
     assert len(sheaves.Sheaves.tie(footprints).footprints) < len(footprints) / 1.5
 
-    plan = make_plan(simulation.image, footprints, Resources(64, 16, 2**31, 2**31))
+    plan = make_plan(simulation.image, footprints, Resources(64, 16, 2**32, 2**31))
     units = [plan.unit(index) for index in range(plan.unit_count)]
     assert np.array_equal(np.sort(np.concatenate(units)), np.arange(len(footprints)))
     assert plan.visibilities == simulation.visibilities

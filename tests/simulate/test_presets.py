@@ -21,7 +21,7 @@ def measure(simulation):
     radii = lengths * rng.choice(simulation.frequencies, len(uvw)) / (lengths.max() * top)
     ratio = np.mean(radii < 1 / 32) * 32**2 / (np.mean(radii > 0.5) / 0.75)
     # A sample misses the rare extremes of w, which come in the first and the last dump.
-    first = np.arange(tracks.baselines)
+    first = np.arange(tracks.rows_per_dump)
     extremes = [uvw, tracks.uvw(first), tracks.uvw(tracks.rows - 1 - first)]
     u, _, w = np.abs(np.concatenate(extremes)).max(axis=0) * top / SPEED_OF_LIGHT
     field = simulation.image.size * simulation.image.pixel
@@ -50,10 +50,37 @@ def test_standin_and_karoo(preset, options, size, visibilities, seed):
     ratio, depth, reach, _ = measure(simulation)
     assert (simulation.image.size, simulation.visibilities) == (size, visibilities)
     assert 44 < ratio < 56
-    assert depth >= 30
+    assert depth >= (200 if size == 65536 else 30)
     assert 0.8 <= reach < 1
     assert np.ptp(simulation.frequencies) / simulation.frequencies.mean() >= 0.3
     assert simulation.interval * simulation.tracks.dumps == pytest.approx(4 * 3600)
+
+
+@pytest.mark.parametrize("preset", ["karoo", "wedge"])
+def test_the_true_run_has_a_weight_for_each_sample_and_a_tenth_flagged(preset):
+    simulation = Simulation(preset, 1, dumps=2)
+    weights = simulation.receivers.weights(np.arange(0, 40000, 7), slice(None))
+    assert np.mean(weights == 0) == pytest.approx(0.1, abs=0.01)
+    assert np.mean(weights[:, 1:] != weights[:, :-1]) > 0.8
+    assert 0 < np.mean(~weights.any(axis=0)) < 0.05
+    assert 0 < np.mean(~weights.any(axis=1)) < 0.05
+
+
+@pytest.mark.parametrize("options", [{}, {"size": 2048}])
+@pytest.mark.parametrize("seed", SEEDS[1:])
+def test_wedge(seed, options):
+    simulation, karoo = Simulation("wedge", seed, **options), Simulation("karoo", seed, dumps=1)
+    size, field = simulation.image.size, simulation.image.size * simulation.image.pixel
+    u, v, w = simulation.tracks.uvw(np.arange(simulation.tracks.rows)).T
+    share = np.ptp(np.arctan(v / u)) / np.pi
+    assert share < 0.013
+    assert simulation.visibilities / share / size**2 == pytest.approx(11600, rel=0.2)
+    top = simulation.frequencies.max() / SPEED_OF_LIGHT
+    assert np.abs(w).max() * top * (1 - math.sqrt(1 - field**2 / 2)) >= 30
+    assert 0.8 <= np.hypot(u, v).max() * top * 2 * simulation.image.pixel < 1
+    spacing, true_spacing = (np.diff(s.frequencies[:2]) * s.image.size for s in (simulation, karoo))
+    assert spacing == pytest.approx(true_spacing)
+    assert options or (size == 4096 and 2e9 <= simulation.visibilities < 2.1e9)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -7,9 +7,10 @@ from astropy.time import Time
 from astropy.utils import iers
 
 from skyfacet import reference
+from skyfacet.data import ordering
 from skyfacet.data.chunks import Tally, footprints
 from skyfacet.reference import error
-from skyfacet.simulate import PRESETS, Simulation
+from skyfacet.simulate import PRESETS, Simulation, blocks
 
 SMALL = {"antennas": 40, "channels": 100, "dumps": 6, "size": 256}
 EVERYWHERE = slice(None), slice(None)
@@ -21,10 +22,7 @@ def chunks_of(simulation):
 
 def assert_same_footprint(stated, sampling):
     (true,) = footprints(sampling.uvw, [sampling.frequencies])
-    assert (stated["rows"], stated["channels"]) == sampling.shape
-    np.testing.assert_allclose(stated["low"], true["low"], rtol=3e-7)
-    np.testing.assert_allclose(stated["high"], true["high"], rtol=3e-7)
-    assert stated["track"] == pytest.approx(true["track"], rel=0.25)
+    assert stated == true
 
 
 @pytest.mark.parametrize("preset", PRESETS)
@@ -62,45 +60,49 @@ def test_a_chunk_depends_on_the_seed_and_nothing_else():
 
 @pytest.mark.parametrize("preset", PRESETS)
 def test_the_smallest_observation(preset):
-    simulation = Simulation(preset, 0, antennas=3, channels=1, dumps=1, size=32, sources=0)
+    simulation = Simulation(
+        preset, 0, antennas=3, channels=1, dumps=1, size=32, sources=0, directions=1
+    )
     assert sum(chunk.visibilities.size for chunk in chunks_of(simulation)) == 3
     assert simulation.footprints()["rows"].sum() == 3
     assert simulation.model(*EVERYWHERE).shape == (32, 32)
 
 
-@pytest.mark.parametrize("options", [{"dumps": 2}, {"antennas": 300, "dumps": 700, "size": 32768}])
-def test_karoo_chunks_are_small_in_area_and_true_to_their_footprints(options):
-    simulation = Simulation("karoo", 4, **options)
-    table = simulation.footprints()
-    assert (table["rows"].astype(int) * table["channels"]).sum() == simulation.visibilities
-    field = simulation.image.size * simulation.image.pixel
-    assert (table["high"] - table["low"])[:, :2].max() * field < 3000
-    for index in range(0, len(table), 67):
-        assert_same_footprint(table[index], simulation.sampling(index))
+@pytest.mark.parametrize("looked_up", [False, True])
+@pytest.mark.parametrize("preset", ["karoo", "cored", "wide", "wedge"])
+def test_generated_chunks_are_those_that_ingest_cuts_from_the_dumps(monkeypatch, preset, looked_up):
+    monkeypatch.setattr(ordering, "MAX_BLOCK_ROWS", 1 if looked_up else 50_000)
+    monkeypatch.setattr(blocks, "_CACHED_ROWS", 1)
+    simulation = Simulation(preset, 4, antennas=200, channels=256, dumps=5, bandwidth=0.01)
+    dumps, frequencies = list(simulation.dumps()), simulation.frequencies
+    uvw = np.concatenate([dump.uvw for dump in dumps])
+    _, counts = np.unique(np.concatenate([dump.time for dump in dumps]), return_counts=True)
+    expected, starts = [], np.cumsum([0, *counts])
+    for block in ordering.dump_blocks(counts, len(frequencies)):
+        first, stop = starts[block.start], starts[block.stop]
+        expected += [first + rows for rows in ordering.group_rows(uvw[first:stop], frequencies)]
+
+    summaries = np.concatenate(list(simulation.summaries()))
+    assert simulation.chunk_count == len(summaries) == len(expected)
+    for rows, summary, chunk in zip(expected, summaries, chunks_of(simulation), strict=True):
+        assert np.array_equal(chunk.sampling.rows, rows)
+        assert_same_footprint(summary["footprint"], chunk.sampling)
+        assert summary["weight_sum"] == chunk.weight_sum
+        assert tuple(summary["times"]) == (chunk.sampling.times.min(), chunk.sampling.times.max())
 
 
-@pytest.mark.parametrize(
-    "options", [{"dumps": 3, "size": 16384}, {"antennas": 200, "dumps": 220, "size": 8192}]
-)
-def test_squares_hold_each_row_once_and_within_its_footprint(options):
-    simulation = Simulation("karoo", 4, channels=256, bandwidth=0.005, **options)
-    table = simulation.footprints()
-    field = simulation.image.size * simulation.image.pixel
-    assert (table["high"] - table["low"])[:, :2].max() * field < 400
-    assert table["rows"].max() > 4000  # so some squares are shared between chunks
-    seen = np.zeros(simulation.tracks.rows, np.int8)
-    for index, stated in enumerate(table):
-        sampling = simulation.sampling(index)
-        np.add.at(seen, sampling.rows, 1)
-        (true,) = footprints(sampling.uvw, [sampling.frequencies])
-        assert stated["rows"] == true["rows"]
-        assert np.all((stated["low"] <= true["low"]) & (true["high"] <= stated["high"]))
-    assert np.all(seen == 1)
+def test_true_karoo_chunks_are_found_without_sorting_their_dumps():
+    simulation = Simulation("karoo", 4, dumps=9)
+    first, last = (simulation.block_summaries(block)["footprint"] for block in (0, 8))
+    for footprints_, offset in ((first, 0), (last, simulation.chunk_count - len(last))):
+        assert (footprints_["rows"].astype(int) @ footprints_["channels"]) == 1999000 * 16000
+        for index in range(0, len(footprints_), 61):
+            assert_same_footprint(footprints_[index], simulation.sampling(offset + index))
 
 
 @pytest.mark.parametrize("preset", ["karoo", "wide"])
 def test_point_sources_match_the_direct_sum_to_one_rounding(preset):
-    simulation = Simulation(preset, 5, dumps=2, extended=0, noise=0)
+    simulation = Simulation(preset, 5, dumps=2, extended=0, noise=0, flagged=0)
     image = simulation.image
     for index in (0, simulation.chunk_count // 2, simulation.chunk_count - 1):
         chunk = simulation.chunk(index)
@@ -112,7 +114,7 @@ def test_point_sources_match_the_direct_sum_to_one_rounding(preset):
 
 
 def test_karoo_images_as_the_closed_form_says():
-    simulation = Simulation("karoo", 6, **SMALL)
+    simulation = Simulation("karoo", 6, **SMALL, w_depth=30, flagged=0.4)
     geometry = simulation.image.size, simulation.image.pixel
     blocks = [
         (chunk.sampling.uvw, chunk.sampling.frequencies, chunk.visibilities, chunk.weights)
@@ -123,7 +125,11 @@ def test_karoo_images_as_the_closed_form_says():
     assert {(0, 0), (0, 255), (255, 0), (255, 255), (64, 127)} <= set(zip(y, x, strict=True))
     y, x = np.hstack([[y, x], np.random.default_rng(0).integers(256, size=(2, 50))])
     uvw = simulation.tracks.uvw(np.arange(simulation.tracks.rows))
-    closed = reference.closed_form_invert(uvw, simulation.frequencies, sources, *geometry, y, x)
+    weights = simulation.periodic_weights(np.arange(simulation.tracks.rows))
+    assert not weights[1].all()
+    closed = reference.closed_form_invert(
+        uvw, simulation.frequencies, sources, *geometry, y, x, *weights
+    )
     assert error(image[y, x], closed) < 1e-8
 
 

@@ -4,12 +4,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.data import ordering
 from skyfacet.data.chunks import Tally, footprints
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting
 from skyfacet.formats.ms import MeasurementSet
-from skyfacet.simulate import Simulation, simulation
+from skyfacet.simulate import Simulation
 from skyfacet.state import chunk_table, records, views
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.observations import Observations
@@ -124,13 +125,12 @@ def test_a_view_has_the_selected_samples_and_counts_their_chunks(
     assert view.pointing.start <= min(times) < view.pointing.start + 10
 
 
-@pytest.mark.parametrize("grouping", ["rows", "squares", "baselines"])
-def test_a_streamed_observation_is_selected_as_if_it_were_stored(stores, monkeypatch, grouping):
+@pytest.mark.parametrize("rows_sorted_together", [1, 10**6])
+def test_a_streamed_observation_is_selected_as_if_it_were_stored(
+    stores, monkeypatch, rows_sorted_together
+):
     options = {"antennas": 12, "dumps": 6, "channels": 70, "size": 4096, "flagged": 0.2}
-    monkeypatch.setattr(simulation, "_SUMMARIES_AT_ONCE", 10)
-    if grouping != "rows":
-        monkeypatch.setattr(simulation, "_MAX_ROWS_TO_SORT", 1)
-        monkeypatch.setattr(simulation, "_MAX_ROWS_TO_COUNT", 10**9 * (grouping == "squares"))
+    monkeypatch.setattr(ordering, "MAX_BLOCK_ROWS", rows_sorted_together)
     made = Simulation("standin", 1, **options)
     chunks = [made.chunk(index) for index in range(made.chunk_count)]
     selection = Selection(channels=(10, 30), dumps=(1, 2))

@@ -53,7 +53,7 @@ def ingest(
 
 
 def simulate(
-    preset: Annotated[str, typer.Argument(help="demo, standin, cored, wide or karoo.")],
+    preset: Annotated[str, typer.Argument(help="demo, standin, cored, wide, karoo or wedge.")],
     name: NewName,
     seed: Annotated[int, typer.Option(min=0)] = 0,
     settings: Annotated[

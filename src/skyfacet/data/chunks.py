@@ -1,23 +1,20 @@
 """Chunks: the pieces of an observation that are stored, counted and gridded whole."""
 
-import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cached_property
-from itertools import pairwise
 from operator import mul
 from typing import Self
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 
 MAX_CHANNELS = 256
-"""Channels in a chunk that we cut ourselves. Longer rows condense no better."""
+"""Channels of a row that are condensed together. Longer rows condense no better."""
 
 LARGEST_CHUNK = 2**22
 """Visibilities in any chunk."""
@@ -143,6 +140,8 @@ FOOTPRINT = np.dtype(
     [
         ("low", "<f4", 3),  # a box around the folded (u, v, w), in wavelengths
         ("high", "<f4", 3),
+        ("directions", "<f4", 2),  # the least and the greatest: see `polar_coordinates`
+        ("slopes", "<f4", 2),
         ("track", "<f4"),  # a row's mean |du| + |dv| from first to last channel, in wavelengths
         ("span", "<f4"),  # of the frequencies, as a share of the highest
         ("rows", "<u4"),
@@ -150,6 +149,18 @@ FOOTPRINT = np.dtype(
     ]
 )
 """All that the planner knows of a chunk."""
+
+EXTENT = np.dtype(
+    [
+        ("low", "<f8", 3),  # a box around the folded uvw, in metres
+        ("high", "<f8", 3),
+        ("directions", "<f4", 2),
+        ("slopes", "<f4", 2),
+        ("length", "<f8"),  # the mean of |u| + |v|, in metres
+        ("rows", "<u4"),
+    ]
+)
+"""The part of a footprint that depends on the rows alone, and not on their frequencies."""
 
 PLACE = np.dtype([("window", "<u4"), ("first_channel", "<u4"), ("times", "<f8", 2)])
 """Where a chunk lies in its observation. Its times are the earliest and the latest."""
@@ -182,92 +193,83 @@ def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
     return by_u if (v * by_u).min() + (v * by_u).max() >= 0 else -by_u
 
 
+def polar_coordinates(
+    u: NDArray[np.float64], v: NDArray[np.float64], w: NDArray[np.float64]
+) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+    """Find the radius, direction and slope of rows. The last two do not change with frequency.
+
+    The radius is max(|u|, |v|), and the slope is w / radius. The direction is the distance around
+    the square of radius 1: 0 along +u, 2 along +v, 4 along -u and -2 along -v. Within each eighth
+    of a turn it is therefore linear in v / u or u / v. The origin has direction 0 and slope 0.
+    """
+    radius = np.maximum(np.abs(u), np.abs(v))
+    divisor = np.where(radius > 0, radius, np.inf)
+    across, up = u / divisor, v / divisor
+    direction = np.where(radius > 0, 2 - across - np.copysign(1 - np.abs(up), across), 0)
+    with np.errstate(over="ignore"):
+        slope = (w / divisor).clip(-_FARTHEST, _FARTHEST)
+    return radius, np.where(v < 0, -direction, direction), slope
+
+
 def footprints(uvw: NDArray[np.float64], bands: list[NDArray[np.float64]]) -> NDArray[np.void]:
-    """The footprint of these rows in each of several blocks of frequencies."""
-    return spread_over_bands(*folded_extent(uvw), len(uvw), bands)
+    """Find the FOOTPRINT of these rows in each of several sub-bands.
+
+    Args:
+        uvw: [row, 3], metres.
+        bands: each sub-band's frequencies, in Hz.
+    """
+    return spread_over_bands(folded_extent(uvw), bands)[0]
 
 
 def folded_extent(
     uvw: NDArray[np.float64], wanted: NDArray[np.bool_] | slice = _ALL
-) -> tuple[NDArray[np.float64], float]:
-    """The wanted rows' folded box as [(low, high), 3], and their mean |u| + |v|, in metres."""
-    folded = np.multiply(uvw.T, fold_signs(uvw), order="C")[:, wanted]
-    box = np.array([folded.min(axis=1), folded.max(axis=1)])
-    length = float(np.abs(folded[:2]).sum()) / folded.shape[1]
-    return box.clip(-_FARTHEST, _FARTHEST), min(length, _FARTHEST)
-
-
-def spread_over_bands(
-    boxes: NDArray[np.float64],
-    lengths: ArrayLike,
-    rows: ArrayLike,
-    bands: list[NDArray[np.float64]],
 ) -> NDArray[np.void]:
-    """Footprints as [..., band], from the `folded_extent` and row count of any number of groups."""
-    out = np.empty((*boxes.shape[:-2], len(bands)), FOOTPRINT)
-    low, high = boxes[..., 0, :], boxes[..., 1, :]
-    for index, band in enumerate(bands):
-        least, most = float(band.min()) / SPEED_OF_LIGHT, float(band.max()) / SPEED_OF_LIGHT
-        own = out[..., index]
-        own["low"] = np.nextafter(np.minimum(low * least, low * most).astype(np.float32), -np.inf)
-        own["high"] = np.nextafter(np.maximum(high * least, high * most).astype(np.float32), np.inf)
-        own["track"] = np.multiply(lengths, most - least)
-        own["span"] = 1 - least / most
-        own["rows"], own["channels"] = rows, len(band)
+    """Find the EXTENT, as [1], of the wanted rows, folded together with all the others."""
+    folded = np.multiply(uvw.T, fold_signs(uvw), order="C")[:, wanted]
+    if folded.size:
+        extent = _extents(folded, np.array([0, folded.shape[1]]))
+    else:
+        extent = np.zeros(1, EXTENT)
+    extent["rows"] = len(uvw)
+    return extent
+
+
+def group_extents(uvw: NDArray[np.float64], edges: NDArray[np.int64]) -> NDArray[np.void]:
+    """Find the `folded_extent` of many groups at once. Group g is uvw[edges[g] : edges[g + 1]]."""
+    extents = _extents(np.multiply(uvw.T, 1 - 2.0 * (uvw[:, 1] < 0), order="C"), edges)
+    # Only for a group that reaches the v axis can the two ways of folding differ.
+    for group in np.flatnonzero((extents["low"][:, 0] <= 0) & (extents["high"][:, 0] >= 0)):
+        extents[group] = folded_extent(uvw[edges[group] : edges[group + 1]])[0]
+    return extents
+
+
+def _extents(folded: NDArray[np.float64], edges: NDArray[np.int64]) -> NDArray[np.void]:
+    """`folded` is [(u, v, w), row]."""
+    folded, starts = folded.clip(-_FARTHEST, _FARTHEST), edges[:-1]
+    _, direction, slope = polar_coordinates(*folded)
+    out = np.empty(len(starts), EXTENT)
+    for end, (name, extreme) in enumerate((("low", np.minimum), ("high", np.maximum))):
+        out[name] = extreme.reduceat(folded, starts, axis=1).T
+        out["directions"][:, end] = extreme.reduceat(direction, starts)
+        out["slopes"][:, end] = extreme.reduceat(slope, starts)
+    out["rows"] = np.diff(edges)
+    out["length"] = np.add.reduceat(np.abs(folded[0]) + np.abs(folded[1]), starts) / out["rows"]
     return out
 
 
-def channel_blocks(frequencies: NDArray[np.float64]) -> list[slice]:
-    """Cut a spectral window into near-equal blocks, narrow enough to keep a row's track short."""
-    count = len(frequencies)
-    for_short_tracks = math.ceil(math.log(frequencies.max() / frequencies.min()) / 0.08)
-    blocks = max(math.ceil(count / MAX_CHANNELS), min(for_short_tracks, count // 32))
-    edges = np.linspace(0, count, blocks + 1).round().astype(int)
-    return [slice(int(start), int(stop)) for start, stop in pairwise(edges)]
-
-
-def rows_per_chunk(channels: int, total_visibilities: int) -> int:
-    """Chunks of 8 MB, smaller to share out a small observation and larger in a vast one."""
-    size = np.clip(total_visibilities // 256, 2**17, 2**20)
-    rows = int(LARGEST_CHUNK if total_visibilities > 1e11 else size) // channels
-    return min(max(1, rows), 2**15)  # with few channels, rows weigh more than visibilities
-
-
-def partition_rows(
-    uvw: NDArray[np.float64], most_rows: int, breadth: float = 1 / 16
-) -> Iterator[NDArray[np.int64]]:
-    """Group row indices, at most `most_rows` to a group, so that each is compact in folded uvw.
-
-    A k-d tree: groups are halved across their longest side. Sparse groups are halved further,
-    towards `breadth` times the longest baseline, because broad chunks make units overlap.
-    """
-    points = (
-        (uvw.T * np.where(uvw[:, 1] < 0, -1.0, 1.0)).clip(-_FARTHEST, _FARTHEST).astype(np.float32)
-    )
-    points[2] *= 0.25  # depth in w costs less than breadth in u and v
-    widest = _longest(np.abs(points[:2]).max(axis=0)) * breadth
-    stack = [(np.arange(len(uvw)), points)]
-    while stack:
-        rows, points = stack.pop()
-        sides = np.ptp(points, axis=1)
-        along = points[np.argmax(sides)]
-        if len(rows) > most_rows:
-            groups = math.ceil(len(rows) / most_rows)
-            cut = len(rows) * (groups // 2) // groups
-            # Ties go by row order. argpartition's would depend on the processor.
-            pivot = np.partition(along, cut)[cut]
-            lower = along < pivot
-            lower[np.flatnonzero(along == pivot)[: cut - np.count_nonzero(lower)]] = True
-        elif sides.max() > widest > 0 and len(rows) > max(1, most_rows // 8):
-            lower = along < (float(along.min()) + float(along.max())) / np.float64(2)
-        else:
-            yield rows
-            continue
-        halves = [np.flatnonzero(lower), np.flatnonzero(~lower)]
-        stack += [(rows[half], points.take(half, axis=1)) for half in reversed(halves)]
-
-
-def _longest(lengths: NDArray[np.float32]) -> np.float32:
-    """Leaving out the wild ones, such as flagged rows may have."""
-    usual = np.quantile(lengths[:: len(lengths) // 10_000 + 1], 0.9, method="higher")
-    return lengths.max(initial=0, where=lengths <= 30 * usual)
+def spread_over_bands(
+    extents: NDArray[np.void], bands: list[NDArray[np.float64]]
+) -> NDArray[np.void]:
+    """Turn each group's EXTENT into its FOOTPRINT in each sub-band, as [group, band]."""
+    out = np.empty((len(extents), len(bands)), FOOTPRINT)
+    least, most = np.array([(band.min(), band.max()) for band in bands]).T / SPEED_OF_LIGHT
+    for name, extreme, outwards in (("low", np.minimum, -np.inf), ("high", np.maximum, np.inf)):
+        metres = extents[name][:, None]
+        waves = extreme(metres * least[:, None], metres * most[:, None])
+        out[name] = np.nextafter(waves.astype(np.float32), outwards)
+    for name in ("directions", "slopes", "rows"):
+        out[name] = extents[name][:, None]
+    out["track"] = np.outer(extents["length"], most - least)
+    out["span"] = 1 - least / most
+    out["channels"] = [len(band) for band in bands]
+    return out

@@ -11,8 +11,8 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import channel_blocks, partition_rows, rows_per_chunk
 from skyfacet.data.contents import Window
+from skyfacet.data.ordering import channel_blocks, group_rows
 from skyfacet.data.sky import Stokes, stokes_in
 from skyfacet.formats.archive import Archive, Rows, split
 from skyfacet.formats.staging import HEAD, Bundle, ScratchFile, Section, Stretch, set_down
@@ -46,7 +46,6 @@ class Block:
     setup: int
     span: range  # of the file's rows; those of other setups and fields are passed over
     bands: Bands
-    chunk_rows: int
     sorting: str  # a checksum of the rows, their uvw and their groups
 
 
@@ -62,11 +61,10 @@ class Recording:
         self._blocks: list[Block] = []
         survey = Survey(archive, self.stokes)
         for setup, rows, runs in self._groups():
-            chunk_rows = rows_per_chunk(_widest_band(runs), survey.samples)
-            heads, lost = _grouped(rows, archive.uvw(setup, rows), chunk_rows)
+            heads, lost = _grouped(archive, setup, rows)
             survey.add(setup, rows, lost)
             if len(heads):
-                self._add_blocks(setup, heads, runs, chunk_rows)
+                self._add_blocks(setup, heads, runs)
         self.pointing, self.contents = survey.conclude()
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
@@ -102,7 +100,7 @@ class Recording:
         if block.sorting == self._blocks[0].sorting:
             return self._first_heads
         rows = self._archive.rows(block.setup, block.span)
-        heads, _ = _grouped(rows, self._archive.uvw(block.setup, rows), block.chunk_rows)
+        heads, _ = _grouped(self._archive, block.setup, rows)
         if _checksum(heads) != block.sorting:
             raise self._archive.written_to()
         return heads
@@ -118,9 +116,7 @@ class Recording:
                     for group in np.array_split(rows, math.ceil(len(rows) / most_rows)):
                         yield key, group, runs
 
-    def _add_blocks(
-        self, setup: int, heads: NDArray[np.void], runs: list[Bands], chunk_rows: int
-    ) -> None:
+    def _add_blocks(self, setup: int, heads: NDArray[np.void], runs: list[Bands]) -> None:
         if not self._blocks:
             self._first_heads = heads  # nothing can be sent while they are being found again
         groups, sorting = int(heads["group"].max()) + 1, _checksum(heads)
@@ -128,7 +124,7 @@ class Recording:
         for run in runs:
             indices = range(self.chunk_count, self.chunk_count + groups * len(run))
             samples = len(heads) * (run[-1].stop - run[0].start)
-            self._blocks.append(Block(indices, samples, setup, span, run, chunk_rows, sorting))
+            self._blocks.append(Block(indices, samples, setup, span, run, sorting))
 
 
 def _runs_of_bands(frequencies: NDArray[np.float64]) -> list[Bands]:
@@ -138,22 +134,15 @@ def _runs_of_bands(frequencies: NDArray[np.float64]) -> list[Bands]:
     return [tuple(bands[i] for i in run) for run in split(range(len(bands)), runs)]
 
 
-def _widest_band(runs: list[Bands]) -> int:
-    return max(band.stop - band.start for run in runs for band in run)
-
-
-def _grouped(
-    rows: Rows, uvw: NDArray[np.float64], chunk_rows: int
-) -> tuple[NDArray[np.void], Rows]:
+def _grouped(archive: Archive, setup: int, rows: Rows) -> tuple[NDArray[np.void], Rows]:
     """The heads of the rows that have a finite uvw; and the other rows, which are on no grid."""
-    lost = rows[:0]
+    uvw, lost = archive.uvw(setup, rows), rows[:0]
     if not np.isfinite(uvw).all():
         finite = np.isfinite(uvw).all(axis=1)
         rows, uvw, lost = rows[finite], uvw[finite], rows[~finite]
     heads = np.empty(len(rows), HEAD)
     heads["row"], heads["uvw"] = rows, uvw
-    for group, members in enumerate(partition_rows(uvw, chunk_rows) if len(rows) else ()):
-        heads["group"][members] = group
+    heads["group"] = group_rows(uvw, np.array(archive.setups[setup].window.frequencies)).labels()
     return heads, lost
 
 

@@ -64,5 +64,4 @@ def _on_grid(sampling: Sampling, image: ImageGeometry) -> NDArray[np.bool_]:
 
 
 def _footprint(sampling: Sampling, wanted: NDArray[np.bool_]) -> NDArray[np.void]:
-    box, length = folded_extent(sampling.uvw, wanted) if wanted.any() else (np.zeros((2, 3)), 0.0)
-    return spread_over_bands(box, length, len(wanted), [sampling.frequencies])
+    return spread_over_bands(folded_extent(sampling.uvw, wanted), [sampling.frequencies])[0]

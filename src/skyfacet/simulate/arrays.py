@@ -1,13 +1,14 @@
 """Where the antennas stand, and the tracks that the turning earth draws with their baselines."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial import ConvexHull
 
+from skyfacet.data.chunks import polar_coordinates
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.simulate.presets import Preset
 
@@ -23,15 +24,18 @@ EDGE = 1 / 2
 
 _CORE_RADIUS = 0.025  # as a share of the array's
 _DENSITY_ROWS = 2**17
+_WEDGE_START = 0.55  # v / u, at 29 degrees: along neither an axis nor a diagonal
+_SLACK = 1e-4  # for single precision, in looking up baselines
 
 
 @dataclass(frozen=True)
 class Tracks:
-    """A flat array following one field. Row = dump x baselines + baseline, as in time order."""
+    """A flat array following one field. Rows are numbered in time order, and then by antenna."""
 
     antennas: NDArray[np.float64]  # [antenna, (east, north)], metres
     pairs: NDArray[np.int16]  # [(antenna1, antenna2), baseline]
     projections: NDArray[np.float64]  # [dump, (east, north), (u, v, w)]
+    kept: NDArray[np.int32] | None = None  # [dump, row]: its baseline, unless every one is kept
 
     @property
     def baselines(self) -> int:
@@ -42,8 +46,17 @@ class Tracks:
         return len(self.projections)
 
     @property
+    def rows_per_dump(self) -> int:
+        return self.baselines if self.kept is None else self.kept.shape[1]
+
+    @property
     def rows(self) -> int:
-        return self.baselines * self.dumps
+        return self.rows_per_dump * self.dumps
+
+    def locate(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.integer]]:
+        """The dump and the baseline of each row."""
+        dumps = rows // self.rows_per_dump
+        return dumps, rows - dumps * self.baselines if self.kept is None else self.kept.take(rows)
 
     def ground(self, baselines: NDArray[np.integer]) -> NDArray[np.float64]:
         """[baseline, (east, north)], from antenna1 to antenna2."""
@@ -51,15 +64,60 @@ class Tracks:
         return self.antennas.take(second, axis=0) - self.antennas.take(first, axis=0)
 
     def uvw(self, rows: NDArray[np.int64]) -> NDArray[np.float64]:
-        dumps, baselines = np.divmod(rows, self.baselines)
-        return np.einsum("rg,rgk->rk", self.ground(baselines), self.projections.take(dumps, axis=0))
+        """[row, 3], metres. No multiply and add are fused, so that all processors agree."""
+        dumps, baselines = self.locate(rows)
+        ground, projections = self.ground(baselines), self.projections.take(dumps, axis=0)
+        return ground[:, :1] * projections[:, 0] + ground[:, 1:] * projections[:, 1]
+
+    def uvw_of_dumps(self, dumps: range) -> NDArray[np.float64]:
+        """The same as `uvw` for all the rows of these dumps, but sooner."""
+        east, north = self._all_ground[:, None]
+        if self.kept is not None:
+            east, north = self._all_ground.take(self.kept[dumps.start : dumps.stop], axis=1)
+        projections = self.projections[dumps.start : dumps.stop, :, :, None]
+        out = np.empty((3, len(dumps), self.rows_per_dump))
+        for axis in range(3):
+            np.multiply(east, projections[:, 0, axis], out=out[axis])
+            out[axis] += north * projections[:, 1, axis]
+        return out.reshape(3, -1).T
+
+    def baselines_near(
+        self, dump: int, radii: tuple[float, float], directions: tuple[float, float]
+    ) -> NDArray[np.int32]:
+        """Find all the baselines, and a few more, that lie in a polar cell of the folded uv plane.
+
+        `radii` are in metres. Both ranges are as `chunks.polar_coordinates` defines them.
+        """
+        order, _, ground = self._by_direction
+        parts = [slice(None)]
+        if directions[1] - directions[0] <= 2:
+            first = self._place_of(dump, directions[0], -_SLACK)
+            stop = self._place_of(dump, directions[1], _SLACK)
+            parts = [slice(first, stop)] if first <= stop else [slice(first, None), slice(stop)]
+        to_uv, found = self.projections[dump, :, :2].T.astype(np.float32), []
+        for part in parts:
+            radius = np.abs(to_uv @ ground[:, part]).max(axis=0)
+            inside = (radii[0] * (1 - _SLACK) <= radius) & (radius <= radii[1] * (1 + _SLACK))
+            found.append(order[part][inside])
+        return np.concatenate(found)
+
+    def wedge(self, share: float) -> "Tracks":
+        """Keep, in each dump, only this share of the baselines, all in neighbouring directions."""
+        order, steps = self._by_direction[0], np.arange(math.ceil(share * self.baselines))
+        firsts = (self._place_of(dump, _WEDGE_START) for dump in range(self.dumps))
+        kept = [np.sort(order.take(first + steps, mode="wrap")) for first in firsts]
+        return replace(self, kept=np.array(kept))
 
     @cached_property
     def extent(self) -> tuple[float, float]:
         """The greatest hypot(u, v) and |w| of any row, in metres."""
-        rim = convex_hull(self.antennas)
-        uvw = convex_hull((rim[:, None] - rim).reshape(-1, 2)) @ self.projections
-        return float(np.hypot(uvw[..., 0], uvw[..., 1]).max()), float(np.abs(uvw[..., 2]).max())
+        if self.kept is None:
+            rim = convex_hull(self.antennas)
+            uvw = convex_hull((rim[:, None] - rim).reshape(-1, 2)) @ self.projections
+            return _extent(uvw)
+        each = [_extent(self.uvw_of_dumps(range(dump, dump + 1))) for dump in range(self.dumps)]
+        longest, deepest = np.max(each, axis=0).tolist()
+        return longest, deepest
 
     def density_ratio(self, frequencies: NDArray[np.float64]) -> float:
         """Samples per unit of uv area inside CENTRE, over the same beyond EDGE."""
@@ -75,6 +133,41 @@ class Tracks:
         east, north, up = _local_axes(np.array(LONGITUDE), LATITUDE)
         return EARTH_RADIUS * up + self.antennas @ np.stack([east, north])
 
+    @cached_property
+    def _all_ground(self) -> NDArray[np.float64]:
+        """[(east, north), baseline]"""
+        first, second = self.pairs
+        return np.array([along.take(second) - along.take(first) for along in self.antennas.T])
+
+    @cached_property
+    def _by_direction(self) -> tuple[NDArray[np.int32], NDArray[np.float32], NDArray[np.float32]]:
+        """The baselines in order of their direction on the ground; those; and [(east, north), ...].
+
+        A projection keeps this order, so a range of directions in uv is a range of this list.
+        """
+        parts = np.array_split(self._all_ground, 1 + self.baselines // 2**14, axis=1)
+        directions = np.concatenate([_direction(*part).astype(np.float32) for part in parts])
+        words = directions.view(np.uint32).astype(np.int64) << 32 | np.arange(self.baselines)
+        order = np.sort(words).astype(np.int32)  # the low halves; ties go by baseline
+        return order, directions[order], self._all_ground.astype(np.float32).take(order, axis=1)
+
+    def _place_of(self, dump: int, direction: float, shift: float = 0) -> int:
+        """How many of `_by_direction` come before the baseline that has this direction in uv."""
+        u, v = min(1, max(-1, 2 - direction)), min(1, direction, 4 - direction)
+        (east_u, east_v), (north_u, north_v) = self.projections[dump, :, :2]
+        on_ground = _direction(u * north_v - v * north_u, v * east_u - u * east_v)
+        return int(self._by_direction[1].searchsorted(np.float32((on_ground + shift) % 4)))
+
+
+def _direction(east: NDArray[np.float64], north: NDArray[np.float64]) -> NDArray[np.float64]:
+    """From 0 to 4, and the same for a baseline and its opposite."""
+    return polar_coordinates(east, north, north)[1] % 4
+
+
+def _extent(uvw: NDArray[np.float64]) -> tuple[float, float]:
+    squares = uvw[..., 0] ** 2 + uvw[..., 1] ** 2
+    return math.sqrt(squares.max()), float(np.abs(uvw[..., 2]).max())
+
 
 def design(
     preset: Preset,
@@ -85,6 +178,9 @@ def design(
     """An array and an image that have the preset's figures, for dumps `seconds` after transit."""
     shape = _concentrate(preset, frequencies, _projections(preset, seconds), rng)
     longest, deepest = shape.extent
+    if preset.directions < 1:
+        shape = replace(shape, antennas=shape.antennas.round(9)).wedge(preset.directions)
+        _, deepest = shape.extent
 
     # w depth = max|w| (1 - sqrt(1 - field^2 / 2)), and max|w| is inversely as the field.
     slope = min(0.7, preset.w_depth / (preset.reach * preset.size / 2 * deepest / longest))
@@ -94,7 +190,7 @@ def design(
     metres = preset.reach / (2 * image.pixel) * SPEED_OF_LIGHT / frequencies[-1] / longest
     # Rounded, so that processors whose sines differ in the last bit agree on every position.
     antennas = np.round(shape.antennas * metres, 6 - math.ceil(math.log10(metres)))
-    return Tracks(antennas, shape.pairs, shape.projections), image
+    return replace(shape, antennas=antennas), image
 
 
 def convex_hull(points: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -133,7 +229,8 @@ def _projections(preset: Preset, seconds: NDArray[np.float64]) -> NDArray[np.flo
     """u, v and w are east, north and up at the place that has the field overhead."""
     ground = _local_axes(np.array(0.0), LATITUDE)[:2]
     sky = _local_axes(-EARTH_ROTATION * seconds, math.radians(preset.declination))
-    return np.ascontiguousarray(np.einsum("gx,kxd->dgk", ground, sky))
+    # Rounded, as the antennas' positions are, so that all processors agree.
+    return np.ascontiguousarray(np.einsum("gx,kxd->dgk", ground, sky).round(9))
 
 
 def _local_axes(longitude: NDArray[np.float64], latitude: float) -> NDArray[np.float64]:

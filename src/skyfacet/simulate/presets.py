@@ -31,16 +31,35 @@ class Preset:
     noise: float = 1.0  # Jy, in each of the real and imaginary parts of a sample of weight 1
     flagged: float = 0.0  # the share of samples
     uneven_weights: bool = False
+    weight_period: int = 0  # channels after which weights repeat, so that sums have a formula
+    directions: float = 1.0  # the share of directions in the uv plane whose rows are kept
     gain_phase: float = 0.0  # rms degrees, of each antenna's gain as it drifts in time
     gain_amplitude: float = 0.0  # rms of its logarithm, so 0.1 is about 10%
     gain_seconds: float = 600.0  # over which it changes
     bandpass_phase: float = 0.0  # likewise across the band, in a factor that does not drift
     bandpass_amplitude: float = 0.0
     bandpass_scale: float = 0.5  # the share of the band over which it changes
-    streams: bool = False  # a worker must be able to make one chunk without sorting every row
+    streams: bool = False  # whether it is generated as runs want it, unless the user says otherwise
 
 
 _STANDIN = Preset(antennas=200, channels=1600, dumps=64, size=8192)
+_KAROO = Preset(
+    antennas=2000,
+    channels=16000,
+    dumps=64,
+    size=65536,
+    w_depth=205.0,
+    sources=8,
+    extended=0,
+    noise=0.0,
+    flagged=0.1,
+    uneven_weights=True,
+    weight_period=8,
+    streams=True,
+)
+
+TRUE_DUMPS = 1564
+"""With so many dumps, `karoo` is the whole 400 TB."""
 
 PRESETS = {
     "demo": Preset(
@@ -79,15 +98,10 @@ PRESETS = {
         frequency=150e6,
         declination=35.0,
     ),
-    "karoo": replace(
-        _STANDIN,
-        antennas=2000,
-        channels=16000,
-        size=65536,
-        sources=8,
-        extended=0,
-        noise=0.0,
-        streams=True,
+    "karoo": _KAROO,
+    # A sixteenth of the pixels across, so a sixteenth of the true run's channels and dumps.
+    "wedge": replace(
+        _KAROO, size=4096, channels=1000, dumps=98, directions=1 / 96, w_depth=32.0, streams=False
     ),
 }
 
@@ -101,6 +115,7 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "density_ratio": (float, 1, 1e7),
     "reach": (float, 0.01, 4),
     "bandwidth": (float, 1e-6, 0.6),
+    "directions": (float, 1e-6, 1),
     "hours": (float, 1e-3, 12),
     "sources": (int, 0, 1000),
     "extended": (int, 0, 1000),
@@ -128,4 +143,9 @@ def configure(name: str, options: dict[str, float]) -> Preset:
             number = "whole number" if kind is int else "number"
             raise BadInputError(f"Set {option} to a {number} from {least:g} to {most:g}.")
         changes[option] = kind(value)
+    if name == "wedge" and "size" in changes:
+        # Keep the true run's density, and its spacing of channels in cells.
+        scale = changes["size"] / _KAROO.size
+        changes.setdefault("channels", math.ceil(scale * _KAROO.channels))
+        changes.setdefault("dumps", math.ceil(scale * TRUE_DUMPS))
     return replace(PRESETS[name], **changes)

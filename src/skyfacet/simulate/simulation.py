@@ -5,27 +5,19 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cached_property
-from itertools import product
+from itertools import pairwise, product
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import (
-    SUMMARY,
-    Chunk,
-    Sampling,
-    Tally,
-    channel_blocks,
-    folded_extent,
-    rows_per_chunk,
-    spread_over_bands,
-)
+from skyfacet.data.chunks import SUMMARY, Chunk, Sampling, Tally, group_extents, spread_over_bands
 from skyfacet.data.contents import Contents, Window
+from skyfacet.data.ordering import channel_blocks, max_group_rows
 from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
+from skyfacet.simulate.blocks import Blocks
 from skyfacet.simulate.gains import GainErrors
-from skyfacet.simulate.grouping import BaselineGroups, Groups, RowGroups, SquareGroups
 from skyfacet.simulate.presets import configure
 from skyfacet.simulate.receivers import Receivers
 from skyfacet.simulate.skies import Sky
@@ -34,13 +26,8 @@ from skyfacet.simulate.skies import Sky
 _TRANSIT = 51624 * 86400.0  # seconds since MJD 0
 _GREENWICH_SIDEREAL_TIME = math.radians(178.82)
 
-_MAX_ROWS_TO_SORT = 2**22
-# Squares take time for each row, and memory for each square of each dump.
-_MAX_ROWS_TO_COUNT = 2 * 10**8
-_MAX_PIXEL_DUMPS = 100 * 65536**2
 _DUMP_VISIBILITIES = 2**22
-_SUMMARIES_AT_ONCE = 2**18
-_OUTLINE = np.dtype([("box", float, (2, 3)), ("length", float), ("rows", int), ("dumps", int, 2)])
+_ROWS_AT_ONCE = 2**16
 
 
 @dataclass(frozen=True)
@@ -56,7 +43,10 @@ class Dump:
 
 
 class Simulation:
-    """An observation that exists only as a recipe. Threads may share one."""
+    """An observation that exists only as a recipe. Threads may share one.
+
+    `dumps` gives it in time order, and `chunk` gives the chunks that ingest would cut from that.
+    """
 
     def __init__(self, preset: str, seed: int, /, **options: float) -> None:
         if seed < 0:
@@ -81,11 +71,10 @@ class Simulation:
         self.antenna_positions = self.tracks.itrf()
         self.sky = Sky(self.image, scenes.populate(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
-        self._receivers = Receivers(figures, self.tracks, receiver_rng)
-        self._gains = GainErrors(figures, _TRANSIT, gain_rng)
         self._bands = channel_blocks(self.frequencies)
-        self._most_channels = max(band.stop - band.start for band in self._bands)
-        self._most_rows = rows_per_chunk(self._most_channels, self.visibilities)
+        self.receivers = Receivers(figures, self.tracks, self._bands, receiver_rng)
+        self._gains = GainErrors(figures, _TRANSIT, gain_rng)
+        self._blocks = Blocks(self.tracks, self.frequencies)
 
     @cached_property
     def contents(self) -> Contents:
@@ -101,45 +90,68 @@ class Simulation:
 
     @property
     def chunk_count(self) -> int:
-        return len(self._groups) * len(self._bands)
+        return self._blocks.group_count * len(self._bands)
+
+    @property
+    def block_count(self) -> int:
+        """The number of runs of dumps that are sorted together."""
+        return len(self._blocks)
 
     @property
     def largest_chunk_bytes(self) -> int:
         """A bound: uvw, number, time, antennas, visibilities and weights for each row."""
-        each = 8 if self._receivers.unit_weights else 12
-        return self._most_rows * (48 + each * self._most_channels)
+        each = 8 if self.receivers.unit_weights else 12
+        channels = max(band.stop - band.start for band in self._bands)
+        rows = max_group_rows(len(self._blocks.span(0)), self.frequencies)
+        return rows * (48 + each * channels)
 
     def sampling(self, index: int) -> Sampling:
         if not 0 <= index < self.chunk_count:
             raise IndexError(f"There is no chunk {index} among {self.chunk_count}.")
         group, band = divmod(int(index), len(self._bands))
-        return self._sample(self._groups.rows(group), self._bands[band])
+        return self._sample(self._blocks.rows(group), self._bands[band])
 
     def chunk(self, index: int) -> Chunk:
         return self.observe(self.sampling(index))
 
     def footprints(self) -> NDArray[np.void]:
         """Every chunk's FOOTPRINT, without generating any."""
-        return self._footprints(slice(None)).ravel()
+        return np.concatenate([summaries["footprint"] for summaries in self.summaries()])
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
-        """Every chunk's SUMMARY, likewise, and some at a time."""
-        step = max(1, _SUMMARIES_AT_ONCE // len(self._bands))
-        for groups in (slice(first, first + step) for first in range(0, len(self._groups), step)):
-            footprints = self._footprints(groups)
-            out = np.zeros(footprints.shape, SUMMARY)
-            out["footprint"] = footprints
-            out["first_channel"] = [band.start for band in self._bands]
-            out["times"] = self._times[self._outlines["dumps"][groups, None]]
-            unit = self._receivers.unit_weights
-            samples = footprints["rows"] * footprints["channels"]
-            out["weight_sum"] = samples if unit else self._weight_sums[groups]
-            yield out.ravel()
+        """Every chunk's SUMMARY, likewise, a block at a time."""
+        return map(self.block_summaries, range(self.block_count))
+
+    def block_summaries(self, block: int) -> NDArray[np.void]:
+        """The SUMMARY of each chunk of one block."""
+        groups, first_row = self._blocks.groups(block), self._blocks.span(block).start
+        columns, bands = self._blocks.uvw(block).T, [self.frequencies[b] for b in self._bands]
+        out = np.zeros((len(groups), len(bands)), SUMMARY)
+        out["first_channel"] = [band.start for band in self._bands]
+        ends = groups.order[np.column_stack([groups.edges[:-1], groups.edges[1:] - 1])]
+        dumps, _ = self.tracks.locate(first_row + ends.astype(np.int64))
+        out["times"] = self._times[dumps[:, None]]
+        # A few groups at a time, so that their rows stay in the processor's cache.
+        firsts = groups.edges.searchsorted(np.arange(0, len(groups.order), _ROWS_AT_ONCE))
+        for first, stop in pairwise(np.union1d(firsts, [len(groups)])):
+            edges = groups.edges[first : stop + 1]
+            rows, edges = groups.order[edges[0] : edges[-1]].astype(np.int64), edges - edges[0]
+            extents = group_extents(columns.take(rows, axis=1).T, edges)
+            own = out[first:stop]
+            own["footprint"] = spread_over_bands(extents, bands)
+            own["weight_sum"] = self.receivers.weight_sums(first_row + rows, edges)
+        return out.ravel()
 
     def tally(self) -> Tally:
         """What ingest would accept."""
-        sums = [self.visibilities] if self._receivers.unit_weights else self._weight_sums.flat
-        return Tally(self.chunk_count, self.visibilities, sum(map(Fraction, sums), Fraction(0)))
+        if self.receivers.unit_weights:
+            return Tally(self.chunk_count, self.visibilities, Fraction(self.visibilities))
+        weight_sum = Fraction(0)
+        for first in range(0, self.tracks.rows, _ROWS_AT_ONCE):
+            rows = np.arange(first, min(first + _ROWS_AT_ONCE, self.tracks.rows))
+            sums = self.receivers.weight_sums(rows, np.array([0, len(rows)]))
+            weight_sum += Fraction(sums.sum())
+        return Tally(self.chunk_count, self.visibilities, weight_sum)
 
     def describe(self) -> dict[str, float]:
         """The figures that make an observation hard, measured from its tracks."""
@@ -159,16 +171,30 @@ class Simulation:
         """A region of the true sky, in Jy/pixel."""
         return self.sky.model(y, x)
 
+    def periodic_weights(
+        self, rows: NDArray[np.int64]
+    ) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
+        """These rows' weights in the compact form that `reference.closed_form_invert` takes.
+
+        Returns:
+            One period of each row's weights, as [row, channel of the period], and the channels
+            that are not flagged in every row, as [channel].
+        """
+        if self.receivers.unit_weights:
+            return np.ones((len(rows), 1), np.float32), np.ones(len(self.frequencies), bool)
+        factors, spectra = self.receivers.row_weights(rows)
+        return factors[:, None] * self.receivers.periods[spectra], self.receivers.kept_channels
+
     def gains(self) -> NDArray[np.complex128]:
         """The true gains, as [dump, channel, antenna]."""
         return self._gains.at(self._times, self.frequencies)
 
     def dumps(self) -> Iterator[Dump]:
         """The same data as the chunks, in time order."""
-        count, step = self.tracks.baselines, _DUMP_VISIBILITIES // len(self.frequencies)
+        count, step = self.tracks.rows_per_dump, _DUMP_VISIBILITIES // len(self.frequencies)
         for dump, start in product(range(self.tracks.dumps), range(0, count, step)):
-            baselines = np.arange(start, min(start + step, count))
-            rows = dump * count + baselines
+            rows = dump * count + np.arange(start, min(start + step, count))
+            _, baselines = self.tracks.locate(rows)
             parts = [self.observe(self._sample(rows, band)) for band in self._bands]
             weights = [part.weights for part in parts]
             antenna1, antenna2 = self.tracks.pairs[:, baselines].astype(np.int32)
@@ -178,42 +204,11 @@ class Simulation:
                 antenna2=antenna2,
                 uvw=parts[0].sampling.uvw,
                 visibilities=np.hstack([part.visibilities for part in parts]),
-                weights=weights[0] if self._receivers.unit_weights else np.hstack(weights),
+                weights=weights[0] if self.receivers.unit_weights else np.hstack(weights),
             )
 
-    @cached_property
-    def _groups(self) -> Groups:
-        tracks, size = self.tracks, self.image.size
-        if not self.preset.streams and tracks.rows <= _MAX_ROWS_TO_SORT:
-            return RowGroups(tracks, self._most_rows)
-        countable = _MAX_ROWS_TO_SORT < tracks.rows <= _MAX_ROWS_TO_COUNT
-        by_squares = countable and size**2 * tracks.dumps <= _MAX_PIXEL_DUMPS
-        cell = SPEED_OF_LIGHT / self.frequencies[-1] / (size * self.image.pixel)
-        return (SquareGroups if by_squares else BaselineGroups)(tracks, self._most_rows, cell)
-
-    @cached_property
-    def _outlines(self) -> NDArray[np.void]:
-        out = np.empty(len(self._groups), _OUTLINE)
-        for group, (uvw, rows, dumps) in enumerate(self._groups.outlines()):
-            out[group] = *folded_extent(uvw), rows, dumps
-        return out
-
-    @cached_property
-    def _weight_sums(self) -> NDArray[np.float64]:
-        """[group, band]"""
-        out = np.empty((len(self._groups), len(self._bands)))
-        for group, sums in enumerate(out):
-            rows, weights = self._groups.rows(group), self._receivers.weights
-            sums[:] = [weights(rows, band).sum(dtype=np.float64) for band in self._bands]
-        return out
-
-    def _footprints(self, groups: slice) -> NDArray[np.void]:
-        """[group, band]"""
-        own, bands = self._outlines[groups], [self.frequencies[band] for band in self._bands]
-        return spread_over_bands(own["box"], own["length"], own["rows"], bands)
-
     def _sample(self, rows: NDArray[np.int64], band: slice) -> Sampling:
-        dumps, baselines = np.divmod(rows, self.tracks.baselines)
+        dumps, baselines = self.tracks.locate(rows)
         return Sampling(
             self.tracks.uvw(rows),
             self.frequencies[band].copy(),
@@ -223,13 +218,19 @@ class Simulation:
             antennas=self.tracks.pairs.take(baselines, axis=1).T,
         )
 
-    def observe(self, sampling: Sampling) -> Chunk:
+    def observe(self, sampling: Sampling, visibilities: bool = True) -> Chunk:
+        """Generate any rows, in a run of channels of one sub-band.
+
+        Without `visibilities`, only the weights are generated, and the visibilities are all 0.
+        """
         band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
-        visibilities = self.sky.visibilities(sampling.uvw, sampling.frequencies)
-        self._gains.corrupt(visibilities, sampling)  # before the noise, which is not the sky's
-        weights = self._receivers.weights(sampling.rows, band)
-        self._receivers.corrupt(visibilities, weights, sampling.rows, band)
-        return Chunk(sampling, visibilities, weights)
+        weights = self.receivers.weights(sampling.rows, band)
+        if not visibilities:
+            return Chunk(sampling, np.broadcast_to(np.complex64(0), sampling.shape), weights)
+        values = self.sky.visibilities(sampling.uvw, sampling.frequencies)
+        self._gains.corrupt(values, sampling)  # before the noise, which is not the sky's
+        self.receivers.corrupt(values, weights, sampling.rows, band)
+        return Chunk(sampling, values, weights)
 
 
 def _centres(count: int) -> NDArray[np.float64]:

@@ -1,0 +1,104 @@
+"""The groups of rows that ingest would make of a simulated observation, found when they are wanted.
+
+`skyfacet.data.ordering` makes every decision. This module only avoids holding all of its answers.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data import ordering
+from skyfacet.data.ordering import RowGroups
+from skyfacet.simulate.arrays import Tracks
+
+_CACHED_ROWS = 2**24  # in sorted blocks, at 4 bytes each
+_CACHED_KEY_RANGES = 256  # blocks
+_MIN_SINE_OF_ELEVATION = 0.05  # any lower, and a patch of the uv plane is not one of the ground
+
+
+@dataclass(frozen=True)
+class _KeyRanges:
+    """A block's groups, in 16 bytes each. All arrays are [group]."""
+
+    first: NDArray[np.uint32]  # the least and greatest sort key of its rows
+    last: NDArray[np.uint32]
+    skipped: NDArray[np.uint32]  # rows with the least key that belong to earlier groups
+    rows: NDArray[np.uint32]
+
+
+class Blocks:
+    """The blocks of dumps that are sorted together, with their groups numbered throughout."""
+
+    def __init__(self, tracks: Tracks, frequencies: NDArray[np.float64]) -> None:
+        self._tracks, self._frequencies = tracks, frequencies
+        each = tracks.rows_per_dump
+        self._dumps = ordering.dump_blocks(np.full(tracks.dumps, each), len(frequencies))
+        cached_blocks = max(1, _CACHED_ROWS // (each * len(self._dumps[0])))
+        self.groups = lru_cache(cached_blocks)(self._sort)
+        self._key_ranges = lru_cache(_CACHED_KEY_RANGES)(self._find_key_ranges)
+        self._looks_up = (
+            len(self._dumps) > cached_blocks
+            and len(self._dumps) == tracks.dumps
+            and tracks.kept is None
+            and np.linalg.det(tracks.projections[:, :, :2]).min() > _MIN_SINE_OF_ELEVATION
+        )
+
+    def __len__(self) -> int:
+        return len(self._dumps)
+
+    @property
+    def group_count(self) -> int:
+        return int(self._first_groups[-1])
+
+    def span(self, block: int) -> range:
+        """The row numbers of a block."""
+        dumps, each = self._dumps[block], self._tracks.rows_per_dump
+        return range(dumps.start * each, dumps.stop * each)
+
+    def uvw(self, block: int) -> NDArray[np.float64]:
+        """A block's rows in time order, as [row, 3] in metres."""
+        return self._tracks.uvw_of_dumps(self._dumps[block])
+
+    def rows(self, group: int) -> NDArray[np.int64]:
+        """The row numbers of a group, in ascending order."""
+        block = int(self._first_groups.searchsorted(group, side="right")) - 1
+        group -= int(self._first_groups[block])
+        if self._looks_up:
+            return self._look_up(block, group)
+        return self.span(block).start + self.groups(block)[group]
+
+    @cached_property
+    def _first_groups(self) -> NDArray[np.int64]:
+        """The number of each block's first group, and lastly the number of groups."""
+        counts = (
+            len(self._key_ranges(block).rows) if self._looks_up else len(self.groups(block))
+            for block in range(len(self))
+        )
+        return np.cumsum([0, *counts])
+
+    def _sort(self, block: int) -> RowGroups:
+        return ordering.group_rows(self.uvw(block), self._frequencies)
+
+    def _find_key_ranges(self, block: int) -> _KeyRanges:
+        keys = np.sort(ordering.sort_keys(self.uvw(block)))
+        edges = ordering.group_edges(keys, self._frequencies)
+        first, last = keys[edges[:-1]], keys[edges[1:] - 1]
+        skipped = edges[:-1] - keys.searchsorted(first)
+        return _KeyRanges(first, last, skipped.astype(np.uint32), np.diff(edges).astype(np.uint32))
+
+    def _look_up(self, dump: int, group: int) -> NDArray[np.int64]:
+        """Find a group's rows among the few baselines that lie near its cell.
+
+        A unit takes a few chunks from each of many dumps, and sorting each dump again would cost
+        far more than generating them.
+        """
+        ranges = self._key_ranges(dump)
+        first, last, skipped = ranges.first[group], ranges.last[group], ranges.skipped[group]
+        near = self._tracks.baselines_near(dump, *ordering.cell_around(int(first), int(last)))
+        rows = self.span(dump).start + np.sort(near).astype(np.int64)
+        keys = ordering.sort_keys(self._tracks.uvw(rows))
+        inside = np.flatnonzero((first <= keys) & (keys <= last))
+        by_key = rows[inside[np.argsort(keys[inside], kind="stable")]]
+        return np.sort(by_key[skipped : skipped + ranges.rows[group]])
