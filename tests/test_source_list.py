@@ -52,9 +52,10 @@ def test_the_list_of_m87s_core_and_jet_predicts_what_the_model_does(tmp_path):
         run = shell.run("predict m87 --model m87-model.fits --detach").strip()
         assert not client.wait(run).warnings
         chunks = list(client.visibilities(run))
-    for chunk in chunks:
-        where = chunk.sampling.uvw, chunk.sampling.frequencies
-        found = visibilities_of(tmp_path / "m87-sources.txt", pointing, *where)
-        assert np.abs(found).mean() > 0.5
-        # In double precision a right ascension is good to 4e-16, or 6e-7 radians of phase here.
-        assert reference.error(found, chunk.visibilities) < 2e-6
+    listed = tmp_path / "m87-sources.txt"
+    samplings = [(chunk.sampling.uvw, chunk.sampling.frequencies) for chunk in chunks]
+    found = np.concatenate([visibilities_of(listed, pointing, *each).ravel() for each in samplings])
+    wanted = np.concatenate([chunk.visibilities.ravel() for chunk in chunks])
+    assert np.abs(found).mean() == pytest.approx(1.45, rel=0.1)  # as the data have
+    # In double precision a right ascension is good to 4e-16, or 6e-7 radians of phase here.
+    assert reference.error(found, wanted) < 2e-6
