@@ -40,6 +40,20 @@ class Sampling:
     def shape(self) -> tuple[int, int]:
         return len(self.uvw), len(self.frequencies)
 
+    def take(self, rows: NDArray[np.integer] | slice, channels: slice = _ALL) -> "Sampling":
+        """Select some rows, and a run of consecutive channels."""
+        times, antennas, weighted = self.times, self.antennas, self.weighted_rows
+        return Sampling(
+            self.uvw[rows],
+            self.frequencies[channels],
+            self.rows[rows],
+            self.first_channel + (channels.start or 0),
+            self.window,
+            None if times is None else times[rows],
+            None if antennas is None else antennas[rows],
+            None if weighted is None else weighted[rows],
+        )
+
     def check(self) -> None:
         if self.uvw.ndim != 2 or self.uvw.shape[1] != 3 or self.frequencies.ndim != 1:
             raise BadInputError("Give uvw as [row, 3] and frequencies as [channel].")
@@ -100,6 +114,15 @@ class Chunk:
     def weight_sum(self) -> float:
         repeats = self.sampling.shape[1] // self.weights.shape[1]
         return float(self.weights.sum(dtype=np.float64)) * repeats
+
+    def take(self, rows: NDArray[np.integer] | slice, channels: slice = _ALL) -> "Chunk":
+        """Select some rows, and a run of consecutive channels, as a chunk of their own."""
+        columns = channels if self.weights.shape[1] > 1 else _ALL
+        return Chunk(
+            self.sampling.take(rows, channels),
+            self.visibilities[rows, channels],
+            self.weights[rows, columns],
+        )
 
     def check(self) -> None:
         self.sampling.check()

@@ -1,13 +1,14 @@
 """A plan: everything about a pass that is fixed before it starts."""
 
 import io
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Self
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart
 from skyfacet.transform import Layout
 
 SAMPLED_CHUNKS = 4096
@@ -36,6 +37,10 @@ class Plan:
     costs: NDArray[np.float64]  # estimated core-seconds of each unit
     sizes: NDArray[np.int64]  # visibilities of each unit
 
+    # A chunk that is cut is in `chunks` once for each of its parts. These say which part is where.
+    parts: NDArray[np.void] = field(default_factory=lambda: np.empty(0, PART))
+    part_places: NDArray[np.int64] = field(default_factory=lambda: np.empty(0, np.int64))
+
     @property
     def unit_count(self) -> int:
         return len(self.costs)
@@ -44,6 +49,14 @@ class Plan:
         """Its chunks. Units are numbered in the order that they are best done in."""
         return self.chunks[self.edges[index] : self.edges[index + 1]]
 
+    def members(self, index: int) -> list[ChunkOrPart]:
+        """List a unit's chunks, with a part in the place of each chunk that it has only part of."""
+        members, start = self.unit(index).tolist(), self.edges[index]
+        own = slice(*self.part_places.searchsorted(self.edges[index : index + 2]))
+        for place, part in zip(self.part_places[own], self.parts[own], strict=True):
+            members[place - start] = ChunkPart.from_row(part)
+        return members
+
     def sample(self) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
         """Few enough chunks to draw, evenly spread over the pass, and the unit of each."""
         count = len(self.chunks)
@@ -51,10 +64,12 @@ class Plan:
         return self.chunks[places], np.searchsorted(self.edges, places, side="right") - 1
 
     def summary(self) -> dict[str, float]:
-        layout = self.layout
+        layout, cut = self.layout, int(self.parts["leading"].sum())
         return {
             "visibilities": self.visibilities,
-            "chunks": len(self.chunks),
+            "chunks": len(self.chunks) - len(self.parts) + cut,
+            "cut_chunks": cut,
+            "chunk_parts": len(self.parts),
             "units": self.unit_count,
             "facets": layout.facet_count,
             "facet_pixels": layout.facet_size,
@@ -72,8 +87,10 @@ class Plan:
         }
 
     def encode(self) -> bytes:
-        values = {field.name: getattr(self, field.name) for field in fields(self)}
-        arrays = {name: values.pop(name) for name in ("chunks", "edges", "costs", "sizes")}
+        values = {each.name: getattr(self, each.name) for each in fields(self)}
+        arrays = {
+            name: values.pop(name) for name in list(values) if isinstance(values[name], np.ndarray)
+        }
         out = io.BytesIO()
         np.savez(out, header=np.frombuffer(msgspec.json.encode(values), np.uint8), **arrays)
         return out.getvalue()

@@ -16,9 +16,9 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
-from skyfacet.planning import Duties, Options, Plan, Resources, capacity, make_plan
+from skyfacet.planning import Duties, Options, Plan, Resources, capacity
 from skyfacet.planning.cleaning import for_cleaning
-from skyfacet.planning.strays import trim_outlier_rows
+from skyfacet.planning.parts import plan_with_parts
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service.calibrating import cycle_solving, gains_to_apply, solving_step
 from skyfacet.service.cleaning import Cleaner
@@ -172,7 +172,7 @@ def _plan(
     """
     weights_only = partial(source.chunk, visibilities=False)
     chunk = weights_only if duties and not duties.subtracting else None
-    footprints = trim_outlier_rows(image, source.footprints(), source.sampling, chunk)
+    footprints = source.footprints()
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = [node for node in all_nodes(context.catalog) if node.cores]
@@ -182,7 +182,8 @@ def _plan(
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, Resources]:
         resources = _resources(nodes)
-        return make_plan(image, footprints, resources, options), resources
+        plan = plan_with_parts(image, footprints, resources, options, source.sampling, chunk)
+        return plan, resources
 
     if 0 < len(live) < len(known):
         with suppress(BadInputError):

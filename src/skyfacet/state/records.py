@@ -195,7 +195,7 @@ class Checkpoint:
 class Receipt:
     """The predicted chunks of one unit, in the unit's order. Only these may be read."""
 
-    chunks: tuple[int, ...]
+    chunks: tuple[int, ...]  # a chunk that is cut is named once for each part that the unit has
     refs: tuple[Ref, ...]  # each a bare little-endian complex64 [row, channel] array
     tally: Tally
 

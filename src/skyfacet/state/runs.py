@@ -10,11 +10,8 @@ from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import Any, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
-
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
-from skyfacet.data.chunks import Tally
+from skyfacet.data.chunks import Sampling, Tally
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
     BadInputError,
@@ -25,6 +22,7 @@ from skyfacet.errors import (
 )
 from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects
+from skyfacet.state.predictions import PredictedChunks
 from skyfacet.state.records import (
     Live,
     Manifest,
@@ -46,6 +44,7 @@ from skyfacet.state.records import (
     readable,
 )
 from skyfacet.state.retention import room_for
+from skyfacet.state.sources import whole_source
 from skyfacet.state.steps import Draft, shares
 from skyfacet.store import Ref, Store, checksum, find_damage, read, write
 
@@ -226,7 +225,7 @@ class Runs:
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self.catalog = catalog
         self.store = store
-        self._units_of_chunks = lru_cache(maxsize=8)(self._read_units_of_chunks)
+        self._predicted_chunks = lru_cache(maxsize=8)(self._read_predicted_chunks)
         self._decode_queued = lru_cache(maxsize=4 * RECENT)(decode_run)  # most of them only wait
         self._lately_ended: dict[str, Run] = {}
 
@@ -421,18 +420,24 @@ class Runs:
 
     def predicted(self, run: Run) -> list[int]:
         """The chunks that can be read."""
-        return sorted(chunk for _, receipt in self.receipts(run) for chunk in receipt.chunks)
+        receipts = [receipt for _, receipt in self.receipts(run)]
+        return self._predicted_chunks(run.step.plan).complete(receipts) if receipts else []
 
     def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
         """A whole, checksummed chunk as complex64 [row, channel], or None while it is absent."""
-        units = self._units_of_chunks(run.step.plan)
-        if not 0 <= index < len(units):
-            raise NotFoundError(f"Run {run.id} has chunks 0 to {len(units) - 1}, not {index}.")
-        entry = self.catalog.get(receipt_key(run.id, int(units[index])))
-        if entry is None:
+        chunks = self._predicted_chunks(run.step.plan)
+        if not 0 <= index < len(chunks):
+            raise NotFoundError(f"Run {run.id} has chunks 0 to {len(chunks) - 1}, not {index}.")
+        keys = {unit: receipt_key(run.id, unit) for unit in chunks.units(index)}
+        entries = get_all(self.catalog, list(keys.values()))
+        if len(entries) < len(keys):
             return None
-        receipt = decode(Receipt, entry.value)
-        return read(self.store, receipt.refs[receipt.chunks.index(index)])
+        receipts = {unit: decode(Receipt, entries[key].value) for unit, key in keys.items()}
+
+        def coordinates() -> Sampling:
+            return whole_source(self.store, run.observation).sampling(index)
+
+        return chunks.read(self.store, index, receipts, coordinates)
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
@@ -506,10 +511,5 @@ class Runs:
         elif step.manifest:
             yield from self.manifest(run, step.name).tiles
 
-    def _read_units_of_chunks(self, ref: Ref) -> NDArray[np.int32]:
-        plan = Plan.decode(bytes(read(self.store, ref)))
-        chunks = [plan.unit(unit) for unit in range(plan.unit_count)]
-        units = np.empty(sum(map(len, chunks)), np.int32)
-        for unit, indices in enumerate(chunks):
-            units[indices] = unit
-        return units
+    def _read_predicted_chunks(self, ref: Ref) -> PredictedChunks:
+        return PredictedChunks(Plan.decode(bytes(read(self.store, ref))))

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents
+from skyfacet.data.parts import ChunkOrPart, ChunkPart
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.state.chunk_format import decode_coordinates, decode_visibilities, decode_weights
 from skyfacet.state.chunk_objects import Section, StoredChunk
@@ -53,11 +54,35 @@ class ChunkSource(ABC):
     def open(self, index: int) -> OpenChunk:
         """Read a chunk's coordinates, which costs far less than reading the chunk."""
 
-    def sampling(self, index: int) -> Sampling:
-        return self.open(index).sampling
+    def open_member(self, member: ChunkOrPart) -> OpenChunk:
+        """Open a whole chunk, or a part of one as if it were a chunk."""
+        if not isinstance(member, ChunkPart):
+            return self.open(member)
+        whole = self.open(member.chunk)
+        sizes = whole.max_bytes(visibilities=False), whole.max_bytes(visibilities=True)
+        return _OpenPart(self, member, member.sampling(whole.sampling), sizes)
 
-    def chunk(self, index: int, visibilities: bool = True) -> Chunk:
-        return self.open(index).read(visibilities)
+    def sampling(self, member: ChunkOrPart) -> Sampling:
+        return self.open_member(member).sampling
+
+    def chunk(self, member: ChunkOrPart, visibilities: bool = True) -> Chunk:
+        return self.open_member(member).read(visibilities)
+
+
+@dataclass(frozen=True)
+class _OpenPart(OpenChunk):
+    """It keeps only its own coordinates, since its chunk's may be a thousand times as large."""
+
+    source: ChunkSource
+    part: ChunkPart
+    sampling: Sampling
+    whole_bytes: tuple[int, int]  # without and with visibilities
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        return self.part.cut(self.source.chunk(self.part.chunk, visibilities))
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        return self.whole_bytes[visibilities] + 12 * math.prod(self.sampling.shape)
 
 
 class WholeSource(ChunkSource):

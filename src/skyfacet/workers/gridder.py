@@ -11,13 +11,14 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.runtime import served_by
 from skyfacet.scheduler.messages import (
@@ -135,7 +136,7 @@ class Gridder(Actor[_State]):
         job: Job,
         attempt: int,
         released: Released,
-        chunks: list[int],
+        chunks: list[ChunkOrPart],
         hosts: Hosts | None = None,
     ) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released.
@@ -143,7 +144,7 @@ class Gridder(Actor[_State]):
         With `hosts`, the model that they hold is subtracted first, or solved against.
         """
         with self._attempt(job, attempt, released) as (state, check):
-            opened = list(self._readers.map(state.source.open, chunks))
+            opened = list(self._readers.map(state.source.open_member, chunks))
             samplings = deque(each.sampling for each in opened)
             visibilities = job.kind not in ("density", "psf")
             sizes = [(place, each.max_bytes(visibilities)) for place, each in enumerate(opened)]
@@ -191,7 +192,7 @@ class Gridder(Actor[_State]):
         job: Job,
         attempt: int,
         released: Released,
-        chunks: list[int],
+        chunks: list[ChunkOrPart],
         hosts: Hosts,
     ) -> Predicted:
         """Predict a whole unit. Returns as soon as the core is free: ask for the `receipt` next."""
@@ -202,14 +203,15 @@ class Gridder(Actor[_State]):
                 check()
                 unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(job))
                 model = _degrid(job, unit, hosts, check)
-                writes = []
+                writes, indices = [], list(map(chunk_index, chunks))
                 arrays = unit.visibilities(turn.waiting()(self._behind.room))
-                for index, visibilities in zip(chunks, arrays, strict=True):
+                for index, visibilities in zip(indices, arrays, strict=True):
                     check()
                     writes.append(self._behind.write(_predicted_key(job, index), visibilities))
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
                 del unit, arrays  # the next unit needs its memory
-            state.writing[attempt] = _Writes(chunks, writes, tally)
+            tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
+            state.writing[attempt] = _Writes(indices, writes, tally)
             return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
 
     @served_by("receipts")

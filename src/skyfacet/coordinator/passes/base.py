@@ -11,6 +11,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from skyfacet.coordinator.fleet import Clock, Fleet, WorkerLostError
 from skyfacet.coordinator.passes.report import Report
+from skyfacet.data.parts import ChunkOrPart
 from skyfacet.errors import (
     BadInputError,
     DamagedError,
@@ -260,12 +261,12 @@ class Pass(ABC, Generic[S]):
     async def _call_gridder(
         self,
         attempt: Attempt,
-        method: Callable[Concatenate[Gridder, Job, int, Released, list[int], P], T],
+        method: Callable[Concatenate[Gridder, Job, int, Released, list[ChunkOrPart], P], T],
         *args: P.args,
         **kwargs: P.kwargs,
     ) -> T:
         self._used.add(attempt.gridder)
-        chunks = self.schedule.plan.unit(attempt.unit).tolist()
+        chunks = self.schedule.plan.members(attempt.unit)
         released = self._released.pop(attempt.gridder, [])
         arguments = self.job, attempt.id, released, chunks
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost

@@ -1,0 +1,86 @@
+"""Parts of a chunk that is too wide or too long for one unit.
+
+A part is a range of channels, in those rows of a range whose uvw lie in a box. Membership takes
+only comparisons of stored numbers, so the planner and every gridder agree on it exactly. The parts
+of a chunk never overlap, and together they hold all of it: see `planning.parts`.
+"""
+
+from dataclasses import dataclass, replace
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling, Tally
+
+PART = np.dtype(
+    [
+        ("chunk", "<u4"),
+        ("leading", "?"),
+        ("rows", "<u4", 2),
+        ("channels", "<u4", 2),
+        ("low", "<f8", 3),
+        ("high", "<f8", 3),
+    ]
+)
+"""The fields of a `ChunkPart`, for a table of many."""
+
+
+@dataclass(frozen=True)
+class ChunkPart:
+    chunk: int
+    leading: bool  # true of one part of each chunk, which counts the chunk and its weight
+    rows: tuple[int, int]  # start and stop, within the chunk
+    channels: tuple[int, int]
+    low: tuple[float, ...]  # inclusive bounds on `upper_half(uvw)`, in metres
+    high: tuple[float, ...]
+
+    @classmethod
+    def from_row(cls, row: np.void) -> Self:
+        """Read a row of type `PART`."""
+        rows, channels, low, high = (
+            tuple(row[name].tolist()) for name in ("rows", "channels", "low", "high")
+        )
+        return cls(int(row["chunk"]), bool(row["leading"]), rows, channels, low, high)
+
+    def select(self, whole: Sampling) -> tuple[NDArray[np.int64], slice]:
+        """Find the part's rows and channels within its chunk."""
+        points = upper_half(whole.uvw[slice(*self.rows)])
+        inside = ((self.low <= points) & (points <= self.high)).all(axis=1)
+        return self.rows[0] + np.flatnonzero(inside), slice(*self.channels)
+
+    def sampling(self, whole: Sampling) -> Sampling:
+        return whole.take(*self.select(whole))
+
+    def cut(self, whole: Chunk) -> Chunk:
+        """Copy the part out of its chunk.
+
+        The tallies of a chunk's parts add up to exactly the chunk's. Each counts the visibilities
+        that it really has, so a manifest would show a sample that is in two parts or in none.
+        """
+        part = whole.take(*self.select(whole.sampling))
+        tally = Tally(visibilities=part.visibilities.size)
+        if self.leading:
+            # A chunk of a view may count as more visibilities than are left in it.
+            tally += replace(
+                whole.tally, visibilities=whole.tally.visibilities - whole.visibilities.size
+            )
+        return replace(part, whole=tally)
+
+
+ChunkOrPart = int | ChunkPart
+"""What a unit is made of: a whole chunk, by its index, or a part of one."""
+
+
+def chunk_index(member: ChunkOrPart) -> int:
+    return member.chunk if isinstance(member, ChunkPart) else member
+
+
+def counts_as_chunk(member: ChunkOrPart) -> bool:
+    """Whether a tally counts a chunk for this member."""
+    return not isinstance(member, ChunkPart) or member.leading
+
+
+def upper_half(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Negate the rows of [row, 3] whose v is negative. A row and its negative say the same."""
+    return np.where(uvw[:, 1:2] < 0, -uvw, uvw)

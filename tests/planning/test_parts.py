@@ -1,0 +1,108 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
+from skyfacet.data.parts import ChunkPart
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.errors import BadInputError
+from skyfacet.planning import Options, Plan, Resources, parts
+from skyfacet.planning.parts import SplitChunks, plan_with_parts
+from tests.support.encoded_chunks import labelled, noise_chunk
+
+GIB = 2**30
+
+
+def footprints_of(samplings: list[Sampling]) -> np.ndarray:
+    return np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
+
+
+def awkward_chunk(kind: str, seed: int) -> Chunk:
+    chunk = labelled(noise_chunk(seed, rows=60, channels=17, row_weights=seed % 2 == 0))
+    uvw, frequencies = chunk.sampling.uvw, chunk.sampling.frequencies
+    if kind == "one place":
+        uvw[:] = uvw[0]
+    if kind == "ties and mirrors":
+        uvw[:] = np.round(uvw / 900) * 900
+    if kind == "neighbouring floats":
+        uvw[:], uvw[::2] = uvw[0], np.nextafter(uvw[0], np.inf)
+    if kind == "shuffled channels":
+        np.random.default_rng(seed).shuffle(frequencies)
+    return chunk
+
+
+@pytest.mark.parametrize("max_samples", [0, 7, 300])
+@pytest.mark.parametrize(
+    "kind",
+    ["scattered", "one place", "ties and mirrors", "neighbouring floats", "shuffled channels"],
+)
+def test_every_sample_is_in_exactly_one_part_and_the_tallies_add_up(kind, max_samples):
+    chunks = [awkward_chunk(kind, 0), noise_chunk(5, rows=2), awkward_chunk(kind, 1)]
+    samplings = [chunk.sampling for chunk in chunks]
+    split = SplitChunks.cut(
+        footprints_of(samplings),
+        samplings.__getitem__,
+        lambda some: some["rows"] * some["channels"] > max_samples,
+    )
+    counts, tally = [np.zeros(each.shape, int) for each in samplings], Tally()
+    for number, footprint in enumerate(split.footprints):
+        if isinstance(member := split[number], ChunkPart):
+            counts[member.chunk][member.select(samplings[member.chunk])] += 1
+            chunk = member.cut(chunks[member.chunk])
+            assert chunk.visibilities.size <= max(1, max_samples)
+        else:
+            counts[member] += 1
+            chunk = chunks[member]
+        assert footprint == footprints_of([chunk.sampling])[0]
+        tally += chunk.tally
+    assert all((each == 1).all() for each in counts)
+    assert tally == sum((chunk.tally for chunk in chunks), Tally())
+
+
+def test_the_parts_of_a_chunk_of_a_view_count_what_ingest_accepted():
+    chunk = replace(noise_chunk(0, rows=8), whole=noise_chunk(0, rows=8, channels=9).tally)
+    split = SplitChunks.cut(
+        footprints_of([chunk.sampling]), lambda _: chunk.sampling, lambda some: some["rows"] > 2
+    )
+    cut = [split[number].cut(chunk) for number in range(len(split.footprints))]
+    assert sum((each.tally for each in cut), Tally()) == chunk.tally
+
+
+def pushed(rows: int, channels: int, count: int) -> tuple[ImageGeometry, list[Sampling]]:
+    """Rows in no order, which reach to the edge of the users' grid."""
+    image, random = ImageGeometry(65536, 2e-7), np.random.default_rng(0)
+    frequencies = np.linspace(1.0e9, 1.4e9, channels)
+    edge = 0.5 / image.pixel * SPEED_OF_LIGHT / frequencies[-1]
+    uvw = random.uniform(-1, 1, (count, rows, 3)) * [edge, edge, edge / 10]
+    return image, [Sampling(each, frequencies, np.arange(rows)) for each in uvw]
+
+
+def plan_for(image: ImageGeometry, samplings: list[Sampling]) -> Plan:
+    def sampling(member):
+        if isinstance(member, ChunkPart):
+            return member.sampling(samplings[member.chunk])
+        return samplings[member]
+
+    resources = Resources(64, 64, 4 * GIB, 24 * GIB)
+    return plan_with_parts(image, footprints_of(samplings), resources, Options(), sampling)
+
+
+@pytest.mark.parametrize(("rows", "channels"), [(262, 16_000), (2**14, 4), (1, 2**16)])
+def test_chunks_that_span_the_users_whole_grid_are_planned_on_small_gridders(rows, channels):
+    image, samplings = pushed(rows, channels, count=2)
+    plan = Plan.decode(plan_for(image, samplings).encode())
+    counts = [np.zeros(each.shape, np.uint8) for each in samplings]
+    for unit in range(plan.unit_count):
+        for chunk, member in zip(plan.unit(unit), plan.members(unit), strict=True):
+            whole = not isinstance(member, ChunkPart)
+            counts[chunk][... if whole else member.select(samplings[chunk])] += 1
+    assert all((each == 1).all() for each in counts)
+    assert plan.gridder_bytes <= 4 * GIB
+    assert (plan.visibilities, plan.summary()["chunks"]) == (2 * rows * channels, 2)
+
+
+def test_an_observation_with_too_many_parts_is_told_to_regroup(monkeypatch):
+    monkeypatch.setattr(parts, "MAX_PARTS", 50)
+    with pytest.raises(BadInputError, match="skyfacet regroup"):
+        plan_for(*pushed(262, 1000, count=3))

@@ -1,0 +1,28 @@
+"""The simulation's faults, on gridders so small that most chunks are cut between units."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+SCRIPT = """
+import runpy
+from skyfacet.planning import parts
+
+def too_large(found, image, resources):
+    return found["rows"] * found["channels"] > {max_samples}
+
+parts.too_large = too_large
+runpy.run_module("tests.simulation", run_name="__main__")
+"""
+
+
+def simulate(max_samples: int, faults: int) -> subprocess.CompletedProcess[str]:
+    script = SCRIPT.format(max_samples=max_samples)
+    command = [sys.executable, "-c", script, "--seed", "1", "--faults", str(faults)]
+    return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+
+
+def test_faults_break_no_promise_when_chunks_are_cut() -> None:
+    outcome = simulate(40, 500)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "predicted chunks checked" in outcome.stdout
