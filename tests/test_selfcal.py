@@ -26,6 +26,8 @@ SKIES = {
     "drifting": PERFECT | GAIN_ERRORS,
     "steady": PERFECT | GAIN_ERRORS | FEW | {"gain_seconds": 1e9},
     "faint": PERFECT | {"noise": 10, "dumps": 64},
+    "amplitudes": PERFECT | {"gain_amplitude": 0.1},
+    "slight": PERFECT | {"gain_phase": 0.08, "gain_seconds": 1e9},
     "empty": PERFECT | {"sources": 0},
 }
 SIMULATIONS = {name: Simulation("standin", 5, **options) for name, options in SKIES.items()}
@@ -75,6 +77,9 @@ def test_the_defaults_reach_the_noise_with_true_fluxes_on_seams_and_corners(clie
     assert sum(cycle.passes for cycle in default.cycles) <= 20
     assert default.cycles[-1].noise == pytest.approx(after.rms, rel=0.1)
     assert default.cycles[-1].dynamic_range == pytest.approx(after.dynamic_range, rel=0.1)
+    assert default.cycles[-1].thermal_noise == pytest.approx(after.thermal, rel=0.05)
+    assert default.cycles[-1].thermal_ratio == pytest.approx(after.rms / after.thermal, rel=0.05)
+    assert default.cycles[-1].deepest_negative == pytest.approx(client.image(default.id).min())
 
     found = client.gains(default.id).gain.to_numpy()[:, 0]
     ratios = found / SIMULATIONS["drifting"].gains()[:, 0]
@@ -119,18 +124,33 @@ def test_the_image_is_the_same_when_workers_and_the_leader_die(cluster, client, 
 
 
 def test_faint_sources_with_no_gain_errors_get_longer_intervals_and_come_to_no_harm(client):
-    simulation, run = SIMULATIONS["faint"], finished(client, "faint")
-    assert not run.warnings
-    assert run.cycles[1].times == 64 > run.cycles[3].times
+    simulation, run = SIMULATIONS["faint"], client.wait(client.selfcal("faint", IMAGE, FOUR).id)
+    assert run.cycles[1].times == 64 > run.cycles[2].times
+    assert "left the data as they are" in run.warnings[0] and run.chief_gains is None
     plain = client.wait(client.invert("faint", simulation.image, FOUR, cleaning=FINAL_CLEANING).id)
-    noise = plain.cycles[-1].noise
-    assert run.cycles[-1].noise == pytest.approx(noise, rel=0.1)
-    assert np.abs(client.image(run.id) - client.image(plain.id)).max() < 3 * noise
+    assert np.abs(client.image(run.id) - client.image(plain.id)).max() < plain.cycles[-1].noise
+
+
+def test_errors_in_amplitude_alone_are_corrected(client):
+    simulation, run = SIMULATIONS["amplitudes"], finished(client, "amplitudes")
+    after = quality(client, run.id, simulation)
+    assert not run.warnings and after.rms < 1.2 * after.thermal and after.flux_error < 0.01
+
+
+def test_gains_that_do_not_improve_the_image_are_rolled_back(client):
+    """The errors are so slight that they are significant only when all the dumps are joined."""
+    chosen = cycles(3, FINAL_CLEANING, {"seconds": "24h"})
+    run = client.wait(client.selfcal("slight", IMAGE, cycles=chosen).id)
+    assert "with gains" in run.warnings[0] and run.chief_gains is None
+    assert not client.verify(run.id)
+    plain = client.wait(client.invert("slight", IMAGE, cleaning=FINAL_CLEANING).id)
+    assert np.abs(client.image(run.id) - client.image(plain.id)).max() < plain.cycles[-1].noise
 
 
 def test_a_solve_that_flags_everything_stops_and_keeps_the_cycle_before(client):
     run = finished(client, texts=["2:min_snr=1e6,seconds=0"], cleaning=BRIEF)
-    [warning] = run.warnings
+    warning, above_the_noise = run.warnings
+    assert "times the thermal noise" in above_the_noise
     assert "cycle 2" in warning and "flagged 100%" in warning
     assert [(each.name, each.diverged) for each in run.cycles[1:]] == [
         ("1", False),

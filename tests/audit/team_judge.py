@@ -177,6 +177,9 @@ class TeamJudge(Judge):
                 return
         samples = data.samples[data.is_read(data.samples, step)]
         right = nights.gains(samples, nights.predicted(samples, model, data.size), solving)
+        info = self._reads(f"{path}/gains", name)[0]["answer"]
+        if solving["calibration"]["cautious"] and not info["amplitudes_applied"]:
+            right /= np.abs(right)
         if solving["centred"]:
             right *= long_nights.centring(
                 data.seed, self._reads(f"{path}/gains", name)[0]["answer"]
@@ -228,5 +231,4 @@ def _stands_out(figures: Line) -> bool:
     """Self-calibration applies no gains whose scatter is mostly noise. A copy has no figures."""
     if "snr" not in figures:
         return True
-    scatter = max(np.radians(figures["phase_rms"]), figures["amplitude_rms"])
-    return figures["snr"] >= 30.0 or (scatter * figures["snr"]) ** 2 > 2
+    return bool(figures["amplitudes_applied"]) or figures["phase_significance"] > 2

@@ -60,6 +60,36 @@ def test_the_stated_signal_to_noise_is_the_true_one(mode):
     assert mode == "amplitude" or np.allclose(abs(solutions["gain"]), 1)
 
 
+@pytest.mark.parametrize("mode", ["phase", "amplitude"])
+@pytest.mark.parametrize("scale", [1e-6, 1 / 0.06, 1e6])
+def test_the_scale_of_the_model_does_not_matter(mode, scale):
+    def scaled(chunk, model):
+        return chunk, model * np.float32(scale)
+
+    simulation = Simulation("standin", 2, **SMALL, gain_phase=30, noise=1)
+    right, expected = solved(simulation, Calibration(mode))
+    found, summary = solved(simulation, Calibration(mode), scaled)
+    assert not found["flag"].any()
+    np.testing.assert_allclose(found["snr"], right["snr"], rtol=1e-3)
+    np.testing.assert_allclose(np.angle(found["gain"] / right["gain"]), 0, atol=1e-5)
+    for name in ("misfit_before", "misfit_after", "phase_significance"):
+        assert getattr(summary, name) == pytest.approx(getattr(expected, name), rel=1e-3)
+
+
+@pytest.mark.parametrize("antennas", [6, 30])
+@pytest.mark.parametrize("errors", [{}, {"gain_phase": 10}, {"gain_amplitude": 0.2}])
+def test_a_significance_is_about_1_where_there_are_no_such_errors(antennas, errors):
+    options = SMALL | {"antennas": antennas, "dumps": 1500 // antennas, "channels": 4} | errors
+    summary = solved(Simulation("standin", 2, **options, noise=0.1), AMPLITUDE)[1]
+    found = {
+        "gain_phase": summary.phase_significance,
+        "gain_amplitude": summary.amplitude_significance,
+    }
+    assert all(found[name] > 10 for name in errors)
+    assert all(found[name] < 1.3 for name in found.keys() - errors)
+    assert errors or min(found.values()) > 0.7
+
+
 def test_rows_may_name_their_antennas_in_either_order_and_flagged_ones_hold_anything():
     def turned(chunk, model):
         sampling, odd = chunk.sampling, chunk.sampling.rows[:, None] % 2 == 1

@@ -7,10 +7,10 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.records import Observation, Run, Step
 from skyfacet.state.sequels import revised
 from skyfacet.store import Ref
+from tests.support.selfcal import STEP_FIGURES
 
 REF = Ref("key", 0, "")
 OBSERVATION = Observation("sky", "id", "owner", Pointing(0, 0, 1, 1), "")
-GOING = {"noise": 1.0, "peak": 1.0, "iterations": 10, "converged": 0}
 
 
 def after(*rounds: dict[str, float]) -> Run:
@@ -23,7 +23,7 @@ def after(*rounds: dict[str, float]) -> Run:
         for name, kind in (kinds | {"image": "restored"}).items()
     ]
     for place in range(2 * len(rounds)):
-        found = GOING | rounds[place // 2] if place % 2 else {}
+        found = STEP_FIGURES | rounds[place // 2] if place % 2 else {}
         steps[place] = replace(steps[place], manifest=REF, statistics=found)
     return revised(Run("id", "owner", "invert", OBSERVATION, 1, 0, tuple(steps)))
 
@@ -56,11 +56,8 @@ def test_a_last_major_cycle_that_diverges_is_restored_again_without_it():
     assert run.steps_done == len(run.steps) and len(run.warnings) == 1
 
 
-SOLVED = {"times": 60, "flagged_fraction": 0, "snr": 100, "phase_rms": 30, "amplitude_rms": 0}
-
-
 def end(run: Run, **found: float) -> Run:
-    step = replace(run.step, manifest=REF, statistics=GOING | SOLVED | {"model_flux": 1} | found)
+    step = replace(run.step, manifest=REF, statistics=STEP_FIGURES | found)
     steps = tuple(step if each is run.step else each for each in run.steps)
     return revised(replace(run, steps=steps))
 
@@ -98,7 +95,7 @@ def test_rising_noise_goes_back_to_the_quietest_residual_and_the_gains_that_made
         ({}, "residual-1-1", 1),
         ({"snr": 4, "flagged_fraction": 0.3}, "residual-1-1", 2),
         ({"snr": 2, "flagged_fraction": 0.8}, None, 7),
-        ({"snr": 6, "phase_rms": 10}, None, 1),
+        ({"snr": 6, "phase_significance": 1.1}, None, 1),
     ],
     ids=["strong", "weak", "mostly flagged", "only noise"],
 )
@@ -124,7 +121,7 @@ def test_a_flagged_solve_stops_the_cycles_once_its_intervals_cannot_grow():
 def test_a_cycle_ends_when_it_stalls(afresh, noises, peaks, ends):
     run = selfcal()
     alike = {"series": "1", "cleaning": Cleaning(afresh=afresh)}
-    first = replace(run.steps[1], statistics=GOING | {"noise": noises[0], "peak": peaks[0]})
+    first = replace(run.steps[1], statistics=STEP_FIGURES | {"noise": noises[0], "peak": peaks[0]})
     steps = [replace(each, **alike) for each in (first, *run.steps[2:9])]
     run = replace(run, steps=(run.steps[0], *steps, *run.steps[9:]))
     for noise, peak in zip(noises[1:], peaks[1:], strict=True):

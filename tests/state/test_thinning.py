@@ -15,12 +15,12 @@ from skyfacet.state.records import Observation, Run, Step
 from skyfacet.state.retention import room_for
 from skyfacet.state.sequels import revised
 from skyfacet.store import Ref
+from tests.support.selfcal import STEP_FIGURES
 
 REF = Ref("key", 0, "")
 WHOLE = Observation("sky", "id", "", Pointing(0, 0, 1, 1), "", accepted=Tally(16, 16, Fraction(16)))
 THIN = replace(WHOLE, id="thin", accepted=Tally(1, 1, Fraction(1)))
-FOUND = {"noise": 4, "peak": 1, "iterations": 10, "converged": 0, "model_flux": 1}
-FOUND |= {"times": 60, "flagged_fraction": 0, "snr": 100, "phase_rms": 30, "amplitude_rms": 0}
+FOUND = STEP_FIGURES | {"noise": 4}
 
 
 def begun(major_cycles: int = 8, cleaning: Cleaning | None = None) -> Run:

@@ -9,7 +9,9 @@ import tarfile
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 import pytest
+from casacore.tables import table
 
 VARIABLE = "SKYFACET_REAL_DATA"
 
@@ -53,3 +55,45 @@ LWA = RealObservation("lwa", 64, "4000asec")
 """The whole sky from OVRO-LWA at 27 MHz, with correlations in the order XX, YY, XY, YX."""
 
 REAL_OBSERVATIONS = (M87, HD142B9, UVCETI, LWA)
+
+
+@dataclass(frozen=True)
+class Damage:
+    """Changes that make another observation out of a real one."""
+
+    phase_degrees: float = 0.0
+    """The rms of each antenna's phase errors."""
+    amplitude: float = 0.0
+    """The rms of the logarithm of each antenna's amplitude errors."""
+    seconds: float = 1.0
+    """How long an error lasts before an independent one replaces it."""
+    antennas: int | None = None
+    """How many antennas are kept, chosen at random. The others are flagged."""
+    noise: float = 0.0
+    """Added to a sample of the median weight, in units of the data's median amplitude."""
+    seed: int = 0
+
+    def apply(self, path: Path) -> None:
+        """Rewrite the Measurement Set at `path`, whose windows must all have the same shape."""
+        random = np.random.default_rng(self.seed)
+        with table(str(path), readonly=False, ack=False) as rows:
+            names = "DATA", "FLAG", "WEIGHT_SPECTRUM", "ANTENNA1", "ANTENNA2", "TIME"
+            data, flags, weights, first, second, times = map(rows.getcol, names)
+            good = ~flags & (weights > 0) & (first != second)[:, None, None]
+            if self.noise:
+                relative = np.where(good, weights / np.median(weights[good]), 1)
+                sigmas = self.noise * np.median(np.abs(data[good])) / np.sqrt(relative)
+                data = data + sigmas * (random.normal(size=(*data.shape, 2)) @ [1, 1j])
+            # A new interval begins only after a pause, so that no dump is cut in two.
+            distinct, row_times = np.unique(times, return_inverse=True)
+            dumps = np.maximum.accumulate(distinct * (np.diff(distinct, prepend=0) > 0.5))
+            intervals = np.unique(dumps // self.seconds, return_inverse=True)[1][row_times]
+            shape = intervals.max() + 1, max(first.max(), second.max()) + 1, 2
+            errors = [self.amplitude, 1j * np.radians(self.phase_degrees)]
+            gains = np.exp(random.normal(size=shape) @ errors)
+            factors = gains[intervals, first] * gains[intervals, second].conj()
+            rows.putcol("DATA", (data * factors[:, None, None]).astype(np.complex64))
+            if self.antennas:
+                kept = random.choice(np.union1d(first, second), self.antennas, replace=False)
+                flags[~(np.isin(first, kept) & np.isin(second, kept))] = True
+                rows.putcol("FLAG", flags)

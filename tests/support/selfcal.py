@@ -7,10 +7,19 @@ import numpy as np
 
 from skyfacet.client import Client
 from skyfacet.data.sky import Beam
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.simulate import Simulation
 
 GAIN_ERRORS = {"gain_phase": 30.0, "gain_amplitude": 0.1}
 BRIGHT = 0.25  # of the brightest point source
+PLAIN_CLEANING = Cleaning(niter=50_000, auto_mask=5, auto_threshold=1)
+"""What self-calibration must not do worse than."""
+
+STEP_FIGURES = {"noise": 1, "rms": 1, "peak": 1, "deepest_negative": -1, "model_flux": 1}
+STEP_FIGURES |= {"iterations": 10, "converged": 0, "times": 60, "flagged_fraction": 0, "snr": 100}
+STEP_FIGURES |= {"phase_rms": 30, "phase_significance": 99, "amplitude_rms": 0}
+STEP_FIGURES |= {"amplitudes_applied": 0}
+"""The statistics of any step of a run whose data have clear phase errors, for tests of policy."""
 
 
 @dataclass(frozen=True)
@@ -45,6 +54,12 @@ def quality(client: Client, run: str, simulation: Simulation, thermal: float = 0
     thermal = thermal or simulation.preset.noise / math.sqrt(simulation.tally().weight_sum)
     flux_error = float(np.abs(ratios / np.median(ratios) - 1).max())
     return Quality(thermal, rms, float(restored.max()) / rms, flux_error)
+
+
+def residual_and_flux(client: Client, run: str) -> tuple[float, float]:
+    """Return the rms of a cleaned run's residual in Jy/beam, and its model's flux in Jy."""
+    residual, model = client.image(run, "residual"), client.image(run, "model")
+    return float(residual.std(dtype=np.float64)), float(model.sum(dtype=np.float64))
 
 
 def _beam_at(beam: Beam, offsets: np.ndarray) -> np.ndarray:

@@ -337,7 +337,7 @@ class StepInfo(Answer):
     name: str
     kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
     psf: str | None = Field(default=None, description="The step that makes its PSF.")
-    discarded: bool = Field(default=False, description="It diverged, so nothing builds on it.")
+    discarded: bool = Field(default=False, description="Nothing builds on it.")
     thin: bool = Field(default=False, description="It works on a part of the data.")
     expired: bool = Field(default=False, description="Its image is kept no longer.")
     share: float = Field(description="Of the run's progress.")
@@ -362,6 +362,11 @@ class CycleInfo(Answer):
     flagged_fraction: float | None = None
     phase_rms: float | None = Field(default=None, description="Of the gains, in degrees.")
     amplitude_rms: float | None = None
+    amplitudes_applied: bool | None = Field(default=None, description="Or else only the phases.")
+    rms: float | None = Field(default=None, description="Of the residual's pixels, in Jy/beam.")
+    thermal_noise: float | None = Field(default=None, description="From the data, in Jy/beam.")
+    thermal_ratio: float | None = Field(default=None, description="The rms over the thermal noise.")
+    deepest_negative: float | None = Field(default=None, description="Restored, in Jy/beam.")
 
 
 class ProvenanceInfo(Answer):
@@ -418,6 +423,7 @@ class GainsInfo(Answer):
     product: str = Field(description="The step that solved for them.")
     solving: Solving
     summary: GainSummary
+    amplitudes_applied: bool = Field(description="If not, the table holds phases alone.")
     tiles: int
     direction: tuple[float, float] = Field(description="The phase centre: J2000, in radians.")
 

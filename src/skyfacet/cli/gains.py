@@ -8,6 +8,7 @@ import typer
 from skyfacet.cli.groups import Group
 from skyfacet.client import Calibration, Client
 from skyfacet.data import quantities
+from skyfacet.errors import BadInputError
 
 Applied = Annotated[
     str | None, typer.Option("--gains", metavar="RUN", help="Correct the data by this run's gains.")
@@ -95,6 +96,10 @@ def write_outputs(
 
 def report(client: Client, run: str) -> None:
     summary = client.gains_info(run).summary
+    if summary.flagged == summary.solutions:
+        raise BadInputError(
+            f"Every gain of run {run} is flagged: solve with longer intervals or a better model."
+        )
     print(
         f"{summary.solutions:,} gains, of which {summary.flagged:,} are flagged: "
         f"{summary.phase_rms:.1f} degrees and {summary.amplitude_rms:.1%} rms. "

@@ -16,6 +16,8 @@ _CYCLE_COLUMNS = {
     "passes": ("passes", "{}"),
     "data read": ("data_read", "{:.2f}"),
     "noise (Jy/beam)": ("noise", "{:.3g}"),
+    "rms / thermal": ("thermal_ratio", "{:.2f}"),
+    "deepest negative": ("deepest_negative", "{:.3g}"),
     "dynamic range": ("dynamic_range", "{:,.0f}"),
     "model (Jy)": ("model_flux", "{:.4g}"),
     "intervals": ("times", "{}"),
@@ -96,7 +98,7 @@ def print_cycles(status: RunStatus) -> None:
     for heading, (name, style) in _CYCLE_COLUMNS.items():
         values = (getattr(cycle, name) for cycle in cycles)
         columns[heading] = ["" if value is None else style.format(value) for value in values]
-    columns[""] = ["diverged" if cycle.diverged else "" for cycle in cycles]
+    columns[""] = ["left out" if cycle.diverged else "" for cycle in cycles]
     if filled := {heading: cells for heading, cells in columns.items() if any(cells)}:
         print_table(list(filled), zip(*filled.values(), strict=True))
 

@@ -126,6 +126,7 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
     }
     attributes |= {
         "calibration": asdict(info.solving.calibration),
+        "amplitudes_applied": info.amplitudes_applied,
         "direction": list(info.direction),
     }
     attributes |= api.status(run).provenance.model_dump()

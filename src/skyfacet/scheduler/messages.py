@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
+from skyfacet.science.thermal_noise import NoiseSums
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.records import Observation, StepKind
@@ -77,6 +78,7 @@ class Gridded:
     subgrids: int
     visibilities: int
     spent: Spent
+    noise: NoiseSums | None = None  # measured only where a model is subtracted
 
 
 @dataclass(frozen=True)

@@ -22,10 +22,13 @@ def _info(run: Run, name: str, steps: list[Step]) -> CycleInfo:
     solves = [step.statistics for step in kept or done if step.solve]
     began_with = done[0].statistics if done and len(done) == len(steps) else {}
     found = {**(solves[-1] if solves else {}), **(_survey(run, residuals) or began_with)}
+    thermal = run.thermal_noise(done[-1]) if done else None
     return CycleInfo.model_validate(
         found
         | {
             "name": name,
+            "thermal_noise": thermal,
+            "thermal_ratio": found["rms"] / thermal if thermal and "rms" in found else None,
             "steps": [step.name for step in steps],
             "passes": sum(step.reads_data for step in done),
             "data_read": sum(map(run.part_read, done)),

@@ -6,7 +6,7 @@ from dataclasses import replace
 from skyfacet.api.schemas import NewSelfcal
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.science.calibration import Intervals, Solving
-from skyfacet.science.calibration.selfcal import FINAL, HURRIED, Cycle, hurried
+from skyfacet.science.calibration.selfcal import FINAL, HURRIED, UNCALIBRATED, Cycle, hurried
 from skyfacet.service.cleaning import Cleaner
 from skyfacet.state.records import Run, Step
 from skyfacet.state.steps import Draft
@@ -37,6 +37,8 @@ def selfcal_steps(
     drafts = list[Draft]()
     for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), done + 1):
         drafts += _cycle(thin if thin and cycle.thin else cleaner, str(number), cycle, solving)
+        if number == 1 and all(each.calibration.cautious for each in new.cycles):
+            drafts += map(_seldom, _uncalibrated(cleaner, new, solvings[-1]))
     if thin and new.cycles[-1].thin:
         series = str(done + len(new.cycles) + 1)
         solving = replace(solvings[-1], centred=False)  # a deep model cannot follow a late shift
@@ -65,6 +67,16 @@ def _cycle(
             name = draft.name.replace("residual", "gains")
             yield replace(solver, name=name, kind="solve", gains=None)
             yield draft
+
+
+def _uncalibrated(cleaner: Cleaner, new: NewSelfcal, solving: Solving) -> Iterator[Draft]:
+    """Clean without gains, and solve against that model as the last cycle would.
+
+    These steps are dropped if the first solve shows that the data clearly need calibrating.
+    """
+    yield from cleaner.major_cycles(new.cleaning, UNCALIBRATED)
+    solve = replace(cleaner.residual, name=f"gains-{UNCALIBRATED}", kind="solve", gains=None)
+    yield replace(solve, series=UNCALIBRATED, solve=solving, pooling=int(new.cycles[-1].adaptive))
 
 
 def _seldom(draft: Draft) -> Draft:

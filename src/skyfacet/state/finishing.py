@@ -22,6 +22,8 @@ def has_nothing_to_gain(run: Run, noise: float, peak: float, pixels: int) -> boo
     """
     if run.kind != "selfcal" or not run.rounds or run.step.thin or _awaits_gains(run):
         return False
+    if not run.chief_gains:  # without gains, the image must be the one that plain cleaning makes
+        return False
     before = run.rounds[-1]
     if before.thin or not _as_deep(before, run.step):
         return False

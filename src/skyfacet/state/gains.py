@@ -65,7 +65,9 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     if stored.solving.centred:
         solutions["gain"] = centred(solved["gain"], solved["place"], stored.summary.shift)
     calibration = stored.solving.calibration
-    if calibration.normalise and calibration.mode == "amplitude":
+    if not stored.amplitudes_applied:
+        solutions["gain"] /= np.abs(solutions["gain"])
+    elif calibration.normalise and calibration.mode == "amplitude":
         solutions["gain"][solutions["flag"] == Flag.GOOD] /= stored.summary.mean_amplitude
     return solutions.reshape(-1, len(stored.solving.intervals.antennas))
 

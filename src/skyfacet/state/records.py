@@ -40,7 +40,7 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.science.calibration import GainSummary, Solving
-from skyfacet.science.calibration.selfcal import worth_applying
+from skyfacet.science.calibration.safeguards import worth_applying
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Bytes, Ref
@@ -180,6 +180,7 @@ class StoredGains:
     solving: Solving
     summary: GainSummary
     tiles: tuple[Ref, ...]
+    amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone
 
 
 @dataclass(frozen=True)
@@ -243,7 +244,7 @@ class Step:
     thin: bool = False  # its observation is a part of the run's: see `thinning`
     result_bytes: int = 0  # for a quota; 0 if an old version queued it
     inherits: Ref | None = None  # another run's manifest, if it only copies that result
-    discarded: bool = False  # it diverged
+    discarded: bool = False  # it diverged, or did not improve the image
     expired: bool = False  # its image is kept no longer: see `retention`
     manifest: Ref | None = None  # set in the commit that ends the step
     statistics: dict[str, float] = field(default_factory=dict)
@@ -264,8 +265,7 @@ class Step:
     @property
     def helps(self) -> bool:
         """Whether those gains are better than none. A copy is made only of such."""
-        figures = (self.statistics[name] for name in ("phase_rms", "amplitude_rms", "snr"))
-        return bool(self.inherits) or worth_applying(*figures)
+        return bool(self.inherits) or worth_applying(self.statistics)
 
 
 @dataclass(frozen=True)
@@ -345,6 +345,15 @@ class Run:
         """The share of the run's visibilities that the step reads."""
         whole = self.observation.accepted.visibilities
         return step.observation.accepted.visibilities / whole if step.reads_data else 0.0
+
+    def thermal_noise(self, step: Step) -> float | None:
+        """Return the latest estimate, up to this step, of the thermal noise in Jy/beam.
+
+        Only passes that subtract a model make one, and only if the data allow it.
+        """
+        earlier = reversed(self.steps[: self.steps.index(step) + 1])
+        alike = (each.statistics for each in earlier if each.thin == step.thin)
+        return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
 
     def latest(self, kind: StepKind) -> Step | None:
         return next((each for each in reversed(self.sound_steps) if each.kind == kind), None)

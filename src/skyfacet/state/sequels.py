@@ -5,9 +5,11 @@ A run is drawn up with as many cycles as it may need, and those that it does not
 
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import pairwise, takewhile
 from typing import Any
 
-from skyfacet.science.calibration.selfcal import FINAL, WANTED_SNR, pooling_for
+from skyfacet.science.calibration import Calibration, GainSummary, safeguards
+from skyfacet.science.calibration.selfcal import FINAL, UNCALIBRATED, WANTED_SNR, pooling_for
 from skyfacet.state.calibrated_psf import with_calibrated_psf
 from skyfacet.state.records import Run, Step
 from skyfacet.state.retention import pruned
@@ -31,6 +33,18 @@ def revised(run: Run) -> Run:
     return replace(run, stored_bytes=min(run.stored_bytes, left)) if left else run
 
 
+def applies_amplitudes(run: Run, calibration: Calibration, summary: GainSummary) -> bool:
+    """Return whether the amplitudes that the step under way has found are to be applied."""
+    if calibration.mode == "phase" or not calibration.cautious:
+        return calibration.mode == "amplitude"
+    deep = takewhile(lambda each: each.cleaning and each.cleaning.negative, reversed(run.rounds))
+    fluxes = [each.statistics["model_flux"] for each in deep][::-1]
+    complete = run.step.series == UNCALIBRATED or safeguards.model_is_complete(fluxes)
+    solves = [each for each in run.sound_steps if each.solve]
+    in_use = bool(solves and solves[-1].statistics["amplitudes_applied"])
+    return safeguards.amplitudes_are_supported(summary, complete, in_use)
+
+
 def _after(run: Run, step: Step) -> Run:
     if step.inherits:
         return run
@@ -38,7 +52,15 @@ def _after(run: Run, step: Step) -> Run:
         return _after_minor_cycles(run, step)
     if step.kind == "restored":
         return _after_restoring(run, step)
-    return _after_solve(run, step) if step.solve and run.kind == "selfcal" else run
+    if step.solve and run.kind == "selfcal":
+        if step.series == UNCALIBRATED:
+            return _after_uncalibrated_solve(run, step)
+        if _may_clean_without_gains(run):
+            return _after_first_solve(run, step)
+        return _after_solve(run, step)
+    if step.solve and not step.calibrates:
+        return _warning(run, f"Try longer intervals or a better model: {_flagging(step)}.")
+    return run
 
 
 def _after_minor_cycles(run: Run, step: Step) -> Run:
@@ -46,12 +68,17 @@ def _after_minor_cycles(run: Run, step: Step) -> Run:
     own = [each for each in run.rounds if (each.series, each.thin) == (step.series, step.thin)]
     if found.get("nothing_to_gain"):
         return _dropping(run, _series(step))
+    empty = not (found["iterations"] or found["model_flux"])
+    if empty and step.series == UNCALIBRATED:
+        return _ending_without_gains(run, "no source is bright enough")
+    if empty and _may_clean_without_gains(run):  # deeper cleaning may yet find a source
+        return _cleaning_without_gains(run)
     if following.solve:
         best = run.quietest
         if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
             cause = f"it diverged, and the noise rose {rise:.1f} times"
             return _stopping(run, best, cause, "longer intervals or a lower --mgain")
-        if not (found["iterations"] or found["model_flux"]):
+        if empty:
             return _stopping(run, step, "no source is bright enough", "a lower auto_mask")
     elif not step.thin:
         before = own[-2:][0]
@@ -62,19 +89,37 @@ def _after_minor_cycles(run: Run, step: Step) -> Run:
             return _dropping(run, _series(step))  # what it read is still the residual
     if step.thin and not following.thin:  # the cycle has yet to see its own data
         return run
+    if step is _first_after_uncalibrated(run):  # it has yet to see a residual with gains
+        return run
     if not (found["converged"] or (following.solve and _stalled(own))):
         return run
     return _dropping(run, _series(step), spared=2 if following.kind == "solve" else 1)
 
 
 def _after_restoring(run: Run, step: Step) -> Run:
-    """Only now has the last major cycle been measured. If it diverged, restore the one before."""
+    """Only now has the last major cycle been measured. If it diverged, restore the one before.
+
+    If the gains have not improved the image, restore the one that was made without them.
+    """
     last = next(each for each in reversed(run.steps) if each.kind == "model")
-    if last.discarded or last.thin or not _diverged(last, step):
+    if not (last.discarded or last.thin) and _diverged(last, step):
+        return _restoring_again(_discarding(run, last, _left_out(last)), step, "diverged-image")
+    first = _first_after_uncalibrated(run)
+    reason = first and safeguards.reason_to_roll_back(first.statistics, step.statistics)
+    if first and reason and not first.discarded:
+        run = _restoring_again(_ending_without_gains(run, reason), step, "calibrated-image")
+        return _changing(run, lambda each: each.kind == "restored", psf=first.psf)
+    residual = run.latest("image")
+    if run.kind != "selfcal" or not residual:
         return run
-    run = _discarding(run, last, _left_out(last))
+    rms, deepest = step.statistics["rms"], step.statistics["deepest_negative"]
+    return _warning(run, safeguards.thermal_warning(rms, run.thermal_noise(residual), deepest))
+
+
+def _restoring_again(run: Run, step: Step, name: str) -> Run:
+    """Keep the image that `step` has just restored under another name, and repeat the step."""
     *earlier, spoilt = run.steps
-    spoilt = replace(spoilt, name="diverged-image", share=step.share / 2)
+    spoilt = replace(spoilt, name=name, share=step.share / 2)
     again = replace(step, share=step.share / 2, manifest=None, statistics={})
     return replace(run, steps=(*earlier, spoilt, again))
 
@@ -97,21 +142,89 @@ def _left_out(step: Step) -> str:
     return f"Cleaning diverged at {step.name}, which is left out: try a lower --mgain."
 
 
+def _after_first_solve(run: Run, step: Step) -> Run:
+    """Go on with the cycles if the data clearly need them. Otherwise first clean without gains."""
+    if step.calibrates and safeguards.errors_are_clear(step.statistics):
+        return _after_solve(_dropping(run, lambda each: each.series == UNCALIBRATED), step)
+    return _cleaning_without_gains(_lengthening_intervals(run, step))
+
+
+def _may_clean_without_gains(run: Run) -> bool:
+    return any(each.series == UNCALIBRATED for each in run.steps[run.steps_done :])
+
+
+def _cleaning_without_gains(run: Run) -> Run:
+    """Leave out the first cycle, so that the clean without gains begins from the dirty image."""
+    first = run.rounds[0]
+    return unthinned(_dropping(_discarding(run, first), _series(first)))
+
+
+def _ending_without_gains(run: Run, reason: str) -> Run:
+    """Restore the image of the clean without gains, and leave out any cycle that followed it."""
+    if first := _first_after_uncalibrated(run):
+        run = _discarding(run, first)
+    warning = (
+        f"Self-calibration has left the data as they are, because {reason}. "
+        "The image is that of cleaning alone."
+    )
+    return _warning(_dropping(run, lambda each: True), warning)
+
+
+def _after_uncalibrated_solve(run: Run, step: Step) -> Run:
+    """End the run if the deep model shows no gain errors. Small errors leave that model usable."""
+    if step.calibrates and not step.helps:
+        reason = "the gains that it found are no larger than their own uncertainty"
+        return _ending_without_gains(run, reason)
+    if not step.calibrates and _next_pooling(step) <= step.pooling:
+        return _ending_without_gains(run, _flagging(step))
+    if not (step.calibrates and safeguards.errors_are_large(step.statistics)):
+        afresh = {each.series for each in run.steps if each.cleaning and each.cleaning.afresh}
+        run = _dropping(run, lambda each: each.series in afresh)
+    run = _lengthening_intervals(run, step)
+    return _applying(run, step) if step.calibrates else run
+
+
+def _first_after_uncalibrated(run: Run) -> Step | None:
+    """Return the round that followed the clean without gains, and so measured its residual."""
+    done = run.steps[: run.steps_done]
+    return next(
+        (
+            after
+            for before, after in pairwise(done)
+            if before.series == UNCALIBRATED and before.solve and after.kind == "model"
+        ),
+        None,
+    )
+
+
+def _flagging(solve: Step) -> str:
+    return f"the solve flagged {solve.statistics['flagged_fraction']:.0%} of its gains"
+
+
+def _next_pooling(solve: Step) -> int:
+    """Return how many intervals the next solve should join, or 0 if they must stay as they are."""
+    found = solve.statistics
+    return min(pooling_for(found["snr"], solve.pooling), solve.pooling * int(found["times"]))
+
+
+def _lengthening_intervals(run: Run, solve: Step) -> Run:
+    if not solve.pooling:
+        return run
+    return _changing(run, lambda each: each.pooling > 0, pooling=_next_pooling(solve))
+
+
 def _after_solve(run: Run, step: Step) -> Run:
     """Good gains are applied from here on. Poor ones get another try, with more data in each."""
-    found = step.statistics
-    if step.thin and (found["snr"] < WANTED_SNR or not step.calibrates):
+    if step.thin and (step.statistics["snr"] < WANTED_SNR or not step.calibrates):
         return _applying(unthinned(run), step) if step.calibrates else unthinned(run)
-    pooling = min(pooling_for(found["snr"], step.pooling), step.pooling * int(found["times"]))
-    if step.pooling:
-        run = _changing(run, lambda each: each.pooling > 0, pooling=pooling)
+    run = _lengthening_intervals(run, step)
     if step.calibrates:
         return _applying(run, step)
-    if pooling > step.pooling and any(each.pooling for each in run.steps[run.steps_done :]):
+    to_come = run.steps[run.steps_done :]
+    if _next_pooling(step) > step.pooling and any(each.pooling for each in to_come):
         return run
-    cause = f"the solve flagged {found['flagged_fraction']:.0%} of its gains"
     latest = run.latest("model")
-    return _stopping(run, latest or step, cause, "longer intervals or fewer bands")
+    return _stopping(run, latest or step, _flagging(step), "longer intervals or fewer bands")
 
 
 def _applying(run: Run, solve: Step) -> Run:
@@ -127,6 +240,8 @@ def _stopping(run: Run, first: Step, cause: str, remedy: str) -> Run:
     last, sound = run.steps[run.steps_done - 1], run.sound_steps
     earlier = sound[: sound.index(first)]
     good = next(each for each in reversed(earlier) if each.kind == "image" and not each.expired)
+    if UNCALIBRATED in (first.series, good.series):
+        return _ending_without_gains(run, f"in cycle {last.series} {cause}")
     first = next(each for each in sound[sound.index(good) :] if each.kind == "model")
     kept = f"the gains of {good.gains}" if good.gains else "no gains"
     if last.thin:
@@ -145,7 +260,9 @@ def _stopping(run: Run, first: Step, cause: str, remedy: str) -> Run:
 
 
 def _series(step: Step) -> Callable[[Step], bool]:
-    return lambda each: each.series == step.series
+    """Choose the major cycles of this step's series. The clean without gains keeps its solve."""
+    keeps_solve = step.series == UNCALIBRATED
+    return lambda each: each.series == step.series and not (keeps_solve and each.solve)
 
 
 def _changing(run: Run, chosen: Callable[[Step], bool], **fields: Any) -> Run:
@@ -172,11 +289,15 @@ def _dropping(run: Run, chosen: Callable[[Step], bool], spared: int = 0) -> Run:
     return replace(run, steps=(*done, last, *kept))
 
 
-def _discarding(run: Run, first: Step, warning: str) -> Run:
+def _discarding(run: Run, first: Step, warning: str | None = None) -> Run:
     """The finished steps from this one on stay readable by name, but nothing builds on them."""
     places = range(run.steps.index(first), run.steps_done)
     steps = [
         replace(step, discarded=True) if place in places else step
         for place, step in enumerate(run.steps)
     ]
-    return replace(run, steps=tuple(steps), warnings=(*run.warnings, warning))
+    return _warning(replace(run, steps=tuple(steps)), warning)
+
+
+def _warning(run: Run, warning: str | None) -> Run:
+    return replace(run, warnings=(*run.warnings, warning)) if warning else run

@@ -107,7 +107,8 @@ class FacetCleaner:
         def work(scene: Scene) -> Survey:
             pixels = restore(scene, self._materials.beam, self._job.layout.image.pixel)
             survey = scene.survey(self._materials.cleaning.negative)
-            return replace(survey, brightest=float(pixels[scene.box.inner].max()))
+            core = pixels[scene.box.inner]
+            return replace(survey, brightest=float(core.max()), faintest=float(core.min()))
 
         return Surveyed([found for _, found in self._each_box(work)], self._reader.tiles_read)
 

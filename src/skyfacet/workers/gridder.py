@@ -33,6 +33,7 @@ from skyfacet.scheduler.messages import (
     Spent,
     Worker,
 )
+from skyfacet.science.thermal_noise import NoiseSums, noise_sums
 from skyfacet.science.weighting.density import DensityUnit
 from skyfacet.state.records import Receipt
 from skyfacet.state.runs import folder
@@ -280,6 +281,7 @@ def _compare(
 ) -> Gridding:
     """Of the data and a degridded model: their difference, the sums for gains, or both."""
     sums = prepare.new_sums() if job.solve else None
+    noises: list[NoiseSums] = []
 
     def pairs() -> Iterator[tuple[Chunk, NDArray[np.complex64]]]:
         for chunk, model in zip(chunks, unit.visibilities(), strict=True):
@@ -287,7 +289,10 @@ def _compare(
                 sums.add(
                     chunk, model
                 )  # as stored: new gains replace the old, and do not add to them
-            yield prepare(chunk), model
+            prepared = prepare(chunk)
+            if job.kind == "image":
+                noises.append(noise_sums(prepared, chunk.weights, model, job.layout.image))
+            yield prepared, model
 
     if job.kind == "solve":
         images = SubgridImages(
@@ -295,7 +300,7 @@ def _compare(
         )
     else:
         unit.subtract(pairs())
-        images = _grid(job, unit, check)
+        images = replace(_grid(job, unit, check), noise=NoiseSums.total(noises))
     return ImagesAndTerms(images, sums) if sums else images
 
 

@@ -12,6 +12,7 @@ from skyfacet.scheduler.messages import Gridded, Job, Piece, Spent
 from skyfacet.science.calibration import Solving
 from skyfacet.science.calibration.gain_sums import UnitSums
 from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.thermal_noise import NoiseSums
 from skyfacet.science.weighting import NATURAL
 from skyfacet.science.weighting.density import DensityUnit
 from skyfacet.science.weighting.factors import Density, Factors
@@ -29,11 +30,13 @@ class SubgridImages:
     subgrids: list[Subgrid]
     images: list[NDArray[np.complex128]]
     tally: Tally
+    noise: NoiseSums | None = None
 
     def report(self, spent: Spent) -> Gridded:
         size = sum(image.nbytes for image in self.images)
         for_a_facet = sum(map(self.layout.contribution_bytes, self.subgrids))
-        return Gridded(size, for_a_facet, len(self.images), self.tally.visibilities, spent)
+        visibilities = self.tally.visibilities
+        return Gridded(size, for_a_facet, len(self.images), visibilities, spent, self.noise)
 
     def cut(self, facets: Sequence[int], start: int) -> Piece:
         """About one message's worth of these facets' contributions, from subgrid `start` on."""

@@ -119,8 +119,11 @@ class _SurveyingPass(FacetsOnlyPass):
     def _findings(self) -> dict[str, float]:
         """Of the residual and the model that the step began with."""
         noise, brightest = noise_of(self._surveys), max(each.brightest for each in self._surveys)
+        squares = sum(each.squares for each in self._surveys)
         return {
             "noise": noise,
+            "rms": math.sqrt(squares) / self.job.layout.image.size,
+            "deepest_negative": min(0.0, *(each.faintest for each in self._surveys)),
             "dynamic_range": brightest / noise if noise else 0.0,
             "peak": max(each.peak for each in self._surveys),
             "model_flux": sum(each.model_flux for each in self._surveys),

@@ -24,6 +24,7 @@ from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
 from skyfacet.scheduler.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import Attempt
+from skyfacet.science.thermal_noise import NoiseSums
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.images import read_region
 from skyfacet.state.records import Manifest, StoredImage, decode
@@ -181,11 +182,20 @@ class ResidualPass(InvertPass):
     def __init__(self, context: Context, fenced: FencedRun, plan: Plan, model: StoredImage) -> None:
         super().__init__(context, fenced, plan)
         self._model = model
+        self._noise = NoiseSums()
+
+    def _findings(self) -> dict[str, float]:
+        """There is no estimate of the noise if an earlier coordinator saw every unit gridded."""
+        weight_sum = float(self.schedule.tiles[0][1].gridded_weight)
+        thermal = self._noise.image_noise(weight_sum) if weight_sum else None
+        return {"thermal_noise": thermal} if thermal else {}
 
     async def _compute(self, attempt: Attempt) -> None:
         if self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.abandoned(attempt)
         result = await self._call_gridder(attempt, Gridder.grid, self.schedule.facets.by_host())
+        if result.noise:
+            self._noise = NoiseSums.total([self._noise, result.noise])
         return self.schedule.gridded(attempt, result, self._now())
 
     async def _load(self, incarnation: Incarnation) -> None:

@@ -33,6 +33,7 @@ class Calibration:
     min_uv: float = 0.0  # wavelengths: shorter samples are left out of the solve
     normalise: bool = True  # to a geometric mean amplitude of 1, over the whole table
     balanced: bool = False  # no baseline counts for more than the median one
+    cautious: bool = False  # amplitudes are applied only if the data support them: see `safeguards`
 
     def __post_init__(self) -> None:
         if not all(0 <= each < math.inf for each in (self.seconds, self.min_snr, self.min_uv)):
@@ -128,9 +129,12 @@ class Solving:
 
 @dataclass(frozen=True)
 class GainSummary:
-    """Of a whole table. A misfit is the power in data minus model, over the power in the model.
+    """The fit of a whole table. Only good solutions count, and the model's scale does not matter.
 
-    Both are averaged over each baseline's interval first, and only good solutions count.
+    A misfit is the power in data minus model, over the power in the fitted model. Both are averaged
+    over each baseline's interval first, and the model is scaled to the data in each interval.
+    A significance is the misfit that each unknown removes, over what it would remove from noise
+    alone: the F statistic. It is about 1 if the data have no errors of that kind.
     """
 
     solutions: int  # for antennas and intervals that have data
@@ -142,6 +146,9 @@ class GainSummary:
     mean_amplitude: float  # geometric, before normalising: the root of data over model
     snr: float = 0.0  # the mean of all solutions, flagged ones too
     shift: tuple[float, float] = (0.0, 0.0)  # of the sky from the model, if it was centred
+    phase_significance: float = 0.0  # against gains of 1
+    amplitude_significance: float = 0.0  # against phases alone
+    amplitude_share: float = 0.0  # of the misfit that phases leave, beyond what chance would remove
 
 
 def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:

@@ -14,11 +14,11 @@ MAX_SOLVES = 80
 FINAL = "final"
 """The series of the last clean, which keeps its gains. A cycle's series is its number."""
 
+UNCALIBRATED = "uncalibrated"
+"""The series that cleans without gains, for comparison, and then solves against that model."""
+
 WANTED_SNR = 5.0
 """Of the mean solution. Below this, many are flagged, and the rest are off by 10 degrees."""
-
-HARMLESS_SNR = 30.0
-"""From here on, the noise in gains does not show in the image."""
 
 HURRIED = 3
 """Major cycles, when a thinned last cycle is repeated on all the data. Fused ones can swing."""
@@ -26,7 +26,8 @@ HURRIED = 3
 MAX_CENTRED = 512
 """Antennas. The errors of more hardly move the sky, and their sums have no memory to spare."""
 
-FINAL_CLEANING = Cleaning(niter=1_000_000, nmiter=6, gain=0.2, auto_threshold=1, auto_mask=5)
+FINAL_CLEANING = Cleaning(niter=1_000_000, auto_threshold=1, auto_mask=5)
+"""Its pace is that of plain cleaning, so data that need no gains give the same image."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ class Cycle:
         return self.centred and antennas <= MAX_CENTRED
 
 
-_AMPLITUDES = Calibration("amplitude", balanced=True)
+_AMPLITUDES = Calibration("amplitude", balanced=True, cautious=True)
 _FIRST = Cycle(
     replace(FINAL_CLEANING, nmiter=1, auto_threshold=3, auto_mask=7, negative=False),
     replace(_AMPLITUDES, mode="phase"),
@@ -80,9 +81,3 @@ def hurried(cycle: Cycle) -> Cycle:
 def pooling_for(snr: float, pooling: int) -> int:
     """How many intervals to join, given the signal to noise that `pooling` of them had."""
     return math.ceil(pooling * (WANTED_SNR / max(snr, 1)) ** 2)
-
-
-def worth_applying(phase_rms: float, amplitude_rms: float, snr: float) -> bool:
-    """Whether gains take away more error than they add. Noise alone scatters them by 1 / snr."""
-    scatter = max(math.radians(phase_rms), amplitude_rms)
-    return snr >= HARMLESS_SNR or (scatter * snr) ** 2 > 2

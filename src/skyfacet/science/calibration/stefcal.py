@@ -41,6 +41,9 @@ class Fit(NamedTuple):
     logarithms: float = 0
     logarithm_squares: float = 0
     snrs: float = 0  # of flagged solutions too
+    misfit_phases: float = 0  # with the gains' phases alone
+    measurements: float = 0  # two for each baseline, less one for each interval's scale
+    unknowns: float = 0  # phases; there are as many amplitudes again, if those are solved for
     slopes: Slopes = Slopes()
 
     @classmethod
@@ -52,6 +55,12 @@ class Fit(NamedTuple):
     def summary(self) -> GainSummary:
         good, power = self.good or 1, self.power or 1
         mean = self.logarithms / good
+        unknowns = self.unknowns or 1
+        left_by_phases = self.misfit_phases / max(self.measurements - unknowns, 1) or math.inf
+        left_by_both = self.misfit_after / max(self.measurements - 2 * unknowns, 1) or math.inf
+        by_phases = max(self.misfit_before - self.misfit_phases, 0) / unknowns
+        by_amplitudes = max(self.misfit_phases - self.misfit_after, 0) / unknowns
+        share = 1 - left_by_both / left_by_phases if left_by_both < left_by_phases else 0.0
         return GainSummary(
             solutions=int(self.solutions),
             flagged=int(self.solutions - self.good),
@@ -62,6 +71,9 @@ class Fit(NamedTuple):
             mean_amplitude=math.exp(mean),
             snr=self.snrs / (self.solutions or 1),
             shift=self.slopes.shift(),
+            phase_significance=by_phases / left_by_phases,
+            amplitude_significance=by_amplitudes / left_by_both,
+            amplitude_share=share,
         )
 
 
@@ -76,7 +88,7 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
 
     # The noise is judged from the scatter of the baselines, so weights need only be relative,
     # and sky that the model lacks counts as noise.
-    unknowns = used.sum() * (1 if calibration.mode == "phase" else 2) - 1
+    unknowns = used.sum() if calibration.mode == "phase" else 2 * used.sum() - 1
     noise = math.sqrt(misfit(gains, used) / max(2 * baselines - unknowns, 1))
     spread = noise * np.abs(gains) * np.sqrt(_real_times(sums.power, np.abs(gains) ** 2))
     snr = _ratio((gains.conj() * _times(sums.cross, gains)).real, spread)
@@ -99,13 +111,16 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
     return solutions, Fit(
         solutions=(flags != Flag.NO_DATA).sum(),
         good=good.sum(),
-        power=_among(sums.power, good),
+        power=misfit.fitted_power(gains, good),
         misfit_before=misfit(np.ones_like(gains), good),
         misfit_after=misfit(gains, good),
         phase_squares=phases @ phases,
         logarithms=logarithms.sum(),
         logarithm_squares=logarithms @ logarithms,
         snrs=float(snr.sum()),
+        misfit_phases=misfit(_unit(gains), good),
+        measurements=max(2 * _among((sums.power > 0).astype(float), good) - 1, 0),
+        unknowns=max(good.sum() - 1, 0),
         slopes=slopes,
     )
 
@@ -146,17 +161,27 @@ def _iterate(sums: Sums, used: NDArray[np.bool_], phase: bool) -> tuple[Gains, N
 
 
 class _Misfit:
-    """sum |X - g_p conj(g_q) Y|^2 / Y over the baselines among some antennas."""
+    """sum |X - s g_p conj(g_q) Y|^2 / Y over the baselines among some antennas.
+
+    The positive scale s is fitted. Phases alone cannot make up for a model that is too bright or
+    too faint, and that difference must not be taken for noise.
+    """
 
     def __init__(self, sums: Sums) -> None:
         self._sums, self._squares = sums, np.abs(sums.cross) ** 2
         np.divide(self._squares, sums.power, out=self._squares, where=sums.power > 0)
 
     def __call__(self, gains: Gains, antennas: NDArray[np.bool_]) -> float:
-        gains, data = gains * antennas, _among(self._squares, antennas)
-        shared = np.vdot(gains, _times(self._sums.cross, gains)).real
+        data = _among(self._squares, antennas)
+        left = data - self.fitted_power(gains, antennas)
+        return max(left, data * 1e-14)  # no less than its own rounding
+
+    def fitted_power(self, gains: Gains, antennas: NDArray[np.bool_]) -> float:
+        """Return the power in the model, once it has been multiplied by the gains and the scale."""
+        gains = gains * antennas
+        shared = max(np.vdot(gains, _times(self._sums.cross, gains)).real / 2, 0)
         model = _among(self._sums.power, np.abs(gains) ** 2)
-        return max(data - shared + model, data * 1e-14)  # no less than its own rounding
+        return float(shared / model * shared) if model else 0.0
 
 
 def _times(packed: NDArray[np.complex128], vector: Gains) -> Gains:

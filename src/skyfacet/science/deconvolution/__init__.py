@@ -52,6 +52,8 @@ class Survey:
     modelled_peak: float  # and where the model has flux, too
     model_flux: float  # Jy
     brightest: float = 0.0  # in the image that the two would restore to
+    faintest: float = 0.0  # likewise
+    squares: float = 0.0  # the sum over the residual's pixels, in (Jy/beam)^2
 
     def cleanable_peak(self, mask_level: float) -> float:
         """The peak under an automatic mask, which is open above `mask_level` and on the model."""

@@ -116,6 +116,7 @@ class Scene:
             peak=float(heights.max(initial=0)),
             modelled_peak=float(heights.max(initial=0, where=_grown(self.modelled)[inner])),
             model_flux=float(self.model[inner].sum(dtype=np.float64)),
+            squares=float(np.square(self.residual[inner], dtype=np.float64).sum()),
         )
 
     def clean(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:

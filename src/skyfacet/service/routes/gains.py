@@ -26,6 +26,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
         product=name,
         solving=gains.solving,
         summary=gains.summary,
+        amplitudes_applied=gains.amplitudes_applied,
         tiles=len(gains.tiles),
         direction=run.observation.pointing.direction,
     )

@@ -8,6 +8,7 @@ const share = (value) => `${(100 * value).toFixed(1)}%`;
 
 const FIGURES = {
   Noise: ["noise", (value) => si(value, "Jy/beam")],
+  "Rms / thermal": ["thermal_ratio", (value) => value.toFixed(2)],
   Model: ["model_flux", (value) => si(value, "Jy")],
   Intervals: ["times", whole],
   "Phase rms": ["phase_rms", (value) => `${value.toFixed(1)}°`],
@@ -29,7 +30,7 @@ export function cycles(run) {
       : "–",
     ...Object.values(FIGURES).map(([key, text]) => (cycle[key] === null ? "–" : text(cycle[key]))),
     cycle.residual && view(cycle.residual, cycle.name === "dirty" ? "Dirty" : "Residual"),
-    cycle.diverged && h("span.state.failed", "diverged"),
+    cycle.diverged && h("span.state.failed", "left out"),
   ];
   const model = run.steps.findLast(
     ({ kind, name, discarded }) => kind === "model" && !discarded && run.products.includes(name),

@@ -1,0 +1,132 @@
+"""The thermal noise of an image, estimated from differences between neighbouring visibilities.
+
+Two samples of one baseline that lie close together in the uv plane see the same sky and the same
+gains, so their difference is noise. The data's weights w need only be relative: the differences
+give the scale s in variance = s / w, for the real part of a sample. With imaging weights W,
+
+    noise^2 = s sum(W^2 / w) / (sum W)^2
+
+The differences are taken after the model has been subtracted. See docs/selfcal.md.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+
+SAMPLES_PER_CHUNK = 2**13
+"""About this many samples of a chunk are used, so that the estimate adds little to a pass."""
+
+MIN_PAIRS = 30
+"""With fewer effective pairs, the estimate is uncertain by over 10% and is not given."""
+
+_CLOSE = 0.25  # uv cells: pairs that lie further apart see different skies, and count for less
+_MAX_AVERAGED = 4  # channels: neighbours share noise after Hanning smoothing, but blocks hardly do
+_MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
+
+Floats = NDArray[np.float64]
+
+
+class NoiseSums(NamedTuple):
+    """Sums that add from one chunk to the next. Only their ratios are used, so it does no harm if
+    a fault makes a pass leave some chunks out of them, or count some twice."""
+
+    scales: float = 0.0  # each pair's estimate of s, times the pair's importance
+    importance: float = 0.0
+    importance_squares: float = 0.0
+    variances: float = 0.0  # sum W^2 / w
+    weights: float = 0.0  # sum W
+
+    @classmethod
+    def total(cls, parts: Iterable["NoiseSums"]) -> "NoiseSums":
+        """Add the sums of several chunks."""
+        return cls._make(map(sum, zip(cls(), *parts, strict=True)))
+
+    def image_noise(self, weight_sum: float) -> float | None:
+        """Return the thermal noise in Jy/beam, or None if the data cannot give it.
+
+        Args:
+            weight_sum: The sum of the imaging weights of all the samples in the image.
+        """
+        if not (self.importance * self.importance > MIN_PAIRS * self.importance_squares > 0):
+            return None
+        variance = self.scales / self.importance * self.variances / self.weights / weight_sum
+        return math.sqrt(variance) if 0 < variance < math.inf else None
+
+
+def noise_sums(
+    chunk: Chunk, data_weights: NDArray[np.float32], model: NDArray, image: ImageGeometry
+) -> NoiseSums:
+    """Measure the noise in some of a chunk's baselines, and scale the sums to the whole chunk.
+
+    Differences are between channels, or between times if the chunk has only one channel.
+
+    Args:
+        chunk: Visibilities in Jy, corrected by any gains, with their imaging weights.
+        data_weights: The weights as they are stored, [row, channel] or [row, 1].
+        model: The model's visibilities in Jy, [row, channel].
+        image: The image that is being made.
+    """
+    sampling, (row_count, channels) = chunk.sampling, chunk.sampling.shape
+    rows, baselines = _sample_rows(chunk)
+    waves = sampling.frequencies * (image.pixel / SPEED_OF_LIGHT)
+    uv = sampling.uvw[rows, :2]
+    on_grid = np.outer(np.abs(uv).max(axis=1), waves) < 0.5
+    imaging = chunk.weights[rows].astype(np.float64) * on_grid
+    used = imaging > 0
+    weights = data_weights[rows].astype(np.float64) * used
+    residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex) - model[rows]
+    variances = _ratio(imaging**2, weights)
+
+    width = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED)
+
+    def in_blocks(values: NDArray) -> NDArray:
+        whole = values[..., : channels - channels % width]
+        return whole.reshape(*values.shape[:-1], -1, width).sum(axis=-1)
+
+    block_weights, shares = in_blocks(weights), in_blocks(variances)
+    means = _ratio(in_blocks(weights * residuals), block_weights)
+    cells = np.outer(uv @ [1, 1j], in_blocks(waves) / width * image.size)
+    one, other = (np.s_[:, :-1], np.s_[:, 1:]) if channels > 1 else (np.s_[:-1, :], np.s_[1:, :])
+    pair_weights = _ratio(
+        block_weights[one] * block_weights[other], block_weights[one] + block_weights[other]
+    )
+    close = _CLOSE / math.sqrt(width)  # an average has less noise to outweigh the sky's change
+    closeness = 1 / (1 + np.abs((cells[one] - cells[other]) / close) ** 4)
+    importance = np.minimum(shares[one], shares[other]) * closeness
+    if channels == 1:
+        importance *= (baselines[:-1] == baselines[1:])[:, None]
+    scales = pair_weights * np.abs(means[one] - means[other]) ** 2 / 2
+    factor = row_count / len(rows)
+    importance *= factor
+    return NoiseSums(
+        float((importance * scales).sum()),
+        float(importance.sum()),
+        float((importance**2).sum()),
+        float(variances.sum()) * factor,
+        float(imaging.sum()) * factor,
+    )
+
+
+def _sample_rows(chunk: Chunk) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Choose the rows of evenly spaced baselines. Returns them, ordered by baseline and time, and
+    the number of each one's baseline. A row that names no antennas is a baseline by itself."""
+    sampling, stride = chunk.sampling, math.ceil(chunk.visibilities.size / SAMPLES_PER_CHUNK)
+    if sampling.antennas is None or sampling.times is None or sampling.shape[1] > 1:
+        rows = np.arange(0, sampling.shape[0], stride)
+        return rows, rows
+    first, second = sampling.antennas.T.astype(np.int64)
+    baselines = np.unique(first * 2**32 + second, return_inverse=True)[1]
+    rows = np.flatnonzero(baselines % stride == 0)
+    rows = rows[np.lexsort((sampling.times[rows], baselines[rows]))]
+    return rows, baselines[rows]
+
+
+def _ratio(top: NDArray, bottom: Floats) -> NDArray:
+    """Divide, giving 0 where there is nothing to divide by."""
+    return np.divide(top, bottom, out=np.zeros_like(top), where=bottom > 0)

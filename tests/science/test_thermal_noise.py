@@ -1,0 +1,55 @@
+"""The estimate of an image's thermal noise, against noise whose size is known."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy import ndimage
+
+from skyfacet.science.thermal_noise import NoiseSums, noise_sums
+from skyfacet.simulate import Simulation
+
+SIGMA = 0.3  # Jy, in the real part of a sample whose weight is 1
+
+
+def estimate_over_truth(channels, dumps, sky=0.0, smoothed=False):
+    """The stored weights are uneven and 40 times too large, and the imaging weights differ from
+    them. `sky` is the flux in Jy of a source that the model lacks, a quarter of the field out."""
+    simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=dumps, size=128)
+    random, image = np.random.default_rng(3), simulation.image
+    parts, variance, weight_sum = [], 0.0, 0.0
+    for chunk in map(simulation.chunk, range(simulation.chunk_count)):
+        sampling = chunk.sampling
+        weights = np.exp(random.normal(size=(sampling.shape[0], 1))).astype(np.float32)
+        flagged = random.random(sampling.shape) < 0.1
+        imaging = (np.sqrt(weights) * ~flagged).astype(np.float32)
+        noise = random.normal(size=(*sampling.shape, 2)) @ [1, 1j] * SIGMA / np.sqrt(weights)
+        if smoothed:
+            noise = ndimage.convolve1d(noise, [0.25, 0.5, 0.25], axis=1)
+        u = np.outer(sampling.uvw[:, 0], sampling.frequencies) / 299792458
+        data = noise + sky * np.exp(2j * np.pi * u * image.pixel * image.size / 4)
+        data = np.where(flagged, np.nan, data).astype(np.complex64)
+        chunk = replace(chunk, visibilities=data, weights=imaging)
+        parts.append(noise_sums(chunk, 40 * weights, np.zeros_like(data), image))
+        variance += SIGMA**2 * (imaging**2 / weights).sum()
+        weight_sum += float(imaging.sum())
+    found = NoiseSums.total(parts).image_noise(weight_sum)
+    return found and found / (np.sqrt(variance) / weight_sum)
+
+
+@pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (8, 16), (300, 4)])
+def test_it_needs_only_relative_weights(channels, dumps):
+    assert estimate_over_truth(channels, dumps) == pytest.approx(1, rel=0.07)
+
+
+@pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (15, 16), (64, 8)])
+def test_sky_that_the_model_lacks_is_not_taken_for_noise(channels, dumps):
+    assert estimate_over_truth(channels, dumps, sky=3 * SIGMA) < 1.25
+
+
+def test_hanning_smoothing_does_not_hide_the_noise():
+    assert estimate_over_truth(128, 4, smoothed=True) > 0.75
+
+
+def test_one_channel_of_one_dump_gives_no_estimate():
+    assert estimate_over_truth(1, 1) is None
