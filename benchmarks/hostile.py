@@ -80,7 +80,7 @@ class Attacker:
         head = "Content-Length: 134217728", f"{CHECKSUM_HEADER}: {'0' * 32}"
         return [
             partial(self._stream, "cored", antennas=2000, channels=16000, dumps=64),
-            *[partial(self._stream, "cored", antennas=400, channels=2000, dumps=100)] * 2,
+            *[partial(self._stream, "cored", antennas=2000, channels=2000, dumps=4000)] * 2,
             partial(self._connect_idly, idle),
             *[partial(self._stall, "PUT /observations/open/chunks/0", *head)] * 4 * processes,
             partial(self._stall, "PUT /observations/slow", "Content-Length: 100000"),

@@ -40,6 +40,9 @@ so that a kill leaves nothing half written.
 A plan is killed when its client disconnects, so that a client's retries on other nodes do not multiply it. The deadline is an
 hour, because the plan for 400 TB takes up to 12 minutes. It is the user's share, and not the deadline, that protects the others.
 
+A streamed simulation whose weights would take hours to add up is refused before any work. That check first counted
+visibilities. The simulator then came to sum weights row by row, which cut the review's own command from hours to 5 s, so it now counts rows.
+
 Cleaning children are outside the facet worker's memory cap. Their size follows from the box's, which the plan counts.
 
 ## Sharing a budget
@@ -65,6 +68,9 @@ to 4 of them. Medians and ranges of seven repeats, each on new data, with every 
 | a tiny `skyfacet invert -o`, as a whole command | 0.89 s (0.78 to 0.96) | 1.40 s (1.25 to 1.57) | under 5 s |
 | ingesting its data | 0.08 s (0.07 to 0.11) | 0.22 s (0.11 to 0.41) | goes on |
 | cancelling eight endless runs, until their processes are gone | | 0.74 s, once | under 5 s |
+
+A second run, after the simulator's rewrite and with those cores busy with other work too, gave 1.03 s alone, 1.73 s (1.30 to 2.47)
+under attack, and 0.45 s to cancel.
 
 What it costs, on the same cores, which other work sometimes shared:
 

@@ -27,7 +27,7 @@ from tests.support.service import NEW, SIMULATION, SMALL, running_service
 ANY_CHECKSUM = f"{CHECKSUM_HEADER}: {'0' * 32}"
 NO_TIMEOUTS = Limits(stall_seconds=600, wait_seconds=0.3)
 CHUNK = b"".join(encode_chunk(SIMULATION.chunk(0)))
-SLOW_RECIPE = {"antennas": 400, "channels": 2000, "dumps": 100}  # a minute or more to add up
+SLOW_RECIPE = {"antennas": 2000, "channels": 2000, "dumps": 4000}  # minutes to add up
 
 
 class Caller:
@@ -148,7 +148,7 @@ def test_idle_connections_make_way_for_another_user(tmp_path, sends):
 
 
 def test_a_simulation_that_would_take_hours_to_add_is_refused_at_once(service):
-    vast = {"antennas": 2000, "channels": 16000, "dumps": 64}
+    vast = {"antennas": 4096, "channels": 16000, "dumps": 20000}
     answer = Caller(service, "mallory").stream("big", "cored", vast, timeout=20)
     assert (answer.status_code, answer.json()["error"]) == (400, "bad_input")
 

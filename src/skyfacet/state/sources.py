@@ -23,8 +23,8 @@ from skyfacet.store import Store, read
 if TYPE_CHECKING:
     from skyfacet.simulate import Simulation
 
-MAX_WEIGHTS_TO_SUM = 2 * 10**10
-"""Of a streamed simulation with uneven weights or flags, all of which are summed on adding it."""
+MAX_ROWS_TO_SUM = 2 * 10**10
+"""Of a streamed simulation with uneven weights or flags, which take some 40 ns each to add up."""
 
 
 class OpenChunk(ABC):
@@ -117,12 +117,11 @@ def require_cheap_to_add(recipe: Recipe) -> None:
     from skyfacet.simulate.presets import configure
 
     preset = configure(recipe.preset, recipe.options)
-    count = preset.antennas * (preset.antennas - 1) // 2 * preset.dumps * preset.channels
-    uneven = preset.uneven_weights or preset.flagged
-    if uneven and not preset.streams and count > MAX_WEIGHTS_TO_SUM:
+    rows = preset.antennas * (preset.antennas - 1) // 2 * preset.dumps
+    if (preset.uneven_weights or preset.flagged) and rows > MAX_ROWS_TO_SUM:
         raise BadInputError(
-            f"A streamed `{recipe.preset}` with flags or uneven weights may have "
-            f"{MAX_WEIGHTS_TO_SUM:.0e} visibilities, not {count:.0e}: shrink it, or use `karoo`."
+            f"A streamed simulation with flags or uneven weights may have {MAX_ROWS_TO_SUM:.0e} "
+            f"rows, not {rows:.0e}: set fewer antennas or dumps."
         )
 
 
