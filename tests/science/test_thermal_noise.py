@@ -12,9 +12,10 @@ from skyfacet.simulate import Simulation
 SIGMA = 0.3  # Jy, in the real part of a sample whose weight is 1
 
 
-def estimate_over_truth(channels, dumps, sky=0.0, smoothed=False):
+def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False):
     """The stored weights are uneven and 40 times too large, and the imaging weights differ from
-    them. `sky` is the flux in Jy of a source that the model lacks, a quarter of the field out."""
+    them. `sky` is the flux in Jy of a source that the model lacks, a quarter of the field out.
+    `slope` is the change in Jy across the band of a source at the centre."""
     simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=dumps, size=128)
     random, image = np.random.default_rng(3), simulation.image
     parts, variance, weight_sum = [], 0.0, 0.0
@@ -28,6 +29,7 @@ def estimate_over_truth(channels, dumps, sky=0.0, smoothed=False):
             noise = ndimage.convolve1d(noise, [0.25, 0.5, 0.25], axis=1)
         u = np.outer(sampling.uvw[:, 0], sampling.frequencies) / 299792458
         data = noise + sky * np.exp(2j * np.pi * u * image.pixel * image.size / 4)
+        data += slope * sampling.frequencies / np.ptp(simulation.frequencies) if slope else 0
         data = np.where(flagged, np.nan, data).astype(np.complex64)
         chunk = replace(chunk, visibilities=data, weights=imaging)
         parts.append(noise_sums(chunk, 40 * weights, np.zeros_like(data), image))
@@ -37,7 +39,7 @@ def estimate_over_truth(channels, dumps, sky=0.0, smoothed=False):
     return found and found / (np.sqrt(variance) / weight_sum)
 
 
-@pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (8, 16), (300, 4)])
+@pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (2, 100), (8, 16), (300, 4)])
 def test_it_needs_only_relative_weights(channels, dumps):
     assert estimate_over_truth(channels, dumps) == pytest.approx(1, rel=0.07)
 
@@ -45,6 +47,10 @@ def test_it_needs_only_relative_weights(channels, dumps):
 @pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (15, 16), (64, 8)])
 def test_sky_that_the_model_lacks_is_not_taken_for_noise(channels, dumps):
     assert estimate_over_truth(channels, dumps, sky=3 * SIGMA) < 1.25
+
+
+def test_a_spectrum_that_the_model_lacks_is_not_taken_for_noise():
+    assert estimate_over_truth(32, 8, slope=30 * SIGMA) == pytest.approx(1, rel=0.1)
 
 
 def test_hanning_smoothing_does_not_hide_the_noise():

@@ -110,6 +110,14 @@ def test_a_source_too_faint_for_the_first_cycle_is_left_to_the_deep_clean():
     assert run.step.name == "image" and "no source is bright enough" in run.warnings[0]
 
 
+def test_cycles_that_end_with_no_gains_leave_the_image_of_cleaning_alone():
+    flagged = {"flagged_fraction": 1, "snr": 0}
+    run = until(end(cleaned_without_gains(), **flagged), "gains-3-2", **flagged)
+    run = end(run, times=1, **flagged)
+    assert run.step.name == "image"
+    assert run.product_meant_by("residual") == "residual-uncalibrated-3"
+
+
 FINDINGS = st.fixed_dictionaries(
     {
         "noise": st.sampled_from([1, 1.3, 2.2] * 4 + [0.3, 9]),
@@ -139,6 +147,8 @@ def test_whatever_is_found_a_run_without_clear_errors_ends_no_worse_than_cleanin
         solve = next(step for step in run.steps if step.name == "gains-uncalibrated")
         without_gains = run.steps[run.steps.index(solve) + 1].statistics
         assert run.step.statistics["rms"] < without_gains["rms"]
+    else:
+        assert run.latest("image").series in ("", UNCALIBRATED)
 
 
 @pytest.mark.parametrize(("thermal", "warns"), [(0.7, False), (0.6, True)])

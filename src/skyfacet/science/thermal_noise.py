@@ -1,8 +1,9 @@
 """The thermal noise of an image, estimated from differences between neighbouring visibilities.
 
-Two samples of one baseline that lie close together in the uv plane see the same sky and the same
-gains, so their difference is noise. The data's weights w need only be relative: the differences
-give the scale s in variance = s / w, for the real part of a sample. With imaging weights W,
+Three neighbouring samples a, b and c of one baseline see nearly the same sky and gains, so the
+second difference a - 2 b + c is noise. Unlike a - b, it also cancels the slope of a spectrum. The
+data's weights w need only be relative: the differences give the scale s in variance = s / w, for
+the real part of a sample. With imaging weights W,
 
     noise^2 = s sum(W^2 / w) / (sum W)^2
 
@@ -22,10 +23,10 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 SAMPLES_PER_CHUNK = 2**13
 """About this many samples of a chunk are used, so that the estimate adds little to a pass."""
 
-MIN_PAIRS = 30
-"""With fewer effective pairs, the estimate is uncertain by over 10% and is not given."""
+MIN_DIFFERENCES = 30
+"""With fewer effective differences, the estimate is uncertain by over 10% and is not given."""
 
-_CLOSE = 0.25  # uv cells: pairs that lie further apart see different skies, and count for less
+_CLOSE = 0.25  # uv cells: samples that lie further apart see different skies, and count for less
 _MAX_AVERAGED = 4  # channels: neighbours share noise after Hanning smoothing, but blocks hardly do
 _MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
 
@@ -36,7 +37,7 @@ class NoiseSums(NamedTuple):
     """Sums that add from one chunk to the next. Only their ratios are used, so it does no harm if
     a fault makes a pass leave some chunks out of them, or count some twice."""
 
-    scales: float = 0.0  # each pair's estimate of s, times the pair's importance
+    scales: float = 0.0  # each difference's estimate of s, times its importance
     importance: float = 0.0
     importance_squares: float = 0.0
     variances: float = 0.0  # sum W^2 / w
@@ -53,7 +54,8 @@ class NoiseSums(NamedTuple):
         Args:
             weight_sum: The sum of the imaging weights of all the samples in the image.
         """
-        if not (self.importance * self.importance > MIN_PAIRS * self.importance_squares > 0):
+        needed = MIN_DIFFERENCES * self.importance_squares
+        if not (self.importance * self.importance > needed > 0):
             return None
         variance = self.scales / self.importance * self.variances / self.weights / weight_sum
         return math.sqrt(variance) if 0 < variance < math.inf else None
@@ -64,7 +66,7 @@ def noise_sums(
 ) -> NoiseSums:
     """Measure the noise in some of a chunk's baselines, and scale the sums to the whole chunk.
 
-    Differences are between channels, or between times if the chunk has only one channel.
+    Differences are between channels, or between times if the chunk has under three channels.
 
     Args:
         chunk: Visibilities in Jy, corrected by any gains, with their imaging weights.
@@ -92,16 +94,18 @@ def noise_sums(
     block_weights, shares = in_blocks(weights), in_blocks(variances)
     means = _ratio(in_blocks(weights * residuals), block_weights)
     cells = np.outer(uv @ [1, 1j], in_blocks(waves) / width * image.size)
-    one, other = (np.s_[:, :-1], np.s_[:, 1:]) if channels > 1 else (np.s_[:-1, :], np.s_[1:, :])
-    pair_weights = _ratio(
-        block_weights[one] * block_weights[other], block_weights[one] + block_weights[other]
-    )
+    thirds = slice(None, -2), slice(1, -1), slice(2, None)
+    a, b, c = ((slice(None), third) if channels >= 3 else (third, slice(None)) for third in thirds)
+    inverses = _ratio(np.ones_like(block_weights), block_weights)
+    differences = np.abs(means[a] - 2 * means[b] + means[c])
+    scales = _ratio(differences**2 / 2, inverses[a] + 4 * inverses[b] + inverses[c])
+    steps = np.maximum(np.abs(cells[a] - cells[b]), np.abs(cells[b] - cells[c]))
     close = _CLOSE / math.sqrt(width)  # an average has less noise to outweigh the sky's change
-    closeness = 1 / (1 + np.abs((cells[one] - cells[other]) / close) ** 4)
-    importance = np.minimum(shares[one], shares[other]) * closeness
-    if channels == 1:
-        importance *= (baselines[:-1] == baselines[1:])[:, None]
-    scales = pair_weights * np.abs(means[one] - means[other]) ** 2 / 2
+    importance = np.minimum(np.minimum(shares[a], shares[b]), shares[c]) / (
+        1 + (steps / close) ** 4
+    )
+    if channels < 3:
+        importance *= (baselines[:-2] == baselines[2:])[:, None]
     factor = row_count / len(rows)
     importance *= factor
     return NoiseSums(
@@ -117,7 +121,7 @@ def _sample_rows(chunk: Chunk) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
     """Choose the rows of evenly spaced baselines. Returns them, ordered by baseline and time, and
     the number of each one's baseline. A row that names no antennas is a baseline by itself."""
     sampling, stride = chunk.sampling, math.ceil(chunk.visibilities.size / SAMPLES_PER_CHUNK)
-    if sampling.antennas is None or sampling.times is None or sampling.shape[1] > 1:
+    if sampling.antennas is None or sampling.times is None or sampling.shape[1] >= 3:
         rows = np.arange(0, sampling.shape[0], stride)
         return rows, rows
     first, second = sampling.antennas.T.astype(np.int64)

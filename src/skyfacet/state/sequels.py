@@ -106,6 +106,7 @@ def _after_restoring(run: Run, step: Step) -> Run:
         return _restoring_again(_discarding(run, last, _left_out(last)), step, "diverged-image")
     first = _first_after_uncalibrated(run)
     reason = first and safeguards.reason_to_roll_back(first.statistics, step.statistics)
+    reason = reason if run.chief_gains else "its last cycle had no gains worth applying"
     if first and reason and not first.discarded:
         run = _restoring_again(_ending_without_gains(run, reason), step, "calibrated-image")
         return _changing(run, lambda each: each.kind == "restored", psf=first.psf)
@@ -240,7 +241,7 @@ def _stopping(run: Run, first: Step, cause: str, remedy: str) -> Run:
     last, sound = run.steps[run.steps_done - 1], run.sound_steps
     earlier = sound[: sound.index(first)]
     good = next(each for each in reversed(earlier) if each.kind == "image" and not each.expired)
-    if UNCALIBRATED in (first.series, good.series):
+    if not good.gains and _first_after_uncalibrated(run):
         return _ending_without_gains(run, f"in cycle {last.series} {cause}")
     first = next(each for each in sound[sound.index(good) :] if each.kind == "model")
     kept = f"the gains of {good.gains}" if good.gains else "no gains"
