@@ -124,7 +124,9 @@ class RowGroups:
         return labels
 
 
-def group_rows(uvw: NDArray[np.float64], frequencies: NDArray[np.float64]) -> RowGroups:
+def group_rows(
+    uvw: NDArray[np.float64], frequencies: NDArray[np.float64], limit: "RowLimit | None" = None
+) -> RowGroups:
     """Deal one block's rows into groups that are compact in (u, v, w).
 
     The answer is the same on every machine. Neighbouring groups lie near each other.
@@ -132,10 +134,11 @@ def group_rows(uvw: NDArray[np.float64], frequencies: NDArray[np.float64]) -> Ro
     Args:
         uvw: [row, 3], metres, all finite.
         frequencies: [channel], Hz: the whole spectral window, not one sub-band of it.
+        limit: on a group's rows. Give it if these are only some of a block's rows or channels.
     """
     indices = np.arange(len(uvw), dtype=np.uint32)
     keys, order = _sorted_pairs(sort_keys(uvw), indices)
-    edges = group_edges(keys, frequencies)
+    edges = group_edges(keys, frequencies, limit)
     _, order = _sorted_pairs(indices[: len(edges) - 1].repeat(np.diff(edges)), order)
     return RowGroups(order, edges)
 
@@ -163,11 +166,15 @@ def sort_keys(uvw: NDArray[np.float64]) -> NDArray[np.uint32]:
     return keys
 
 
-def group_edges(keys: NDArray[np.uint32], frequencies: NDArray[np.float64]) -> NDArray[np.int64]:
+def group_edges(
+    keys: NDArray[np.uint32], frequencies: NDArray[np.float64], limit: "RowLimit | None" = None
+) -> NDArray[np.int64]:
     """Cut a block's sorted `sort_keys` into groups. Returns where each starts and the last ends."""
     if not len(keys):
         return np.zeros(1, np.int64)
-    limit = _RowLimit(keys, frequencies)
+    if limit is None:
+        max_rows = max_group_rows(len(keys), frequencies)
+        limit = RowLimit(max_rows, _widest_band(frequencies), longest_baseline(keys))
     octaves = np.arange(_OCTAVES + 1, dtype=np.int64)
     rows_within = _rows_before(keys, octaves << _OCTAVE_SHIFT)
     # The innermost octaves make one group, a half disc, for as far out as it is small enough.
@@ -202,24 +209,31 @@ def cell_around(first_key: int, last_key: int) -> tuple[tuple[float, float], tup
     return (inner, outer), (_DIRECTIONS * lows["d"], _DIRECTIONS * (lows["d"] + widths["d"]))
 
 
-class _RowLimit:
+@dataclass(frozen=True)
+class RowLimit:
     """How many rows a group of one block may have."""
 
-    def __init__(self, keys: NDArray[np.uint32], frequencies: NDArray[np.float64]) -> None:
-        channels = _widest_band(frequencies)
-        self.max_rows = max_group_rows(len(keys), frequencies)
-        self._rows_times_width = _MAX_SIZE_TIMES_WIDTH / (channels + _ROW_SIZE)
-        # Flagged rows may have wild coordinates, so the very longest do not set the scale.
-        usual = int(keys[len(keys) * 9 // 10]) >> _OCTAVE_SHIFT
-        stop = _rows_before(keys, np.array([(usual + 6) << _OCTAVE_SHIFT]))[0]
-        outer = keys[keys.searchsorted(keys[stop - 1] >> _OCTAVE_SHIFT << _OCTAVE_SHIFT) : stop]
-        table = _SPREAD["r"]
-        within = table.searchsorted((outer & table[-1]).max()) + 1
-        self._longest = _radius_of(int(outer[0]) >> _OCTAVE_SHIFT) * (1 + within / len(table))
+    max_rows: int
+    channels: int  # in the widest sub-band
+    longest_baseline: float  # metres
 
     def at_width(self, metres: NDArray[np.float64]) -> NDArray[np.float64]:
-        share = np.minimum(metres / self._longest, 1)
-        return (self._rows_times_width / share).clip(1, self.max_rows)
+        share = np.minimum(metres / self.longest_baseline, 1)
+        rows_times_width = _MAX_SIZE_TIMES_WIDTH / (self.channels + _ROW_SIZE)
+        return (rows_times_width / share).clip(1, self.max_rows)
+
+
+def longest_baseline(keys: NDArray[np.uint32]) -> float:
+    """Bound the radius, in metres, of the rows that have these sorted `sort_keys`.
+
+    Flagged rows may have wild coordinates, so any that are far longer than the rest are left out.
+    """
+    usual = int(keys[len(keys) * 9 // 10]) >> _OCTAVE_SHIFT
+    stop = _rows_before(keys, np.array([(usual + 6) << _OCTAVE_SHIFT]))[0]
+    outer = keys[keys.searchsorted(keys[stop - 1] >> _OCTAVE_SHIFT << _OCTAVE_SHIFT) : stop]
+    table = _SPREAD["r"]
+    within = table.searchsorted((outer & table[-1]).max()) + 1
+    return float(_radius_of(int(outer[0]) >> _OCTAVE_SHIFT) * (1 + within / len(table)))
 
 
 def _widest_band(frequencies: NDArray[np.float64]) -> int:

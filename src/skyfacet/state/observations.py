@@ -14,7 +14,7 @@ import threading
 import time
 import uuid
 from bisect import bisect_left
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
@@ -216,6 +216,27 @@ class Observations:
         self._clear_rows(observation.id)
         return observation
 
+    def seal_with(self, name: str, observation_id: str, pages: Iterable[NDArray[np.void]]) -> None:
+        """Seal an observation whose chunks the service has stored itself. Repeating it is harmless.
+
+        Args:
+            pages: the whole chunk table, of type `ROW`. Every chunk in it must be durable.
+        """
+        observation, version = self.versioned(name, observation_id)
+        refs, accepted, size = list[Ref](), Tally(), 0
+        for rows in pages:
+            refs.append(write_page(self._store, observation.id, len(refs), rows))
+            accepted, size = accepted + tally_of(rows["summary"]), size + _size_of(rows)
+        table = chunk_table.write_table(self._store, observation.id, refs)
+        if observation.state == "open":
+            sealed = replace(
+                observation, state="sealed", table=table, accepted=accepted, chunk_bytes=size
+            )
+            expect = {_key(name): version, _latest_key(observation.id): ABSENT}
+            self._catalog.commit(expect, {_key(name): encode(sealed)})
+        if self.versioned(name, observation_id)[0].table != table:
+            raise ConflictError(f"Other chunks were sent to {name}: choose a new name.")
+
     def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
         """Discard an unfinished ingest, and free its name.
 
@@ -406,7 +427,7 @@ class Observations:
         if stored:
             return _full_page(number, stored)
         rows = rows_of(entry.value for entry in entries.values())
-        size = int(rows["location"]["section_sizes"].sum(dtype=np.int64)) + rows.nbytes
+        size = _size_of(rows)
         return _Page(
             number, list(map(_last_number, entries)), tally_of(rows["summary"]), size, rows
         )
@@ -455,6 +476,11 @@ def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]
         _mark_key(observation_id, index): b"",
         _latest_key(observation_id): b"",
     }
+
+
+def _size_of(rows: NDArray[np.void]) -> int:
+    """Count the bytes of these chunks, and of their rows of the table."""
+    return int(rows["location"]["section_sizes"].sum(dtype=np.int64)) + rows.nbytes
 
 
 def _full_page(number: int, entry: Entry) -> _Page:

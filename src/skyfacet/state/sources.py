@@ -220,7 +220,7 @@ class _OpenGeneratedChunk(OpenChunk):
     sampling: Sampling
 
     def read(self, visibilities: bool = True) -> Chunk:
-        return self.simulation.observe(self.sampling)
+        return self.simulation.observe(self.sampling, visibilities)
 
     def max_bytes(self, visibilities: bool = True) -> int:
         return 12 * math.prod(self.sampling.shape)

@@ -1,0 +1,246 @@
+"""Regrouping in the store: the work of each unit, and the proof that the result lacks nothing.
+
+The observation that was accepted is only ever read. Its regrouped copy is another observation,
+which is sealed only once every unit has a receipt, and the receipts show that the samples written
+are exactly the samples accepted. Every key holds a digest of its object's bytes, so a unit may be
+repeated, or done by two gridders at once. See `planning.regrouping` for the terms.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor, Future
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import LARGEST_CHUNK, Chunk, Tally, tally_of
+from skyfacet.data.regrouping import (
+    DIGEST_MODULUS,
+    cut_into_buckets,
+    cut_into_groups,
+    merge_chunks,
+    sample_digest,
+)
+from skyfacet.errors import DamagedError
+from skyfacet.planning.regrouping import RegroupPlan
+from skyfacet.state import chunk_table
+from skyfacet.state.chunk_format import decode_chunk, encode_chunk, split_chunks
+from skyfacet.state.chunk_objects import StoredChunk, locate
+from skyfacet.state.chunk_table import ROW
+from skyfacet.state.sources import ChunkSource
+from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, write
+
+T = TypeVar("T")
+
+OBJECT_BYTES = 32 * 2**20
+"""In one stored object, unless a single chunk or a single bucket of one load has more."""
+
+_WRITES_IN_FLIGHT = 2
+
+_RANGE = np.dtype(
+    [("object", "V16"), ("offset", "<u8"), ("size", "<u8"), ("chunks", "<u4"), ("checksum", "V16")]
+)
+"""Where a scattered load has its chunks for one bucket, which lie end to end.
+
+One of these is read by itself, with no checksum. If it is damaged, its chunks fail theirs.
+"""
+
+
+@dataclass(frozen=True)
+class Samples:
+    """A count of some samples, and the sum of their `sample_digest`s."""
+
+    tally: Tally = field(default_factory=Tally)
+    digest: int = 0
+
+    def __add__(self, other: "Samples") -> "Samples":
+        return Samples(self.tally + other.tally, (self.digest + other.digest) % DIGEST_MODULUS)
+
+
+@dataclass(frozen=True)
+class Regrouped:
+    """The receipt of one unit. All that it names is durable."""
+
+    index: Ref  # a `_RANGE` for each bucket after scattering; otherwise rows of the chunk table
+    read: Samples  # of the accepted chunks; nothing for a bucket
+    written: Samples  # of the regrouped chunks; nothing after scattering
+
+
+@dataclass(frozen=True)
+class Regrouper:
+    """Does the units of one regrouping, one at a time."""
+
+    store: Store
+    plan: RegroupPlan
+    source: ChunkSource
+    scratch: str  # a folder in the store, for what is not needed once the result is sealed
+    result_id: str  # of the observation that is being made
+    threads: Executor  # for reading and writing
+    check: Callable[[], None] = lambda: None  # raises if the unit is no longer wanted
+
+    def sort_load(self, load: int) -> Regrouped:
+        """Sort a load by itself into chunks of the result."""
+        chunks, samples = self._read_load(load)
+        index, written = self._write_groups(load, [chunks])
+        return Regrouped(index, samples, written)
+
+    def scatter_load(self, load: int) -> Regrouped:
+        """Store a load's samples again, in the order of their buckets."""
+        chunks, samples = self._read_load(load)
+        starts = self.plan.buckets_of_load(load)
+        cuts = defaultdict[int, list[Callable[[], Chunk]]](list)
+        for merged in merge_chunks(chunks):
+            for bucket, rows, channels in cut_into_buckets(merged, self.plan.bands, starts):
+                step = LARGEST_CHUNK // (channels.stop - channels.start)
+                for first in range(0, len(rows), step):
+                    cuts[bucket].append(partial(merged.take, rows[first : first + step], channels))
+
+        def encoded(bucket: int) -> list[Bytes]:
+            return [part for cut in cuts[bucket] for part in encode_chunk(cut())]
+
+        ranges, bucket = np.zeros(len(starts), _RANGE), 0
+        with _Writes(self.store, self.threads) as writes:
+            for batch in _batches(map(encoded, range(len(starts))), _size_of, OBJECT_BYTES):
+                self.check()
+                own = ranges[bucket : bucket + len(batch)]
+                own["size"] = [_size_of(parts) for parts in batch]
+                own["offset"] = own["size"].cumsum() - own["size"]
+                own["chunks"] = [len(cuts[bucket + place]) for place in range(len(batch))]
+                own["checksum"] = [bytes.fromhex(checksum(*parts)) for parts in batch]
+                own["object"] = bytes.fromhex(checksum(own["checksum"].tobytes()))
+                writes.put(self._scattered_key(load, own[0]), [p for parts in batch for p in parts])
+                bucket += len(batch)
+        return Regrouped(self._write_index("scattered", load, ranges), samples, Samples())
+
+    def gather_bucket(self, bucket: int, indices: Sequence[Ref]) -> Regrouped:
+        """Sort a bucket into chunks of the result. One that is too full is sorted in batches.
+
+        Args:
+            indices: from the receipts of the loads that `plan.loads_of_bucket` gives, in order.
+        """
+        loads, place = self.plan.loads_of_bucket(bucket)
+
+        def range_in(index: Ref) -> np.void:
+            data = read_unchecked(self.store, index.key, place * _RANGE.itemsize, _RANGE.itemsize)
+            return np.frombuffer(data, _RANGE)[0]
+
+        def chunks_in(found: tuple[int, np.void]) -> list[Chunk]:
+            load, where = found
+            size, count = int(where["size"]), int(where["chunks"])
+            ref = Ref(self._scattered_key(load, where), size, where["checksum"].tobytes().hex())
+            if not size and ref.checksum == checksum():
+                return []
+            data = read(self.store, ref, int(where["offset"]))
+            return list(map(decode_chunk, split_chunks(data, count)))
+
+        def batches() -> Iterator[list[Chunk]]:
+            ranges = zip(loads, self.threads.map(range_in, indices), strict=True)
+            for batch in _batches(ranges, lambda each: int(each[1]["size"]), self.plan.load_bytes):
+                yield [chunk for chunks in self.threads.map(chunks_in, batch) for chunk in chunks]
+
+        index, written = self._write_groups(bucket, batches())
+        return Regrouped(index, Samples(), written)
+
+    def _read_load(self, load: int) -> tuple[list[Chunk], Samples]:
+        chunks, samples = [], Samples()
+        for chunk in self.threads.map(self.source.chunk, self.plan.load(load)):
+            self.check()
+            chunks.append(chunk)
+            samples += Samples(chunk.tally, sample_digest(chunk))
+        return chunks, samples
+
+    def _write_groups(self, unit: int, batches: Iterable[list[Chunk]]) -> tuple[Ref, Samples]:
+        """Sort each batch, and store the chunks that result, and then their rows of the table."""
+        plan = self.plan
+        limits = plan.bands, plan.longest_baseline, plan.max_chunk_visibilities
+        encoded = (
+            b"".join(encode_chunk(chunk))
+            for batch in batches
+            for merged in merge_chunks(batch)
+            for chunk in cut_into_groups(merged, *limits)
+        )
+        tables, digest = [np.empty(0, ROW)], 0
+        with _Writes(self.store, self.threads) as writes:
+            for together in _batches(encoded, len, OBJECT_BYTES):
+                self.check()
+                rows, chunks = np.empty(len(together), ROW), list(map(decode_chunk, together))
+                rows["location"] = locate(dict(enumerate(together, unit)))
+                rows["summary"] = [chunk_table.summarise(chunk) for chunk in chunks]
+                digest += sum(map(sample_digest, chunks))  # of the very bytes that are stored
+                writes.put(StoredChunk.at(self.result_id, rows["location"][0]).key, together)
+                tables.append(rows)
+        table = np.concatenate(tables)
+        written = Samples(tally_of(table["summary"]), digest % DIGEST_MODULUS)
+        return self._write_index("sorted", unit, table), written
+
+    def _write_index(self, kind: str, unit: int, rows: NDArray[np.void]) -> Ref:
+        data = rows.tobytes()
+        return write(
+            self.store, f"{self.scratch}{kind}/{unit // 1000}/{unit}-{checksum(data)}", data
+        )
+
+    def _scattered_key(self, load: int, where: np.void) -> str:
+        return f"{self.scratch}buckets/{load // 100}/{load}-{where['object'].tobytes().hex()}"
+
+
+def require_same_samples(accepted: Tally, read: Samples, written: Samples) -> None:
+    """Raise, unless all that was accepted was read once, and exactly that was written."""
+    if read.tally != accepted:
+        raise DamagedError(f"Regrouping read {read.tally}, but ingest accepted {accepted}.")
+    if (written.tally.visibilities, written.digest) != (accepted.visibilities, read.digest):
+        raise DamagedError(
+            "Regrouping wrote other samples than it read, so its result was not sealed: "
+            "check the nodes' memory, and submit it again."
+        )
+
+
+def table_pages(store: Store, indices: Iterable[Ref]) -> Iterator[NDArray[np.void]]:
+    """Join the rows that the sorting units wrote, in order, into pages of a chunk table."""
+    waiting, size = np.empty(0, ROW), chunk_table.PAGE_ROWS
+    for index in indices:
+        waiting = np.concatenate([waiting, np.frombuffer(read(store, index), ROW)])
+        while len(waiting) >= size:
+            yield waiting[:size]
+            waiting = waiting[size:]
+    if len(waiting):
+        yield waiting
+
+
+class _Writes:
+    """Puts objects behind the work that makes them. On leaving, all are durable, or it raises."""
+
+    def __init__(self, store: Store, threads: Executor) -> None:
+        self._store, self._threads = store, threads
+        self._begun: deque[Future[None]] = deque()
+
+    def put(self, key: str, parts: Sequence[Bytes]) -> None:
+        if len(self._begun) >= _WRITES_IN_FLIGHT:
+            self._begun.popleft().result()
+        self._begun.append(self._threads.submit(self._store.put, key, *parts))
+
+    def __enter__(self) -> "_Writes":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for each in self._begun:
+            each.result()
+
+
+def _size_of(parts: Sequence[Bytes]) -> int:
+    return sum(map(len, parts))
+
+
+def _batches(items: Iterable[T], size: Callable[[T], int], limit: int) -> Iterator[list[T]]:
+    """Group consecutive items, within the limit unless one alone exceeds it."""
+    batch, total = list[T](), 0
+    for item in items:
+        if batch and total + size(item) > limit:
+            yield batch
+            batch, total = [], 0
+        batch.append(item)
+        total += size(item)
+    if batch:
+        yield batch

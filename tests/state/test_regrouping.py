@@ -1,0 +1,216 @@
+"""Regrouping's units, one after another in this process."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.regrouping import DIGEST_MODULUS, sample_digest
+from skyfacet.errors import ConflictError, DamagedError
+from skyfacet.planning import regrouping as planning
+from skyfacet.planning.regrouping import RegroupPlan, plan_regrouping
+from skyfacet.simulate import Simulation
+from skyfacet.state import chunk_table, regrouping
+from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.observations import Observations
+from skyfacet.state.regrouping import Regrouper, Samples, require_same_samples, table_pages
+from skyfacet.state.sources import whole_source
+from tests.support.encoded_chunks import encoded, labelled, noise_chunk
+from tests.support.pushes import SHAPES, pushed_chunks
+
+SIMULATION = Simulation("cored", 3, antennas=60, channels=150, dumps=5, size=512)
+LOAD_BYTES = 2**21
+
+
+class Bench:
+    """One pushed observation, and its regrouping."""
+
+    def __init__(self, folder, chunks, contents=None, load_bytes=LOAD_BYTES, shuffle=None):
+        self.store = open_store(folder / "store")
+        self.observations = Observations(open_catalog(f"sqlite://{folder}/catalog"), self.store)
+        for name in ("pushed", "copy"):
+            self.copy = self.observations.open(
+                name, "ann", SIMULATION.pointing, name, contents=contents
+            )
+        for index, chunk in enumerate(chunks):
+            self.observations.accept("pushed", index, encoded(chunk))
+        self.pushed = self.observations.seal("pushed", len(chunks))
+        source = whole_source(self.store, self.pushed)
+        plan = plan_regrouping(source.summaries(), source.sampling, contents, load_bytes, shuffle)
+        self.plan = RegroupPlan.decode(plan.encode())
+        threads = ThreadPoolExecutor(3)
+        self.units = Regrouper(self.store, self.plan, source, "scratch/", self.copy.id, threads)
+
+    def scatter(self):
+        return [self.units.scatter_load(load) for load in range(self.plan.load_count)]
+
+    def gather(self, scattered):
+        return [
+            self.units.gather_bucket(
+                bucket, [scattered[load].index for load in self.plan.loads_of_bucket(bucket)[0]]
+            )
+            for bucket in range(len(self.plan.bucket_starts))
+        ]
+
+    def regroup(self) -> list[Chunk]:
+        if self.plan.shuffles:
+            first = self.scatter()
+            last = self.gather(first)
+        else:
+            first = last = list(map(self.units.sort_load, range(self.plan.load_count)))
+        self.check(first, last)
+        pages = table_pages(self.store, [each.index for each in last])
+        self.observations.seal_with("copy", self.copy.id, pages)
+        for key in list(self.store.keys("scratch/")):
+            self.store.delete(key)
+        copy = self.observations.get("copy")
+        return list(map(whole_source(self.store, copy).chunk, range(copy.accepted.chunks)))
+
+    def check(self, first, last):
+        read = sum((each.read for each in first), Samples())
+        require_same_samples(self.pushed.accepted, read, sum((e.written for e in last), Samples()))
+
+
+def every_sample(chunks: list[Chunk]) -> np.ndarray:
+    """A sorted table with a line for each sample. It shares no code with `sample_digest`."""
+    tables = []
+    for chunk in chunks:
+        own = chunk.sampling
+        labels = [-1, -1, -1] if own.times is None else [own.times, *own.antennas.T]
+        of_rows = [np.reshape(each, (-1, 1)) for each in [own.rows, *own.uvw.T, *labels]]
+        numbers = own.first_channel + np.arange(own.shape[1])
+        values = chunk.visibilities.real, chunk.visibilities.imag, chunk.weights
+        columns = np.broadcast_arrays(*of_rows, own.window, numbers, own.frequencies, *values)
+        tables.append(np.stack(columns, axis=-1).reshape(-1, len(columns)))
+    table = np.concatenate(tables)
+    return table[np.lexsort(table.T)]
+
+
+def mean_width(chunks: list[Chunk]) -> float:
+    """The side of the box around a visibility's chunk, in metres."""
+    boxes = [each.sampling.uvw[:, :2] * np.sign(each.sampling.uvw[:, 1:2]) for each in chunks]
+    widths = [np.ptp(box, axis=0).max() for box in boxes]
+    return np.average(widths, weights=[each.visibilities.size for each in chunks])
+
+
+@pytest.mark.parametrize("declared", [True, False])
+@pytest.mark.parametrize("shuffle", [True, False])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_the_copy_holds_the_same_samples_in_compact_chunks(
+    tmp_path, monkeypatch, shape, shuffle, declared
+):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 16)
+    monkeypatch.setattr(regrouping, "OBJECT_BYTES", 300_000)
+    monkeypatch.setattr(planning, "MAX_BLOCK_LOADS", 6)
+    pushed = list(pushed_chunks(SIMULATION, shape, 20_000))
+    contents = SIMULATION.contents if declared else None
+    bench = Bench(tmp_path, pushed, contents, shuffle=shuffle)
+    copy = bench.regroup()
+    assert len(bench.plan.block_loads) > 2 or not shuffle
+    np.testing.assert_array_equal(every_sample(copy), every_sample(pushed))
+    assert mean_width(copy) < 0.75 * mean_width(pushed)
+    sizes = [each.visibilities.size for each in copy]
+    assert np.average([each.sampling.shape[1] for each in copy], weights=sizes) > 25
+    for chunk in copy:
+        chunk_table.check_chunk(chunk, contents)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_a_shuffle_cuts_chunks_as_compact_as_those_of_ingest(tmp_path, shape):
+    pushed = list(pushed_chunks(SIMULATION, shape, 20_000))
+    copy = Bench(tmp_path, pushed, SIMULATION.contents).regroup()
+    ingested = list(map(SIMULATION.chunk, range(SIMULATION.chunk_count)))
+    assert mean_width(copy) < 1.1 * mean_width(ingested) and len(copy) < 2 * len(ingested)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_irregular_chunks_lose_nothing(tmp_path, seed):
+    """Windows, labels, repeats, clashing channel numbers, gaps, wild rows and kinds of weight."""
+    random, pushed = np.random.default_rng(seed), []
+    for _ in range(25):
+        rows, channels = random.choice([1, 7, 90]), random.choice([1, 5, 2500])
+        whole = noise_chunk(int(random.integers(4)), rows, channels, random.random() < 0.5)
+        whole.sampling.uvw[0] *= random.choice([0, 1, 1e6])
+        whole = labelled(whole) if random.random() < 0.5 else whole
+        if random.random() < 0.2:
+            whole = replace(whole, sampling=replace(whole.sampling, first_channel=2**31 - 9999))
+        edges = np.unique([0, *random.integers(channels, size=3), channels])
+        for start, stop in pairwise(edges):
+            part = whole.take(slice(None), slice(int(start), int(stop)))
+            part = replace(part, weights=part.weights * np.float32(random.choice([1, 1, 1, 2])))
+            pushed += [part] * random.choice([0, 1, 1, 1, 2])
+    copy = Bench(tmp_path, pushed, load_bytes=2**20, shuffle=bool(seed % 3)).regroup()
+    np.testing.assert_array_equal(every_sample(copy), every_sample(pushed))
+
+
+def test_a_bucket_that_is_too_full_is_sorted_in_batches_that_fit(tmp_path, monkeypatch):
+    pushed = list(pushed_chunks(SIMULATION, "whole rows", 20_000))
+    monkeypatch.setattr(planning, "_BUCKET_FILL", 1000)
+    bench, held, merge = Bench(tmp_path, pushed), [], regrouping.merge_chunks
+    monkeypatch.setattr(
+        regrouping,
+        "merge_chunks",
+        lambda c: held.append(sum(map(len, map(encoded, c)))) or merge(c),
+    )
+    np.testing.assert_array_equal(every_sample(bench.regroup()), every_sample(pushed))
+    assert len(bench.plan.bucket_starts) == 1 and max(held) <= 1.01 * LOAD_BYTES
+
+
+def test_a_unit_that_is_repeated_writes_the_same_objects(tmp_path):
+    bench = Bench(tmp_path, list(pushed_chunks(SIMULATION, "few channels", 20_000)))
+    scattered = bench.scatter()
+    gathered, keys = bench.gather(scattered), sorted(bench.store.keys(""))
+    assert (bench.scatter(), bench.gather(scattered)) == (scattered, gathered)
+    assert sorted(bench.store.keys("")) == keys
+
+
+@pytest.mark.parametrize("kind", ["buckets", "scattered"])
+@pytest.mark.parametrize("damage", ["a bit", "zeros", "loss"])
+def test_damage_to_what_was_scattered_is_noticed(tmp_path, kind, damage):
+    bench = Bench(tmp_path, list(pushed_chunks(SIMULATION, "whole rows", 20_000)))
+    scattered = bench.scatter()
+    key = min(bench.store.keys(f"scratch/{kind}/"))
+    data = bytearray(bench.store.get(key))
+    data[25] ^= 1
+    bench.store.put(key, data if damage == "a bit" else bytes(len(data)))
+    if damage == "loss":
+        bench.store.delete(key)
+    with pytest.raises(DamagedError):
+        bench.gather(scattered)
+
+
+def test_a_unit_that_is_left_out_or_counted_twice_is_noticed(tmp_path):
+    bench = Bench(tmp_path, list(pushed_chunks(SIMULATION, "whole rows", 20_000)))
+    scattered = bench.scatter()
+    gathered = bench.gather(scattered)
+    for first, last in [(scattered[1:], gathered), (scattered, gathered[:1] + gathered[:-1])]:
+        with pytest.raises(DamagedError):
+            bench.check(first, last)
+
+
+def test_the_digest_ignores_how_samples_are_cut_and_notices_any_other_change():
+    chunk = labelled(noise_chunk(1, rows=6, channels=4, row_weights=True))
+    spread = replace(chunk, weights=chunk.weights.repeat(4, axis=1))
+    parts = [spread.take(r, c) for r in ([4, 1], [0, 2, 3, 5]) for c in (slice(0, 1), slice(1, 4))]
+    assert sum(map(sample_digest, parts)) % DIGEST_MODULUS == sample_digest(chunk)
+    own = chunk.sampling
+    arrays = {
+        name: getattr(own, name)[::-1]
+        for name in ("uvw", "frequencies", "rows", "times", "antennas")
+    }
+    changes = [*arrays.items(), ("window", 9), ("first_channel", 9)]
+    others = [replace(chunk, sampling=replace(own, **{name: value})) for name, value in changes]
+    others += [replace(chunk, weights=chunk.weights[::-1])]
+    others += [replace(chunk, visibilities=np.roll(chunk.visibilities, 1, axis)) for axis in (0, 1)]
+    assert len(set(map(sample_digest, [chunk, *others]))) == 1 + len(others)
+
+
+def test_a_copy_that_was_sent_other_chunks_is_not_sealed(tmp_path):
+    bench = Bench(tmp_path, [noise_chunk(0), noise_chunk(1)])
+    bench.observations.accept("copy", 0, encoded(noise_chunk(2)))
+    with pytest.raises(ConflictError, match="Other chunks"):
+        bench.regroup()
+    assert bench.observations.received("copy") == [0]
