@@ -77,10 +77,12 @@ What it costs, on the same cores, which other work sometimes shared:
 | | before | after |
 |---|---|---|
 | ingest of a Measurement Set of 0.76 GB, MB/s | 226, 212 | 201, 218 |
+| the same, in turns on a machine that ran nothing else | 153, 249, 214, 210 | 245, 247, 197, 187 |
 | a tiny invert; a tiny predict, s | 0.93; 1.07 | 0.77; 0.87 |
 | cleaning 2,048 pixels in four major cycles, s | 4.5, 4.0, 3.8 | 5.1, 4.0, 4.6 |
 
-Cleaning may be a tenth slower on small data, since each box is copied to a child. The other differences are within the noise.
+Cleaning may be a tenth slower on small data, since each box is copied to a child. The other differences are within the noise,
+which for ingest is too wide to show a change of a tenth.
 A chunk from a user with no quota still costs one read of the catalog, because each API process remembers who owns an open observation.
 
 ## What is left
