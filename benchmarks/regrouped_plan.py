@@ -1,6 +1,6 @@
 """Plan a pass over an archive's whole rows after each way of regrouping them, from uvw alone.
 
-The real planners and the real sorting are used, but no visibilities, so `karoo` can be at full size.
+The real planners and the real sorting are used, but no visibilities, so `karoo` can be full size.
 """
 
 import argparse

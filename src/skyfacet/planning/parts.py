@@ -2,8 +2,8 @@
 
 Any grouping of rows and channels is legal input, so a chunk may span the whole uv plane. Each such
 chunk's coordinates are read, and it is halved until every part fits. A pass then reads the chunk
-once for each of its parts. That is right, but slow for a large observation, which should be
-regrouped instead.
+once for each unit with a part of it. That is right, but slow for a large observation, which should
+be regrouped instead.
 """
 
 from collections.abc import Callable, Iterator
@@ -141,10 +141,13 @@ class SplitChunks:
         """Turn a plan that was made for `footprints` into one that names chunks and their parts."""
         if not len(self.parts):
             return plan
-        places = np.flatnonzero(np.isin(plan.chunks, self.numbers))
-        parts = self.parts[self.numbers.searchsorted(plan.chunks[places])]
-        chunks = plan.chunks.copy()
-        chunks[places] = parts["chunk"]
+        chunk_of = np.arange(len(self.footprints), dtype=np.uint32)
+        chunk_of[self.numbers] = self.parts["chunk"]
+        # A unit's parts of one chunk come together, so that the chunk is read once for them all.
+        units = np.arange(plan.unit_count).repeat(np.diff(plan.edges))
+        members = plan.chunks[np.lexsort((chunk_of[plan.chunks], units))]
+        places = np.flatnonzero(np.isin(members, self.numbers))
+        chunks, parts = chunk_of[members], self.parts[self.numbers.searchsorted(members[places])]
         return replace(plan, chunks=chunks, parts=parts, part_places=places)
 
 

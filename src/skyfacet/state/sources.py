@@ -1,8 +1,9 @@
 """A sealed observation's chunks, whether they are stored, generated, or chosen from others'."""
 
 import math
+import threading
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING, Any
@@ -56,11 +57,9 @@ class ChunkSource(ABC):
 
     def open_member(self, member: ChunkOrPart) -> OpenChunk:
         """Open a whole chunk, or a part of one as if it were a chunk."""
-        if not isinstance(member, ChunkPart):
-            return self.open(member)
-        whole = self.open(member.chunk)
-        sizes = whole.max_bytes(visibilities=False), whole.max_bytes(visibilities=True)
-        return _OpenPart(self, member, member.sampling(whole.sampling), sizes)
+        if isinstance(member, ChunkPart):
+            return _OpenPart(self._part_reader, member, self._part_reader.sampling(member))
+        return self.open(member)
 
     def sampling(self, member: ChunkOrPart) -> Sampling:
         return self.open_member(member).sampling
@@ -68,21 +67,43 @@ class ChunkSource(ABC):
     def chunk(self, member: ChunkOrPart, visibilities: bool = True) -> Chunk:
         return self.open_member(member).read(visibilities)
 
+    @cached_property
+    def _part_reader(self) -> "_PartReader":
+        return _PartReader(self.open)
+
+
+class _PartReader:
+    """Cuts parts from one whole chunk at a time, which it keeps for the parts that follow.
+
+    A chunk may be a thousand times as large as its parts, so no more than one is ever held.
+    """
+
+    def __init__(self, open_chunk: Callable[[int], OpenChunk]) -> None:
+        self._open = lru_cache(1)(open_chunk)
+        self._read = lru_cache(1)(lambda index, wanted: self._open(index).read(wanted))
+        self._lock = threading.Lock()
+
+    def sampling(self, part: ChunkPart) -> Sampling:
+        with self._lock:
+            return part.sampling(self._open(part.chunk).sampling)
+
+    def chunk(self, part: ChunkPart, visibilities: bool) -> Chunk:
+        with self._lock:
+            return part.cut(self._read(part.chunk, visibilities))
+
 
 @dataclass(frozen=True)
 class _OpenPart(OpenChunk):
-    """It keeps only its own coordinates, since its chunk's may be a thousand times as large."""
-
-    source: ChunkSource
+    reader: _PartReader
     part: ChunkPart
     sampling: Sampling
-    whole_bytes: tuple[int, int]  # without and with visibilities
 
     def read(self, visibilities: bool = True) -> Chunk:
-        return self.part.cut(self.source.chunk(self.part.chunk, visibilities))
+        return self.reader.chunk(self.part, visibilities)
 
     def max_bytes(self, visibilities: bool = True) -> int:
-        return self.whole_bytes[visibilities] + 12 * math.prod(self.sampling.shape)
+        rows, channels = self.sampling.shape
+        return rows * (12 * channels + 48)
 
 
 class WholeSource(ChunkSource):
