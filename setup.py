@@ -1,17 +1,18 @@
 """Builds the native module. Everything else about the package is in pyproject.toml."""
 
+from pathlib import Path
+
 from pybind11.setup_helpers import Pybind11Extension
 from setuptools import setup
 
 NATIVE = "src/skyfacet/transform/native"
-HEADERS = ("cells", "data", "lanes", "lines", "loops", "spreader", "tower")
 
 setup(
     ext_modules=[
         Pybind11Extension(
             "skyfacet.transform._native",
             [f"{NATIVE}/module.cpp"],
-            depends=[f"{NATIVE}/{name}.hpp" for name in HEADERS],
+            depends=sorted(map(str, Path(NATIVE).glob("*.hpp"))),
             cxx_std=17,
             # No -march: the module holds a version of each loop for each instruction set.
             extra_compile_args=[

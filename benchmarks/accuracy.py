@@ -48,7 +48,7 @@ CASES = [
     Case("rows that leave the grid", 256, 10, 5000, 64, reach=1.5),
     Case("1 channel", 256, 10, 500_000, 1),
     Case("short baselines", 96, 10, 20_000, 256, reach=0.03, w_depth=0.1, facets=16),
-    Case("256 channels, condensed", 256, 10, 20_000, 256, 0.08),
+    Case("256 channels", 256, 10, 20_000, 256, 0.08),
     Case("16,000 channels", 256, 10, 300, 16_000),
 ]
 

@@ -18,7 +18,7 @@ among millions of samples some sit at the worst offset on all three axes. The bu
 
 ## The kernel
 
-The worst error along one axis, from `python -m benchmarks.tradeoffs kernel`. Both columns use a
+The worst error along one axis, from `python -m benchmarks.tradeoffs kernel` (at 748e812). Both columns use a
 Kaiser-Bessel taper. The first samples its kernel, with the best of 151 shapes; the second fits the
 weights to the taper by least squares, and includes the error of the polynomials that evaluate them.
 
@@ -64,7 +64,7 @@ is a fit to such searches, not a proof. The worst cases of the first search are 
 
 ## Where the error comes from now
 
-`python -m benchmarks.tradeoffs budget`: a corner source on short baselines, with 256 channels. Each
+`python -m benchmarks.tradeoffs budget` (at 748e812): a corner source on short baselines, with 256 channels. Each
 column takes away one more cause, so the last is the kernels and the rounding.
 
 | accuracy | oversampling | W | as planned | not condensed | and W + 4 |

@@ -4,7 +4,7 @@ A facet of B pixels is padded to P, and multiplied by a Kaiser-Bessel window who
 wide. Padding costs (P/B)^2 in every spectrum, fold and contribution. Less padding needs a wider
 window, which takes W bins from every contribution and falls further by the facet's corner.
 
-`python -m benchmarks.tradeoffs padding precision` measures one axis of one exchange in a model that
+`python -m benchmarks.tradeoffs padding precision` (at 748e812) measures one axis of one exchange in a model that
 stands alone, since the product offers only B/P = 2/3. Each figure is the worst pixel, for the worst
 sample that a band of 96 bins may hold:
 

@@ -2,7 +2,7 @@
 
 Visibilities arrive in complex64 and images leave in float32. Keeping the steps between in single
 precision too would halve the exchange and the facets' memory, and double the width of the hot loop.
-`python -m benchmarks.tradeoffs precision` measures what each would cost.
+`python -m benchmarks.tradeoffs precision` (at 748e812) measures what each would cost.
 
 ## Subgrid images and contributions
 

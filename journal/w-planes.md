@@ -9,7 +9,7 @@ work between them.
 - Thick planes put layers far from their plane. The w-screen then smears their power across the grid,
   so subgrids need wider margins, and every layer's FFT grows.
 
-`python -m benchmarks.tradeoffs planes` inverts a shrunken `wide` (1,024 pixels over 30 degrees, 2.5e6
+`python -m benchmarks.tradeoffs planes` (at 748e812) inverts a shrunken `wide` (1,024 pixels over 30 degrees, 2.5e6
 visibilities, 238 slabs, 16 facets) with only the thickness changed. Times are CPU seconds, from a
 single run on a busy machine: trust them to about 15%.
 

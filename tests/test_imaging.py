@@ -11,7 +11,7 @@ from skyfacet import imaging, reference
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Options, planner
-from skyfacet.transform import InvertUnit, _native
+from skyfacet.transform import Unit, _native
 from tests.support.geometries import examples, problems
 from tests.support.samples import (
     BOUND,
@@ -65,14 +65,17 @@ def test_facets(facets):
 def test_64_facets_and_1024_subgrids():
     samples = Samples.scattered(geometry(1024, 2), 5000, band(1), w_depth=0.2)
     options = Options(facets=64, subgrids=50**2)  # folding leaves half of them empty
-    assert len(InvertUnit(samples.plan(options).layout, [samples.chunk()]).subgrids) >= 1024
+    assert (
+        len(Unit(samples.plan(options).layout, [samples.chunk().sampling], "invert").subgrids)
+        >= 1024
+    )
     assert_within(samples.seam_errors(options))
 
 
 @pytest.mark.parametrize("pixel", [*zip(*corners(128), strict=True), (63, 64), (64, 64)])
 @pytest.mark.usefixtures("support")
-def test_one_source_with_condensed_channels(pixel):
-    """The worst case: nothing averages, and the errors of a row's nodes can add up."""
+def test_one_source_with_many_channels(pixel):
+    """The worst case: nothing averages, and the errors of a ray's steps can add up."""
     samples = Samples.scattered(geometry(128, 10), 2000, band(256, 0.08))
     pixels = np.array(pixel[:1]), np.array(pixel[1:])
     assert samples.sources_error(pixels, options=Options(facets=4)) <= BOUND
@@ -269,7 +272,7 @@ def test_samples_that_are_all_off_the_grid():
 @pytest.mark.parametrize(
     ("reach", "rows", "channels"),
     [(1.0, 1000, 3), (0.2, 1000, 61), (0.2, 12_000, 2)],
-    ids=["sparse", "condensed", "crowded in every slab"],
+    ids=["sparse", "along rays", "crowded in every slab"],
 )
 @pytest.mark.usefixtures("support")
 def test_instruction_sets(name, reach, rows, channels):

@@ -13,7 +13,7 @@ from skyfacet.data.chunks import fold_signs
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import Options, Resources, make_plan
 from skyfacet.simulate import Simulation
-from skyfacet.transform import FacetAccumulator, InvertUnit, Subgrid, cut_contributions
+from skyfacet.transform import FacetAccumulator, Subgrid, Unit, cut_contributions
 from skyfacet.transform.layout import MARGIN_QUANTA
 
 FACET = 5
@@ -24,7 +24,9 @@ simulation = Simulation("demo", 1, dumps=12)
 size, resources = simulation.image.size, Resources(1, 1, 2**32, 2**32)
 options = Options(facets=16, subgrids=100)
 layout = make_plan(simulation.image, simulation.footprints(), resources, options).layout
-unit = InvertUnit(layout, map(simulation.chunk, range(simulation.chunk_count)))
+indices = range(simulation.chunk_count)
+unit = Unit(layout, map(simulation.sampling, indices), "invert")
+images = unit.invert(map(simulation.chunk, indices))
 everyone = range(layout.facet_count)
 
 
@@ -62,7 +64,7 @@ def invert() -> tuple[np.ndarray, np.ndarray, tuple[float, ...]]:
     spectrum = np.zeros((top - bottom, right - left), complex)
     facets = [FacetAccumulator(layout, facet, 1) for facet in everyone]
     for i, (subgrid, (x0, x1, y0, y1)) in enumerate(zip(unit.subgrids, boxes, strict=True)):
-        contributions = cut_contributions(layout, subgrid, unit.grid(i), everyone)
+        contributions = cut_contributions(layout, subgrid, images[i], everyone)
         spectrum[y0 - bottom : y1 - bottom, x0 - left : x1 - left] += contributions[FACET]
         for facet, contribution in zip(facets, contributions, strict=True):
             facet.add([subgrid], [contribution])
@@ -76,7 +78,7 @@ def draw() -> None:
     figure, panels = plt.subplot_mosaic("abc;ddf", figsize=(13, 9), layout="constrained")
     image, spectrum, all_bins = invert()
     index = int(np.argmin([math.dist(bins_of(s)[::2], SUBGRID_CORNER) for s in unit.subgrids]))
-    subgrid, subgrid_image = unit.subgrids[index], unit.grid(index)
+    subgrid, subgrid_image = unit.subgrids[index], images[index]
     margin = MARGIN_QUANTA * layout.quantum
 
     samplings = map(simulation.sampling, range(simulation.chunk_count))

@@ -1,7 +1,7 @@
 """Invert and predict in one process: the cluster's steps, with function calls for its messages."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -15,8 +15,7 @@ from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
-    InvertUnit,
-    PredictUnit,
+    Unit,
     Workspace,
     cut_contributions,
     join_contributions,
@@ -47,15 +46,18 @@ def invert(
     weights = np.ones((whole.shape[0], 1)) if weights is None else weights
     data = Chunk(whole, np.asarray(visibilities, np.complex64), np.asarray(weights, np.float32))
     data.check()
+    whole = replace(whole, weighted_rows=data.weighted_rows)
     pieces, plan = _plan(whole, image, options, memory, data)
     layout, everyone = plan.layout, range(plan.layout.facet_count)
     facets = [FacetAccumulator(layout, facet, plan.slots) for facet in everyone]
     workspace = Workspace()
 
     def invert_unit(members: NDArray[np.uint32]) -> float:
-        unit = InvertUnit(layout, (pieces[i].chunk(data) for i in members), workspace)
-        for i, subgrid in enumerate(unit.subgrids):
-            contributions = cut_contributions(layout, subgrid, unit.grid(i), everyone)
+        samplings = (pieces[i].sampling(whole) for i in members)
+        unit = Unit(layout, samplings, "invert", workspace, plan.sample_bytes)
+        images = unit.invert(pieces[i].chunk(data) for i in members)
+        for subgrid, subgrid_image in zip(unit.subgrids, images, strict=True):
+            contributions = cut_contributions(layout, subgrid, subgrid_image, everyone)
             for facet, contribution in zip(facets, contributions, strict=True):
                 facet.add([subgrid], [contribution])
         return float(unit.tally.gridded_weight)
@@ -95,11 +97,13 @@ def predict(
     workspace = Workspace()
 
     def predict_unit(members: NDArray[np.uint32]) -> None:
-        unit = PredictUnit(layout, (pieces[i].sampling(whole) for i in members), workspace)
-        for i, subgrid in enumerate(unit.subgrids):
-            contributions = [facet.extract([subgrid])[0] for facet in facets]
-            unit.degrid(i, join_contributions(layout, subgrid, contributions))
-        for member, visibilities in zip(members, unit.visibilities(), strict=True):
+        samplings = (pieces[i].sampling(whole) for i in members)
+        unit = Unit(layout, samplings, "predict", workspace, plan.sample_bytes)
+        images = (
+            join_contributions(layout, subgrid, [facet.extract([subgrid])[0] for facet in facets])
+            for subgrid in unit.subgrids
+        )
+        for member, visibilities in zip(members, unit.predict(images), strict=True):
             out[pieces[member].rows, pieces[member].channels] = visibilities
 
     for index in range(plan.unit_count):
@@ -116,7 +120,10 @@ class _Piece:
 
     def sampling(self, whole: Sampling) -> Sampling:
         return Sampling(
-            whole.uvw[self.rows], whole.frequencies[self.channels], whole.rows[self.rows]
+            whole.uvw[self.rows],
+            whole.frequencies[self.channels],
+            whole.rows[self.rows],
+            weighted_rows=None if whole.weighted_rows is None else whole.weighted_rows[self.rows],
         )
 
     def chunk(self, data: Chunk) -> Chunk:

@@ -32,9 +32,10 @@ from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.commits import NEARLY_COMPLETE, DeposedError, FencedRun, RunEndedError
 from skyfacet.state.records import Manifest, StoredImage
 from skyfacet.state.runs import Runs
-from skyfacet.transform import FacetAccumulator, InvertUnit, cut_contributions
+from skyfacet.transform import FacetAccumulator, cut_contributions
 from skyfacet.workers.resident import ResidentFacet
 from tests.support.plans import GIB, TINY, new_epoch, observe, one_pass, plan_of, simulation_of
+from tests.support.samples import inverted
 
 FACETS, UNITS = 4, 20
 RECIPE = replace(TINY, options=TINY.options | {"channels": 96})
@@ -46,9 +47,9 @@ picks = st.integers(0, 10_000)
 
 @cache
 def gridded(unit: int, facet: int) -> tuple[Tally, list, list]:
-    made = InvertUnit(PLAN.layout, map(simulation_of(RECIPE).chunk, PLAN.unit(unit).tolist()))
+    made, images = inverted(PLAN.layout, map(simulation_of(RECIPE).chunk, PLAN.unit(unit).tolist()))
     cuts = [
-        cut_contributions(PLAN.layout, subgrid, made.grid(index), [facet])[0]
+        cut_contributions(PLAN.layout, subgrid, images[index], [facet])[0]
         for index, subgrid in enumerate(made.subgrids)
     ]
     return made.tally, made.subgrids, cuts

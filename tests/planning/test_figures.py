@@ -14,12 +14,11 @@ from skyfacet.simulate import Simulation
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
-    InvertUnit,
-    PredictUnit,
+    Unit,
     cut_contributions,
     join_contributions,
 )
-from tests.support.samples import GIB, Samples, band, geometry
+from tests.support.samples import GIB, Samples, band, geometry, inverted
 
 SHRUNKEN = {
     "standin": {"antennas": 60, "channels": 200, "dumps": 16, "size": 1024, "w_depth": 8},
@@ -49,7 +48,7 @@ def test_images_and_exchange_are_as_stated(planned):
     simulation, plan = planned
     layout, exchanged = plan.layout, 0
     for index in range(plan.unit_count):
-        subgrids = PredictUnit(layout, map(simulation.sampling, plan.unit(index))).subgrids
+        subgrids = Unit(layout, map(simulation.sampling, plan.unit(index)), "predict").subgrids
         points = sum(layout.covered_quanta**2 * s.y.order * s.x.order for s in subgrids)
         sizes = [layout.contribution_bytes(subgrid) for subgrid in subgrids]
         assert 16 * points <= plan.unit_image_bytes
@@ -63,8 +62,7 @@ def test_a_gridder_stays_within_its_figure(planned):
     members = [simulation.chunk(i) for i in plan.unit(int(plan.costs.argmax()))]
 
     def grid():
-        unit = InvertUnit(plan.layout, members)
-        return [unit.grid(i) for i in range(len(unit.subgrids))]
+        return inverted(plan.layout, members, memory=plan.sample_bytes)
 
     others = memory.PROCESS_BYTES + memory.IO_BYTES + plan.overhead_bytes + plan.outbox_bytes
     assert peak_bytes(grid) <= plan.gridder_bytes - others + plan.unit_image_bytes
@@ -84,7 +82,7 @@ def test_a_facet_that_subtracts_stays_within_its_figure():
     samples = Samples.scattered(geometry(4096, 2), 40, band(1), w_depth=40)
     plan = samples.plan(Options(facets=16, subgrids=1024, duties=Duties(subtracting=True)))
     layout = plan.layout
-    subgrids = InvertUnit(layout, [samples.chunk()]).subgrids
+    subgrids = Unit(layout, [samples.chunk().sampling], "invert").subgrids
 
     def subtract():
         model = FacetModel(layout, 0, np.ones((layout.facet_size,) * 2), plan.slots)
@@ -107,7 +105,7 @@ def large():
 def test_a_facet_stays_within_its_figure(large):
     chunk, plan = large
     layout = plan.layout
-    subgrids = InvertUnit(layout, [chunk]).subgrids
+    subgrids = Unit(layout, [chunk.sampling], "invert").subgrids
     contributions = [np.ones((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
 
     def accumulate():
@@ -131,14 +129,14 @@ def test_no_step_allocates_as_much_as_the_image(large):
     layout = plan.layout
 
     def one_subgrid_each_way():
-        unit = InvertUnit(layout, [chunk])
+        unit, images = inverted(layout, [chunk])
         subgrid = unit.subgrids[0]
-        contributions = cut_contributions(layout, subgrid, unit.grid(0), range(64))
+        contributions = cut_contributions(layout, subgrid, images[0], range(64))
         del unit
         facet = FacetAccumulator(layout, 0, 1)
         facet.add([subgrid], contributions[:1])
         FacetModel(layout, 0, facet.finish(1.0), 1).extract([subgrid])
         image = join_contributions(layout, subgrid, contributions)
-        PredictUnit(layout, [chunk.sampling]).degrid(0, image)
+        next(Unit(layout, [chunk.sampling], "predict").predict([image, *images[1:]]))
 
     assert peak_bytes(one_subgrid_each_way) < 4 * 4096**2

@@ -2,7 +2,7 @@ import numpy as np
 
 from skyfacet.planning import Resources, make_plan, sheaves
 from skyfacet.simulate import Simulation
-from skyfacet.transform import PredictUnit
+from skyfacet.transform import Unit
 
 
 def test_a_plan_made_from_sheaves_has_every_chunk_once_and_keeps_its_bounds(monkeypatch):
@@ -18,6 +18,6 @@ def test_a_plan_made_from_sheaves_has_every_chunk_once_and_keeps_its_bounds(monk
     assert plan.visibilities == simulation.visibilities
     layout = plan.layout
     for chunks in units[:: len(units) // 5]:
-        subgrids = PredictUnit(layout, map(simulation.sampling, chunks)).subgrids
+        subgrids = Unit(layout, map(simulation.sampling, chunks), "predict").subgrids
         points = sum(layout.covered_quanta**2 * each.x.order * each.y.order for each in subgrids)
         assert 16 * points <= plan.unit_image_bytes

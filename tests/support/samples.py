@@ -1,7 +1,8 @@
 """Awkward samplings and skies for the transform, and its errors on them against the reference."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 from typing import Self
 
 import numpy as np
@@ -12,6 +13,7 @@ from skyfacet.data import chunks
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.transform import Layout, Unit
 
 BOUND = 5e-7
 """The promised 1e-6, with a margin of 2."""
@@ -154,6 +156,14 @@ class Samples:
             "invert noise": self.invert_error(pixels=seams, options=options),
             "predict corner": self.sources_error(seams, options=options),
         }
+
+
+def inverted(layout: Layout, members: Iterable[Chunk], **settings: object) -> tuple[Unit, list]:
+    """Grid chunks as one unit. Returns it, and the image of each of its subgrids."""
+    members = list(members)
+    samplings = [replace(each.sampling, weighted_rows=each.weighted_rows) for each in members]
+    unit = Unit(layout, samplings, "invert", **settings)
+    return unit, unit.invert(members)
 
 
 def assert_within(errors: dict[str, float], bound: float = BOUND) -> None:

@@ -6,13 +6,12 @@ from hypothesis import given
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
-    InvertUnit,
-    PredictUnit,
+    Unit,
     cut_contributions,
     join_contributions,
 )
 from tests.support.geometries import examples, problems
-from tests.support.samples import assert_adjoint, noise
+from tests.support.samples import assert_adjoint, inverted, noise
 
 SINGLE, DOUBLE = 2e-7, 1e-11
 
@@ -32,13 +31,11 @@ def _check(applied, y, x, adjoint, tolerance, part=np.asarray):
 def test_grid_and_degrid(problem):
     samples, options = problem
     layout, chunk = samples.plan(options).layout, samples.chunk()
-    invert, predict = InvertUnit(layout, [chunk]), PredictUnit(layout, [chunk.sampling])
+    invert, gridded = inverted(layout, [chunk])
+    predict = Unit(layout, [chunk.sampling], "predict")
     assert invert.subgrids == predict.subgrids
-    gridded = [invert.grid(i) for i in range(len(invert.subgrids))]
     images = [noise(*image.shape, seed=i + 1) for i, image in enumerate(gridded)]
-    for i, image in enumerate(images):
-        predict.degrid(i, image)
-    _check(gridded, images, [chunk.visibilities], list(predict.visibilities()), SINGLE, np.real)
+    _check(gridded, images, [chunk.visibilities], list(predict.predict(images)), SINGLE, np.real)
 
 
 @examples(25)
@@ -46,8 +43,8 @@ def test_grid_and_degrid(problem):
 def test_cut_and_join(problem):
     samples, options = problem
     layout = samples.plan(options).layout
-    unit = InvertUnit(layout, [samples.chunk()])
-    subgrid, image = unit.subgrids[0], noise(*unit.grid(0).shape)
+    unit, images = inverted(layout, [samples.chunk()])
+    subgrid, image = unit.subgrids[0], noise(*images[0].shape)
     cut = cut_contributions(layout, subgrid, image, range(layout.facet_count))
     others = noise(*cut.shape, seed=1)
     _check(cut, others, [image], [join_contributions(layout, subgrid, others)], DOUBLE)
@@ -58,7 +55,7 @@ def test_cut_and_join(problem):
 def test_add_and_extract(problem):
     samples, options = problem
     layout = samples.plan(options).layout
-    subgrids = InvertUnit(layout, [samples.chunk()]).subgrids[:20]
+    subgrids = Unit(layout, [samples.chunk().sampling], "invert").subgrids[:20]
     contributions = [noise(s.y.bins, s.x.bins, seed=i + 1) for i, s in enumerate(subgrids)]
     for facet in (0, layout.facet_count - 1):
         accumulator = FacetAccumulator(layout, facet, 2)

@@ -10,11 +10,10 @@ from skyfacet.planning import Options
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
-    InvertUnit,
     cut_contributions,
     join_contributions,
 )
-from tests.support.samples import BOUND, Samples, band, geometry, noise
+from tests.support.samples import BOUND, Samples, band, geometry, inverted, noise
 
 SAMPLES = Samples.scattered(geometry(100, 15), 600, band(3), w_depth=6)
 FACET = 8  # the last, which overhangs the image
@@ -29,15 +28,21 @@ def layout():
 
 
 @pytest.fixture(scope="module")
-def unit(layout):
-    return InvertUnit(layout, [SAMPLES.chunk()])
+def gridded(layout):
+    return inverted(layout, [SAMPLES.chunk()])
 
 
 @pytest.fixture(scope="module")
-def shuffled(layout, unit):
+def unit(gridded):
+    return gridded[0]
+
+
+@pytest.fixture(scope="module")
+def shuffled(layout, gridded):
     """(subgrid, contribution) in an order that keeps changing plane."""
+    unit, images = gridded
     return [
-        (unit.subgrids[i], cut_contributions(layout, unit.subgrids[i], unit.grid(i), [FACET])[0])
+        (unit.subgrids[i], cut_contributions(layout, unit.subgrids[i], images[i], [FACET])[0])
         for i in np.random.default_rng(0).permutation(len(unit.subgrids))
     ]
 
@@ -86,8 +91,8 @@ def test_a_model_gives_the_same_contributions_with_one_slot(layout, shuffled):
         np.testing.assert_array_equal(cramped.extract([subgrid])[0], wanted)
 
 
-def test_a_contribution_does_not_depend_on_which_others_are_cut(layout, unit):
-    subgrid, image, some = unit.subgrids[0], unit.grid(0), [8, 6, 1, 7, 3, 3]
+def test_a_contribution_does_not_depend_on_which_others_are_cut(layout, unit, gridded):
+    subgrid, image, some = unit.subgrids[0], gridded[1][0], [8, 6, 1, 7, 3, 3]
     every = cut_contributions(layout, subgrid, image, range(9))
     assert reference.error(cut_contributions(layout, subgrid, image, some), every[some]) < 1e-14
     assert every[0].nbytes == layout.contribution_bytes(subgrid)
@@ -100,9 +105,9 @@ def test_the_corner_facet_of_65536_pixels(degrees, w_depth):
     """Phases reach 1e5 radians. One facet is enough, as none depends on another."""
     samples = Samples.scattered(geometry(65536, degrees), 2, band(1), w_depth=w_depth)
     layout, chunk = samples.plan(Options(facets=1024), facet_workers=1024).layout, samples.chunk()
-    unit, accumulator = InvertUnit(layout, [chunk]), FacetAccumulator(layout, 0, 1)
+    (unit, images), accumulator = inverted(layout, [chunk]), FacetAccumulator(layout, 0, 1)
     for i, subgrid in enumerate(unit.subgrids):
-        accumulator.add([subgrid], cut_contributions(layout, subgrid, unit.grid(i), [0]))
+        accumulator.add([subgrid], cut_contributions(layout, subgrid, images[i], [0]))
     pixels = tuple(np.meshgrid(*[np.linspace(0, layout.facet_size - 1, 50, dtype=int)] * 2))
     data = samples.uvw, samples.frequencies, chunk.visibilities, chunk.weights
     wanted = reference.direct_invert(*data, 65536, samples.image.pixel, *pixels)

@@ -10,14 +10,14 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
-    ResidualUnit,
+    Unit,
     cut_contributions,
     join_contributions,
 )
 from tests.support.samples import BOUND, Samples, band, geometry, noise
 
 CASES = {
-    "condensed": Samples.scattered(geometry(128, 2), 300, band(60, 0.05), reach=0.5),
+    "along rays": Samples.scattered(geometry(128, 2), 300, band(60, 0.05), reach=0.5),
     "wide": Samples.scattered(geometry(128, 40), 2000, band(3), w_depth=30),
     "descending, partly off the grid": Samples.scattered(geometry(64, 5), 99, band(300)[::-1], 1.5),
 }
@@ -28,14 +28,19 @@ def residual(samples: Samples, chunk: Chunk, model: np.ndarray) -> np.ndarray:
     layout, everyone = plan.layout, range(plan.layout.facet_count)
     models = [FacetModel(layout, i, model[layout.facet_region(i)], plan.slots) for i in everyone]
     facets = [FacetAccumulator(layout, i, plan.slots) for i in everyone]
-    unit = ResidualUnit(layout, [chunk.sampling])
-    for index, subgrid in enumerate(unit.subgrids):
-        contributions = [each.extract([subgrid])[0] for each in models]
-        unit.degrid(index, join_contributions(layout, subgrid, contributions))
-    unit.subtract(zip([chunk], unit.visibilities(), strict=True))
-    for index, subgrid in enumerate(unit.subgrids):
+    sampling = replace(chunk.sampling, weighted_rows=chunk.weighted_rows)
+    unit = Unit(layout, [sampling], "both")
+    model_images = (
+        join_contributions(layout, subgrid, [each.extract([subgrid])[0] for each in models])
+        for subgrid in unit.subgrids
+    )
+    images = unit.invert(
+        replace(chunk, visibilities=chunk.visibilities - predicted)
+        for predicted in unit.predict(model_images)
+    )
+    for subgrid, image in zip(unit.subgrids, images, strict=True):
         for facet, cut in zip(
-            facets, cut_contributions(layout, subgrid, unit.grid(index), everyone), strict=True
+            facets, cut_contributions(layout, subgrid, image, everyone), strict=True
         ):
             facet.add([subgrid], [cut])
     out = np.empty(model.shape)

@@ -17,7 +17,7 @@ def residents(cap: int, idle: bool) -> tuple[int, int, int]:
     start = process.memory_info().rss
     kept.restore(lambda: idle)
     resting = process.memory_info().rss - start
-    workspace = kept.workspace(layout)
+    workspace = kept.workspace(layout, 0)
     working = process.memory_info().rss - start
     workspace.scratch(400 * MIB)[: 400 * MIB] = 1
     kept.restore(lambda: idle)

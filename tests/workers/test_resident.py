@@ -10,9 +10,10 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 from skyfacet.scheduler.messages import Job
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.transform import InvertUnit, cut_contributions
+from skyfacet.transform import cut_contributions
 from skyfacet.workers.resident import ResidentFacet
 from tests.support.plans import TINY, observe, plan_of, simulation_of
+from tests.support.samples import inverted
 
 
 @pytest.fixture
@@ -29,8 +30,8 @@ def facet(tmp_path: Path, store) -> ResidentFacet:
 
 def unit() -> tuple[Tally, list, list]:
     layout = plan_of().layout
-    made = InvertUnit(layout, [simulation_of(TINY).chunk(0)])
-    images = [(subgrid, made.grid(index)) for index, subgrid in enumerate(made.subgrids)]
+    made, grids = inverted(layout, [simulation_of(TINY).chunk(0)])
+    images = zip(made.subgrids, grids, strict=True)
     return made.tally, made.subgrids, [cut_contributions(layout, *each, [0])[0] for each in images]
 
 

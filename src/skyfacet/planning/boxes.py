@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import MAX_CHANNELS
 from skyfacet.errors import BadInputError
-from skyfacet.transform import condense
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice
+from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
+from skyfacet.transform.rays import END_STEPS, OVERSAMPLING
 
 MAX_SLABS = 2**16
 
@@ -27,7 +28,7 @@ class Boxes:
     high: NDArray[np.int32]
     visibilities: NDArray[np.float32]
     rows: NDArray[np.float32]
-    samples: NDArray[np.float32]  # after condensing
+    samples: NDArray[np.float32]  # channels, or as many of a ray's steps as cost the same
     runs: NDArray[np.float32]
 
     def __len__(self) -> int:
@@ -87,7 +88,6 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
             "The baselines reach too far in w for a field this wide: "
             "image a smaller field, or check the uvw coordinates."
         )
-    crosses_edge = ((low[:2] <= 1 - edge) | (high[:2] >= edge - 2)).any(axis=0)
     low[:2], high[:2] = low[:2].clip(-edge, edge), high[:2].clip(-edge, edge)
 
     rows, channels = footprints["rows"].astype(float), footprints["channels"].astype(float)
@@ -96,17 +96,8 @@ def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
     longest = np.abs(ends).max(axis=0) * footprints["span"]  # a bound on any row's, along each axis
     up = longest[2]
 
-    def most_nodes(cells: Floats) -> Floats:
-        lengths = cells / lattice.kernel.oversampling + 2 * up / lattice.w_oversampling
-        return blocks * condense.most_nodes(lengths / blocks, lattice.condensing_error)
-
-    # Rows that would keep most of their channels keep all.
-    all_condense = (blocks == 1) & (
-        most_nodes(longest[0] + longest[1]) < condense.WORTHWHILE * channels
-    )
-    nodes = most_nodes(across) / np.where(all_condense, 1, condense.WORTHWHILE)
-    plain = crosses_edge | (rows < condense.MIN_ROWS)
-    nodes = np.where(plain, channels, np.minimum(channels, nodes))
+    steps = OVERSAMPLING * (across / lattice.kernel.oversampling + up) + 2 * END_STEPS
+    nodes = np.minimum(channels, steps / MAX_STEPS_PER_CHANNEL)
     nodes = nodes * on_grid
     runs = np.minimum(nodes, blocks + 3 + across / TILE + up + nodes / 16)
     counts = (rows * np.array([channels, blocks, nodes, runs])).astype(np.float32)

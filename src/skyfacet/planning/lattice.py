@@ -22,12 +22,11 @@ SUPPORTS = (GROUP, WIDEST)
 _TINY_FACET = 32  # pixels
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
-# to single precision. Condensing can double the kernels' errors: see journal/accuracy-budget.md.
+# to single precision. The rest is for rays and their lattices: see journal/accuracy-budget.md.
 _MARGIN = 2
 _OUTPUT_ROUNDING = 6e-8
 _KERNEL_SHARE = 0.105  # each of u and v
 _W_KERNEL_SHARE = 0.165
-_CONDENSING_SHARE = 0.1
 
 
 def candidate_lattices(
@@ -100,7 +99,6 @@ def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None
             support=SUPPORTS[0],
             w_oversampling=_oversampling(GROUP, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
-            condensing_error=_CONDENSING_SHARE * allowed,
             format_version=FORMAT_VERSION,
         )
         if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:

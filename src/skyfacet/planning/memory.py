@@ -12,7 +12,6 @@ from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
 from skyfacet.science.calibration.gain_sums import term_type
 from skyfacet.science.weighting import factors
-from skyfacet.transform._native import BLOCK_BYTES
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
 from skyfacet.transform.towers import largest_tower, scratch_bytes
@@ -37,7 +36,7 @@ MAX_SCRATCH = 640 * MIB
 SLACK = 0.92
 """The share of a cap that a plan may use."""
 
-_SAMPLE = 18  # with its share of the unused ends of blocks
+_SAMPLE = 48  # three steps of a ray
 _ROW = 48 * 2 + 24 + 32  # a track in an array that may grow, its bookkeeping, and the next unit's
 _RUN = 8
 _SPARE = 24 * MIB  # what the allocator keeps
@@ -55,8 +54,7 @@ def image_bytes(layout: Layout, units: Boxes) -> Floats:
 
 
 def track_bytes(units: Boxes) -> Floats:
-    values = units.samples.astype(float) * _SAMPLE
-    return values + np.minimum(values, BLOCK_BYTES) + units.rows * _ROW + units.runs * _RUN
+    return units.samples.astype(float) * _SAMPLE + units.rows * _ROW + units.runs * _RUN
 
 
 def tower_bytes(layout: Layout) -> int:

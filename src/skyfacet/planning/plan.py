@@ -23,6 +23,7 @@ class Plan:
     exchange_bytes: int  # estimated
 
     # Bounds on memory, in bytes.
+    sample_bytes: int  # the lattices and waiting samples of the unit that is being gridded
     unit_image_bytes: int  # the subgrid images of any one unit
     outbox_bytes: int  # the subgrid images that one gridder holds
     credit_bytes: int  # contributions in flight at a gridder

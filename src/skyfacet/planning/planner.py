@@ -142,7 +142,8 @@ class _Search:
         overhead += memory.solver_bytes(self._duties)
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        working += int(memory.track_bytes(boxes).max())
+        sample_bytes = int(memory.track_bytes(boxes).max())
+        working += sample_bytes
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
         facet = memory.facet_bytes(layout, slots, self._duties)
         return Plan(
@@ -151,6 +152,7 @@ class _Search:
             visibilities=visibilities,
             fold_seconds=folds * costs.fold_seconds(layout),
             exchange_bytes=int(costs.exchange_bytes(layout, boxes)),
+            sample_bytes=sample_bytes,
             unit_image_bytes=images,
             outbox_bytes=outbox,
             credit_bytes=credit,

@@ -11,6 +11,7 @@ from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.records import Observation, StepKind
 from skyfacet.store import Ref
 from skyfacet.transform import Layout, Subgrid
+from skyfacet.transform.units import DEFAULT_MEMORY
 
 
 class Worker(NamedTuple):
@@ -53,6 +54,7 @@ class Job:
     may_be_empty: bool = False
     keeps: bool = False  # a later step cleans or restores, so tiles stay in the facet workers
     owner: str = ""  # of the run
+    sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
 
     @property
     def weight_grid(self) -> WeightGrid:

@@ -9,7 +9,12 @@ GROUP: int  # layers that are finished together, and the kernel's taps along w
 WIDEST: int  # the most taps along u and v
 TERMS: int
 TILE: int
-BLOCK_BYTES: int  # the most that `Tracks` sets aside at a time for values
+MAX_NODES: int  # samples of one track
+BLOCK: int  # steps of a ray that are stored and spread together
+MAX_DENSITY: int  # blocks of a ray in one tile
+PIECES: int  # of a half step, in each of which a tap of the row's kernel is a cubic
+PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
+LATTICE_REACH: int  # taps of the filter across a lattice, to either side
 
 def instruction_sets() -> list[str]:
     """Those that this processor can run. The last is used unless another is chosen."""
@@ -129,41 +134,110 @@ class PrunedTransform:
     ) -> None:
         """The adjoint of `fold`."""
 
-class Tracks:
-    """Rows of samples along straight lines through the origin of (u, v, w)."""
+class RowResampler:
+    """Takes rows' channels to the steps of their rays, and back. `rays` are tables of `RAY`."""
 
-    low: list[int]  # the least and greatest (tile of u, tile of v, slab) of any sample
-    high: list[int]
-    samples: int
+    def __init__(
+        self,
+        cubics: NDArray[np.float64],
+        filter: NDArray[np.float64],
+        turns: tuple[float, float, float],
+    ) -> None: ...
+    def to_rays(
+        self,
+        visibilities: NDArray[np.complex64],
+        weights: NDArray[np.float32],
+        waves: NDArray[np.float64],
+        rays: NDArray[np.void],
+        store: NDArray[np.float64],
+    ) -> None:
+        """Set each ray's values in the store from its row's weighted visibilities."""
+
+    def from_rays(
+        self,
+        store: NDArray[np.float64],
+        rays: NDArray[np.void],
+        waves: NDArray[np.float64],
+        out: NDArray[np.complex64],
+    ) -> None:
+        """The adjoint of `to_rays`: set the channels of `out` that the rays stand for."""
+
+class LatticeValues:
+    """values[block, up, across, 16] of the rays at the slopes origin + (across, up) * spacing."""
+
+    def __init__(
+        self,
+        terms: NDArray[np.float64],
+        filter: NDArray[np.float64],
+        origin: tuple[float, ...],
+        spacing: tuple[float, ...],
+        first_block: int,
+        values: NDArray[np.float64],
+    ) -> None: ...
+    def add(self, rays: NDArray[np.void], store: NDArray[np.float64]) -> None:
+        """Add each ray to its 8 x 8 nearest nodes."""
+
+    def take(self, rays: NDArray[np.void], store: NDArray[np.float64]) -> None:
+        """The adjoint of `add`: set each ray's values from its nodes."""
+
+    def filter(self) -> None:
+        """Undo the taper of `add` along both slopes, in place. This is its own adjoint."""
+
+class Survey:
+    """Finds which towers some samples cross. Triples are (tiles of u, tiles of v, slabs).
+
+    Towers are `size` wide from `origin` on, and the outermost of `count` have no end.
+    """
+
+    def __init__(
+        self, origin: tuple[int, ...], size: tuple[int, ...], count: tuple[int, ...]
+    ) -> None: ...
+    def add_tracks(
+        self, rates: NDArray[np.float64], counts: NDArray[np.int64], nodes: NDArray[np.float64]
+    ) -> None:
+        """Include sample k < counts[row] of each row, which lies at rates[row] * nodes[k]."""
+
+    def add_rays(self, rays: NDArray[np.void]) -> None: ...
+    def boxes(self) -> NDArray[np.int64]:
+        """[tower, (its position, the least corner of its samples, the greatest), axis]."""
+
+class Tracks:
+    """Rows of samples that are gridded one by one, and the entrance to the towers."""
+
     key_shift: int  # a run is one word, with its key in the bits from here up
     def __init__(
         self,
         across: NDArray[np.float64],
         up: NDArray[np.float64],
-        scale: tuple[float, ...],
         turns: tuple[float, float, float],
+        rows: int,
     ) -> None:
-        """Take the kernels along u and v and along w, cells per wavelength, and turns per cell."""
+        """Take the kernels along u and v and along w, turns per cell, and the rows to come."""
 
     def add(
         self,
-        uvw: NDArray[np.float64],
+        rates: NDArray[np.float64],
         signs: NDArray[np.float64],
         counts: NDArray[np.int64],
         nodes: NDArray[np.float64],
-    ) -> NDArray[np.float64]:
-        """Add rows whose sample k < counts[row] lies at signs[row] * uvw[row] * nodes[k].
+        values: NDArray[np.float64],
+    ) -> None:
+        """Add rows whose sample k < counts[row] lies at rates[row] * nodes[k].
 
-        Returns their values[row, (real, imaginary), node], to be set before `grid` or by `degrid`.
-        Those from counts[row] on are 0.
+        values[row, (real, imaginary), node] are to be set before `grid`, or by `degrid`. They are
+        conjugated where signs[row] is -1.
         """
 
     def cut(
-        self, by_u: NDArray[np.uint64], by_v: NDArray[np.uint64], by_slab: NDArray[np.uint64]
+        self,
+        by_u: NDArray[np.uint64],
+        by_v: NDArray[np.uint64],
+        by_slab: NDArray[np.uint64],
+        origin: tuple[int, ...],
     ) -> NDArray[np.uint64]:
         """Cut the tracks into runs that stay in one tile and slab.
 
-        A run's shifted key is the sum of one entry of each table, indexed from `low`.
+        A run's shifted key is the sum of one entry of each table, indexed from `origin`.
         """
 
     def grid(
@@ -171,8 +245,11 @@ class Tracks:
         runs: NDArray[np.uint64],
         keys_per_slab: int,
         edges: NDArray[np.int64],
+        rays: NDArray[np.void],
+        store: NDArray[np.float64],
         along_u: tuple[int, int, int],
         along_v: tuple[int, int, int],
+        first_slab: int,
         z: NDArray[np.float64],
         height: float,
         image: NDArray[np.complex128],
@@ -182,7 +259,8 @@ class Tracks:
 
         runs[edges[strip, slab] : edges[strip, slab + 1]] lie in one strip of tiles and one slab,
         and those with equal keys in one tile. Each axis is (first tile, tiles, period of its
-        transform), and the image is centred on the transform's point 0.
+        transform), and the image is centred on the transform's point 0. The steps of `rays` that
+        lie in the tower are gridded too; rays are best in order of density and then of `across`.
         """
 
     def degrid(
@@ -190,11 +268,14 @@ class Tracks:
         runs: NDArray[np.uint64],
         keys_per_slab: int,
         edges: NDArray[np.int64],
+        rays: NDArray[np.void],
+        store: NDArray[np.float64],
         along_u: tuple[int, int, int],
         along_v: tuple[int, int, int],
+        first_slab: int,
         z: NDArray[np.float64],
         height: float,
         image: NDArray[np.complex128],
         scratch: NDArray[np.uint8],
     ) -> None:
-        """The adjoint of `grid`: sets the values of those runs from the image."""
+        """The adjoint of `grid`: sets the values of those runs and steps from the image."""

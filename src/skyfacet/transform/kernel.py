@@ -56,6 +56,23 @@ class Kernel:
         taps, wanted = self._responses(np.linspace(0, 0.5 / self.oversampling, 65), offsets)
         return float(np.abs(taps @ polynomial.polyval(offsets, self.terms[::-1]) - wanted).max())
 
+    def fit_filter(
+        self, reach: int, x: NDArray[np.floating], wanted: NDArray[np.floating]
+    ) -> NDArray[np.float64]:
+        """Fit a symmetric filter whose response, times the kernel's taper, is `wanted` at each x.
+
+        Args:
+            reach: The filter's taps to either side of its middle.
+            x: [point], rates of phase, in turns for each cell.
+            wanted: [point], the response of the kernel and the filter together.
+
+        Returns:
+            [reach + 1], the taps from the middle outwards.
+        """
+        apart = np.arange(reach + 1)
+        responses = np.cos(2 * np.pi * np.outer(x, apart)) * np.where(apart, 2, 1)
+        return np.linalg.lstsq(responses / self.correction(x)[:, None], wanted)[0]
+
     def _responses(
         self, x: NDArray[np.floating], offsets: NDArray[np.floating]
     ) -> tuple[np.ndarray, np.ndarray]:

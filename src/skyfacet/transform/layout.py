@@ -22,13 +22,17 @@ from skyfacet.errors import ConflictError
 from skyfacet.transform._native import GROUP, TILE, Screen
 from skyfacet.transform.kernel import Kernel
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 """Raise this with any change to what a plan, a contribution or a checkpoint means. A run outlives
 an upgrade, and pixels summed under one kernel would be silently wrong under another."""
 
 FACET_QUANTA = 4
 MARGIN_QUANTA = 1
 PADDED_QUANTA = FACET_QUANTA + 2 * MARGIN_QUANTA
+
+MARGIN_CELLS = 32
+MARGIN_SLABS = 24
+"""How far the steps of rays and lattices can lie beyond the samples that they stand for."""
 
 _FAST_SIZES = np.unique(
     [
@@ -76,7 +80,6 @@ class Lattice:
     support: int  # of the kernel along u and v
     w_oversampling: float
     window_bins: int  # the width of the facet window's main lobe
-    condensing_error: float  # allowed in replacing a row's channels by fewer; 0 forbids it
     format_version: int  # of the code that planned it
 
     def check_edition(self) -> None:
@@ -218,7 +221,8 @@ class Layout(Lattice):
 
     def spectrum_bins(self, axis: int) -> range:
         """The bins of a facet's spectrum, along u (0) or v (1), that the observation can reach."""
-        bleed, scale = self.bleed(self.plane_slabs / 2), PADDED_QUANTA / self.period
+        bleed = self.bleed(self.plane_slabs / 2 + MARGIN_SLABS) + MARGIN_CELLS
+        scale = PADDED_QUANTA / self.period
         first = math.floor((self.low[axis] - bleed) * scale)
         stop = math.ceil((self.high[axis] + 1 + bleed) * scale) + 1
         return range(first, min(stop, first + self.padded_size))

@@ -8,15 +8,18 @@ at `order` points in each quantum of the padded facets, with heights measured fr
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
 from skyfacet.transform._native import TILE
-from skyfacet.transform.layout import Band, Layout, Subgrid
+from skyfacet.transform.kernel import Kernel
+from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, Band, Layout, Subgrid
+from skyfacet.transform.points import PointRows
 
 Image = NDArray[np.complex128]
 
@@ -25,139 +28,229 @@ MAX_TO_SORT = 2**49
 
 
 @dataclass(frozen=True)
-class Tower:
-    """The smallest box of tiles and slabs around one subgrid's samples."""
+class Contents:
+    """What some towers hold: channels that are gridded one by one, and [ray] of `RAY`."""
 
-    subgrid: Subgrid
-    tiles_u: range
-    tiles_v: range
-    slabs: range
-    edges: NDArray[np.int64]  # [tile of u, slab]: where its runs start, and where the last end
+    points: Sequence[PointRows]
+    rays: NDArray[np.void]
+
+    def survey(self, survey: _native.Survey) -> NDArray[np.int64]:
+        """Return the survey's boxes around them."""
+        for rows in self.points:
+            rows.survey(survey)
+        survey.add_rays(self.rays)
+        return survey.boxes()
+
+
+@dataclass(frozen=True)
+class Tower:
+    """The smallest box of tiles and slabs around the samples in one subgrid."""
+
+    index: int  # of its subgrid, among those of its `Towers`
+    position: tuple[int, int, int]  # its column, row and plane among them, each from 0
+    box: tuple[range, range, range]  # tiles along the radial axis, tiles across it, and slabs
+
+
+def whole_survey() -> _native.Survey:
+    """Make a survey that finds one box around all that it is given."""
+    return _native.Survey((0, 0, 0), (1, 1, 1), (1, 1, 1))
 
 
 def largest_tower(layout: Layout) -> tuple[Subgrid, range, range]:
-    """Its subgrid, and its tiles along u and v."""
-    u, v = (
-        range(min(layout.high[axis] // TILE - layout.low[axis] // TILE + 1, layout.subgrid_tiles))
+    """Return the subgrid of the largest tower that a unit can have, and its tiles along u and v."""
+    spans = (
+        (layout.high[axis] + MARGIN_CELLS) // TILE - (layout.low[axis] - MARGIN_CELLS) // TILE + 1
         for axis in range(2)
     )
-    slabs = range(layout.low[2], layout.low[2] + layout.plane_slabs)
+    u, v = (range(min(tiles, layout.subgrid_tiles)) for tiles in spans)
+    slabs = range(layout.low[2] - MARGIN_SLABS, layout.low[2] + layout.plane_slabs + MARGIN_SLABS)
     return layout.subgrid(0, u, v, slabs), u, v
 
 
 def scratch_bytes(layout: Layout) -> int:
-    """For one group of a tower's layers, before and after its transform along v. A small tower
-    touches only the start of it."""
+    """Bound the scratch for one group of a tower's layers. A small tower touches only its start."""
     subgrid, u, v = largest_tower(layout)
-    height, width = layout.image_shape(subgrid)
-    along_u, along_v = _axes(layout, subgrid, u, v)
-    return _native.scratch_bytes(along_u, along_v, width, height, layout.plane_slabs)
-
-
-def _axes(layout: Layout, subgrid: Subgrid, u: range, v: range) -> list[tuple[int, int, int]]:
-    pairs = (u, subgrid.x), (v, subgrid.y)
-    return [(tiles.start, len(tiles), layout.period * band.order) for tiles, band in pairs]
+    slabs = range(layout.plane_slabs + 2 * MARGIN_SLABS)
+    return max(
+        _scratch_bytes(layout, (subgrid.x, subgrid.y), (u, v, slabs)),
+        _scratch_bytes(layout, (subgrid.y, subgrid.x), (v, u, slabs)),
+    )
 
 
 class Workspace:
-    """Scratch that units may use one after another, since fresh pages cost a tenth of a pass."""
+    """Memory that units may use one after another, since fresh pages cost a tenth of a pass."""
 
     def __init__(self) -> None:
-        self._array = np.empty(0, np.uint8)
+        self._scratch = self._store = np.empty(0, np.uint8)
 
     def scratch(self, size: int) -> NDArray[np.uint8]:
-        if len(self._array) < size:
-            self._array = np.empty(size, np.uint8)
-        return self._array
+        """Return all the memory for towers, which has at least `size` bytes of any contents."""
+        if len(self._scratch) < size:
+            self._scratch = _aligned(size)
+        return self._scratch
+
+    def store(self, size: int) -> NDArray[np.uint8]:
+        """Return all the memory for samples, which has at least `size` bytes of any contents."""
+        if len(self._store) < size:
+            self._store = _aligned(size)
+        return self._store
 
 
 class Towers:
-    """Some tracks, sorted into towers: the box around them is cut evenly, and by plane."""
+    """The towers of a unit: the box around its samples, cut evenly along u and v, and by plane.
 
-    def __init__(self, layout: Layout, tracks: _native.Tracks, workspace: Workspace | None) -> None:
-        self._layout, self._tracks = layout, tracks
-        self._towers = list(self._sort()) if tracks.samples else []
-        self.subgrids = [tower.subgrid for tower in self._towers]
-        self._scratch = (workspace or Workspace()).scratch(scratch_bytes(layout))
+    Only towers that hold samples exist.
 
-    def grid(self, index: int) -> Image:
-        image = np.empty(self._layout.image_shape(self.subgrids[index]), np.complex128)
-        self._climb(self._tracks.grid, self._towers[index], image)
-        return image
+    Args:
+        layout: The grid, with its w-planes and the greatest width of a subgrid.
+        contents: All that they will hold, in any of the unit's batches.
+        planes: The w-planes to use. Margins that lie beyond them join the nearest.
+        swapped: Whether u and v are exchanged in `contents`. In the images they never are.
+    """
 
-    def degrid(self, index: int, image: Image) -> None:
-        """Give the tower's samples their values from its image: the adjoint of `grid`."""
-        self._climb(self._tracks.degrid, self._towers[index], image)
+    def __init__(self, layout: Layout, contents: Contents, planes: range, swapped: bool) -> None:
+        self.layout, self.swapped, self._planes = layout, swapped, planes
+        _, self.low, self.high = contents.survey(whole_survey())[0].tolist()
+        tiles = [self.high[axis] - self.low[axis] + 1 for axis in range(2)]
+        counts = [math.ceil(each / layout.subgrid_tiles) for each in tiles]
+        self.origin = self.low[0], self.low[1], layout.low[2] + planes.start * layout.plane_slabs
+        along, across = (math.ceil(each / count) for each, count in zip(tiles, counts, strict=True))
+        self.size = along, across, layout.plane_slabs
+        self.count = counts[0], counts[1], len(planes)
+
+        self._indices: dict[tuple[int, int, int], int] = {}
+        self.whole = self.around(contents)
+        self.subgrids = [self._subgrid(tower) for tower in self.whole]
+        self.scratch_bytes = max(
+            _scratch_bytes(layout, self.bands(tower), tower.box) for tower in self.whole
+        )
+
+    def around(self, contents: Contents) -> list[Tower]:
+        """Return the towers that hold any of these contents, each shrunk to fit them."""
+        towers = []
+        survey = _native.Survey(self.origin, self.size, self.count)
+        for (column, row, plane), low, high in contents.survey(survey).tolist():
+            index = self._indices.setdefault((column, row, plane), len(self._indices))
+            along, across, slabs = (range(a, b + 1) for a, b in zip(low, high, strict=True))
+            towers.append(Tower(index, (column, row, plane), (along, across, slabs)))
+        return towers
+
+    def bands(self, tower: Tower) -> tuple[Band, Band]:
+        """Return the bands of a tower's subgrid, along its radial axis and across it."""
+        subgrid = self.subgrids[tower.index]
+        return (subgrid.y, subgrid.x) if self.swapped else (subgrid.x, subgrid.y)
+
+    def _subgrid(self, tower: Tower) -> Subgrid:
+        along, across, slabs = tower.box
+        u, v = (across, along) if self.swapped else (along, across)
+        return self.layout.subgrid(self._planes[tower.position[2]], u, v, slabs)
+
+
+class SortedBatch:
+    """Samples that are in the unit's store together, sorted for the towers that hold them."""
+
+    def __init__(
+        self,
+        towers: Towers,
+        contents: Contents,
+        store: NDArray[np.float64],
+        workspace: Workspace,
+    ) -> None:
+        self._towers, self._store = towers, store
+        self._scratch = workspace.scratch(towers.scratch_bytes)
+        layout, rays = towers.layout, contents.rays
+        kernels = _terms(layout.kernel), _terms(layout.w_kernel)
+        track_count = sum(rows.track_count for rows in contents.points)
+        self._tracks = _native.Tracks(*kernels, layout.turns_per_cell, track_count)
+        for rows in contents.points:
+            rows.join(self._tracks, store)
+        self._sort_runs()
+        self._rays = rays.take(np.argsort(rays["across"] + 8.0 * rays["density"]))
+
+    def grid(self, tower: Tower) -> Image:
+        """Make the [y, x] image of the batch's samples in one tower."""
+        along, across = (band.order for band in self._towers.bands(tower))
+        quanta = self._towers.layout.covered_quanta
+        image = np.empty((quanta * across, quanta * along), np.complex128)
+        self._climb(self._tracks.grid, tower, image)
+        return image.T if self._towers.swapped else image
+
+    def degrid(self, tower: Tower, image: Image) -> None:
+        """Give the tower's samples their values from its [y, x] image: the adjoint of `grid`."""
+        self._climb(self._tracks.degrid, tower, image.T if self._towers.swapped else image)
 
     def _climb(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
-        layout, subgrid = self._layout, tower.subgrid
-        z = layout.screen(self._points(subgrid.y), self._points(subgrid.x)).evaluate([1, 0])
-        axes = _axes(layout, subgrid, tower.tiles_u, tower.tiles_v)
-        height = layout.first_layer_height(tower.slabs[0], subgrid.plane)
-        step(self._runs, self._keys_per_slab, tower.edges, *axes, z, height, image, self._scratch)
+        layout, bands, slabs = self._towers.layout, self._towers.bands(tower), tower.box[2]
+        along, across = (_image_points(layout, band) for band in bands)
+        z = layout.screen(across, along).evaluate([1, 0])
+        height = layout.first_layer_height(slabs[0], self._towers.subgrids[tower.index].plane)
+        points = self._runs, self._bases[5], self._edges(tower)
+        place = *_axes(layout, bands, tower.box), slabs[0]
+        step(*points, self._rays, self._store, *place, z, height, image, self._scratch)
 
-    def _points(self, band: Band) -> NDArray[np.float64]:
-        """The pixel positions at which a subgrid's image is sampled."""
-        half = self._layout.covered_quanta * band.order // 2
-        return self._layout.middle + np.arange(-half, half) * (self._layout.quantum / band.order)
+    def _sort_runs(self) -> None:
+        """Cut the tracks into runs, and sort those by tower, strip, slab and tile.
 
-    def _sort(self) -> Iterator[Tower]:
-        layout, tracks = self._layout, self._tracks
-        _check_within(layout, tracks)
-        u, v, slab = map(np.arange, tracks.low, np.add(tracks.high, 1))
-        subgrid_u, tile_u = _share_out(len(u), layout.subgrid_tiles)
-        subgrid_v, tile_v = _share_out(len(v), layout.subgrid_tiles)
-        plane, in_plane = np.divmod(slab - layout.low[2], layout.plane_slabs)
-        digits = [plane - plane[0], subgrid_v, subgrid_u, tile_u, in_plane, tile_v]
-        bases = self._sort_runs(digits, axes=[2, 1, 0, 0, 2, 1])
-        self._keys_per_slab, shift = bases[5], tracks.key_shift
-
-        # From the first key of a tower to those of each of its strips (tiles of u) and slabs.
-        offsets = np.add.outer(np.arange(bases[3]) * bases[4], np.arange(bases[4] + 1)) * bases[5]
-        start = 0
-        while start < len(self._runs):
-            number = (int(self._runs[start]) >> shift) // math.prod(bases[3:])
-            keys = offsets.view(np.uint64) + number * math.prod(bases[3:])
-            edges = np.searchsorted(self._runs, keys << shift)
-            start = edges[-1, -1]
-            strips, slabs = np.nonzero(np.diff(edges))
-            ends = np.concatenate([edges[strips, slabs], edges[strips, slabs + 1] - 1])
-            tiles = (self._runs[ends] >> shift).view(np.int64) % bases[5]
-
-            planes_up, row, column = np.unravel_index(number, bases[:3])
-            index = int(plane[0] + planes_up)
-            box = (
-                _around(u[0] + column * bases[3] + strips),
-                _around(v[0] + row * bases[5] + tiles),
-                _around(layout.low[2] + index * layout.plane_slabs + slabs),
+        A run's key has six digits, each of which is a table along one axis.
+        """
+        towers = self._towers
+        places = list(map(np.arange, towers.low, np.add(towers.high, 1)))
+        positions = [
+            np.clip((place - origin) // size, 0, count - 1)
+            for place, origin, size, count in zip(
+                places, towers.origin, towers.size, towers.count, strict=True
             )
-            edges = edges[strips.min() : strips.max() + 1, slabs.min() : slabs.max() + 2]
-            yield Tower(layout.subgrid(index, *box), *box, edges.copy())
-
-    def _sort_runs(self, digits: list[NDArray[np.int64]], axes: list[int]) -> list[int]:
-        """Sort by a key with these digits, each a table along one axis. Returns their bases."""
-        bases, shift = [int(digit.max()) + 1 for digit in digits], self._tracks.key_shift
-        if math.prod(bases) << shift >= 2**64:
+        ]
+        self._within = [np.arange(len(each)) - each.searchsorted(each) for each in positions]
+        digits = [*positions[::-1], self._within[0], self._within[2], self._within[1]]
+        self._bases = [int(digit.max()) + 1 for digit in digits]
+        shift = self._tracks.key_shift
+        if math.prod(self._bases) << shift >= 2**64:
             raise OverflowError("a unit has too many rows in too large a box to be sorted")
-        tables = [np.zeros(len(digits[axes.index(axis)]), np.uint64) for axis in range(3)]
-        for place, (digit, axis) in enumerate(zip(digits, axes, strict=True)):
-            tables[axis] += digit.astype(np.uint64) * (math.prod(bases[place + 1 :]) << shift)
-        self._runs = self._tracks.cut(*tables)
+        tables = [np.zeros(len(each), np.uint64) for each in places]
+        for place, (digit, axis) in enumerate(zip(digits, (2, 1, 0, 0, 2, 1), strict=True)):
+            tables[axis] += digit.astype(np.uint64) * (math.prod(self._bases[place + 1 :]) << shift)
+        self._runs = self._tracks.cut(tables[0], tables[1], tables[2], tuple(towers.low))
         self._runs.sort()
-        return bases
+
+    def _edges(self, tower: Tower) -> NDArray[np.int64]:
+        """Find where the runs of each [strip, slab] of a tower start, and where the last end."""
+        strips, slabs = (
+            self._within[axis][tower.box[axis][0] - self._towers.low[axis]]
+            + np.arange(len(tower.box[axis]) + extra)
+            for axis, extra in ((0, 0), (2, 1))
+        )
+        number = int(np.ravel_multi_index(tower.position[::-1], self._bases[:3]))
+        offsets = (np.add.outer(strips * self._bases[4], slabs) * self._bases[5]).view(np.uint64)
+        keys = offsets + number * math.prod(self._bases[3:])
+        return np.searchsorted(self._runs, keys << self._tracks.key_shift)
 
 
-def _check_within(layout: Layout, tracks: _native.Tracks) -> None:
-    """Facets keep only the bins that the plan foresaw, and would silently drop any others."""
-    scale = np.array([TILE, TILE, 1])
-    if (tracks.low < layout.low // scale).any() or (tracks.high > layout.high // scale).any():
-        raise ValueError("the chunks lie outside the footprints that the plan was made from")
+def _scratch_bytes(layout: Layout, bands: Sequence[Band], box: Sequence[range]) -> int:
+    width, height = (layout.covered_quanta * band.order for band in bands)
+    along, across = _axes(layout, bands, box)
+    return _native.scratch_bytes(along, across, width, height, len(box[2]))
 
 
-def _share_out(tiles: int, most: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Each tile's subgrid, and its place in it."""
-    return np.divmod(np.arange(tiles), math.ceil(tiles / math.ceil(tiles / most)))
+def _axes(
+    layout: Layout, bands: Sequence[Band], box: Sequence[range]
+) -> list[tuple[int, int, int]]:
+    pairs = zip(box[:2], bands, strict=True)
+    return [(tiles.start, len(tiles), layout.period * band.order) for tiles, band in pairs]
 
 
-def _around(values: NDArray[np.int64]) -> range:
-    return range(values.min(), values.max() + 1)
+def _image_points(layout: Layout, band: Band) -> NDArray[np.float64]:
+    """Return the pixel positions at which a subgrid's image is sampled."""
+    half = layout.covered_quanta * band.order // 2
+    return layout.middle + np.arange(-half, half) * (layout.quantum / band.order)
+
+
+@lru_cache(maxsize=16)
+def _terms(kernel: Kernel) -> NDArray[np.float64]:
+    return kernel.terms
+
+
+def _aligned(size: int) -> NDArray[np.uint8]:
+    """Allocate bytes that start on a cache line, as whole vectors must."""
+    array = np.empty(size + 64, np.uint8)
+    return array[-array.ctypes.data % 64 :][:size]

@@ -1,93 +1,335 @@
-"""A gridder's share of a pass: some whole chunks, sorted into the towers that they fill."""
+"""A unit: a gridder's share of a pass, from its chunks to its subgrids' images, and back.
+
+    channels  <->  steps of rays  <->  (a lattice, where rays are dense)  <->  towers  <->  images
+        ^------------------ channels that are gridded one by one -----------------^
+
+All of a unit's coordinates are known before any visibility is read. They fix each row's method,
+the lattices and the towers. Chunks then stream past, and their samples wait in one array, the
+store, until a batch of them is merged into lattices or gridded by the towers.
+"""
 
 import math
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import replace
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from fractions import Fraction
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.errors import BadInputError
+from skyfacet.transform import _native
+from skyfacet.transform._native import BLOCK, TILE
+from skyfacet.transform.lattices import RayLattice, choose_lattices
 from skyfacet.transform.layout import Layout, Subgrid
-from skyfacet.transform.towers import Image, Towers, Workspace
-from skyfacet.transform.tracks import ChunkTracks, no_tracks
+from skyfacet.transform.methods import choose_methods
+from skyfacet.transform.rays import row_resampler, stored_sizes
+from skyfacet.transform.rows import ChunkRows
+from skyfacet.transform.towers import (
+    Contents,
+    Image,
+    SortedBatch,
+    Tower,
+    Towers,
+    Workspace,
+    whole_survey,
+)
 
-Room = Callable[[tuple[int, int]], NDArray[np.complex64]]
+Direction = Literal["invert", "predict", "both"]
+Allocator = Callable[[tuple[int, int]], NDArray[np.complex64]]
+
+DEFAULT_MEMORY = 2**30
+
+LATTICE_SHARE = 0.75
+"""The most of a unit's memory that its lattices may take."""
+
+# Rays wait to be merged until they take this many times the size of the lattices, or this many
+# doubles. The more that share each node, the less often it is fetched.
+_WAITING_PER_LATTICE = 4
+_MIN_WAITING = 2**22
 
 
-def _fresh(shape: tuple[int, int]) -> NDArray[np.complex64]:
+@dataclass(frozen=True)
+class _Merging:
+    lattice: RayLattice
+    members: NDArray[np.intp]  # indices of the unit's rays, ascending
+    swapped: bool
+    offset: int  # of its values, within one copy of the unit's lattices
+
+
+def _new_array(shape: tuple[int, int]) -> NDArray[np.complex64]:
     return np.empty(shape, np.complex64)
 
 
-class InvertUnit:
-    """Takes its chunks one at a time, and keeps only their condensed samples."""
+class Unit:
+    """Some chunks that lie together on the grid.
+
+    To grid the difference between data and a model, give `invert` chunks that are made from what
+    `predict` yields, one by one. The two directions then share all their geometry and memory.
+
+    Args:
+        layout: The grid of the pass.
+        samplings: The coordinates of every chunk.
+        direction: Which of `invert` and `predict` will be called. Unless it is only `predict`,
+            rows that are known to have no weight are skipped.
+        workspace: Memory to reuse from earlier units.
+        memory: The most bytes to hold in lattices and waiting samples. Less costs only time. One
+            chunk's samples are held even if they take more.
+        check: Called between long steps. It may raise, to give the unit up.
+
+    Attributes:
+        subgrids: The subgrids that the samples fill. Images are in this order.
+        tally: What has been counted: all the samplings, or after `invert` its chunks.
+    """
 
     def __init__(
-        self, layout: Layout, chunks: Iterable[Chunk], workspace: Workspace | None = None
+        self,
+        layout: Layout,
+        samplings: Iterable[Sampling],
+        direction: Direction,
+        workspace: Workspace | None = None,
+        memory: int = DEFAULT_MEMORY,
+        check: Callable[[], None] = lambda: None,
     ) -> None:
-        tracks = no_tracks(layout)
-        self.tally = Tally()
-        for chunk in chunks:
-            part = ChunkTracks(layout, tracks, chunk.sampling, chunk.weights.max(axis=1) > 0)
-            self.tally += _fill(part, chunk)
-        self._towers = Towers(layout, tracks, workspace)
-        self.subgrids: list[Subgrid] = self._towers.subgrids
+        layout.check_edition()
+        self._workspace, self._check = workspace or Workspace(), check
+        self._chunks = [ChunkRows(layout, each, direction != "predict") for each in samplings]
+        self.tally = Tally(
+            len(self._chunks),
+            sum(math.prod(chunk.shape) for chunk in self._chunks),
+            off_grid=sum(chunk.off_grid for chunk in self._chunks),
+        )
+        planes = _planes_reached(layout, self._chunks)
+        self._methods = methods = choose_methods(layout, self._chunks)
+        self._resampler = row_resampler(layout)
 
-    def grid(self, index: int) -> Image:
-        """The image of one subgrid."""
-        return self._towers.grid(index)
+        copies = 2 if direction == "both" else 1
+        self._mergings: list[_Merging] = []
+        self._merged = np.zeros(len(methods.rays), bool)
+        lattice_size, room = 0, LATTICE_SHARE * memory / 8 / copies
+        for lattice, members in choose_lattices(layout, methods.rays, methods.swapped, room):
+            swapped = bool(methods.swapped[members[0]])
+            self._mergings.append(_Merging(lattice, members, swapped, lattice_size))
+            self._merged[members] = True
+            lattice_size += lattice.size
+        self._model_offset = (copies - 1) * lattice_size
+        self._lay_out_store(copies * lattice_size, memory // 8)
+
+        everything = range(len(self._chunks))
+        sides = {swapped: self._contents(swapped, everything, 0) for swapped in (False, True)}
+        self._towers = [
+            Towers(layout, contents, planes, swapped)
+            for swapped, contents in sides.items()
+            if contents.points or len(contents.rays)
+        ]
+        self.subgrids: list[Subgrid] = [each for side in self._towers for each in side.subgrids]
+        self._sorted: tuple[object, list[tuple[int, SortedBatch, Tower]]] = None, []
+
+    def invert(self, chunks: Iterable[Chunk]) -> list[Image]:
+        """Grid the chunks, which come in the order of the samplings, and are not kept.
+
+        Returns:
+            The [y, x] image of each subgrid.
+        """
+        images: dict[int, Image] = {}
+        lattices, tally = self._cleared_lattices(0), Tally()
+        merge_ends = {batch[-1]: batch for batch in self._merge_batches}
+        tower_ends = {batch[-1]: batch for batch in self._tower_batches}
+        for index, (_, chunk) in enumerate(zip(self._chunks, chunks, strict=True)):
+            tally += self._load(index, chunk)
+            if index in merge_ends:
+                for values, merging in zip(lattices, self._mergings, strict=True):
+                    values.add(self._members(merging, merge_ends[index]), self._store)
+            if index in tower_ends:
+                is_last = index == len(self._chunks) - 1
+                for values in lattices if is_last else ():
+                    values.filter()
+                for place, batch, tower in self._sort(tower_ends[index], 0 if is_last else None):
+                    self._check()
+                    if place in images:
+                        images[place] += batch.grid(tower)
+                    else:
+                        images[place] = batch.grid(tower)
+        self.tally = tally
+        return [images[place] for place in range(len(self.subgrids))]
+
+    def predict(
+        self, images: Iterable[Image], allocate: Allocator = _new_array
+    ) -> Iterator[NDArray[np.complex64]]:
+        """Degrid a model: the adjoint of `invert`.
+
+        Args:
+            images: The model's [y, x] image in each subgrid. They are taken as they are needed,
+                and kept only if the unit has several batches.
+            allocate: Gives the array for each chunk's result.
+
+        Yields:
+            [row, channel] for each sampling in turn, in Jy. Samples off the grid are 0.
+        """
+        kept = list(images) if len(self._tower_batches) > 1 else None
+        arriving = iter(images)
+        lattices = self._cleared_lattices(self._model_offset)
+        merge_starts = {batch[0]: batch for batch in self._merge_batches}
+        tower_starts = {batch[0]: batch for batch in self._tower_batches}
+        for index, chunk in enumerate(self._chunks):
+            if index in tower_starts:
+                offset = self._model_offset if index == 0 else None
+                for place, batch, tower in self._sort(tower_starts[index], offset):
+                    self._check()
+                    batch.degrid(tower, kept[place] if kept else next(arriving))
+                for values in lattices if index == 0 else ():
+                    values.filter()
+            if index in merge_starts:
+                for values, merging in zip(lattices, self._mergings, strict=True):
+                    values.take(self._members(merging, merge_starts[index]), self._store)
+            yield self._unload(index, allocate(chunk.shape))
+
+    def _lay_out_store(self, lattice_size: int, max_size: int) -> None:
+        """Cut the chunks into batches that fit, and give every sample its place in the store.
+
+        The lattices come first, then the rays that wait to be merged, then what waits for towers.
+        """
+        methods = self._methods
+        sizes = stored_sizes(methods.rays)
+        to_merge, to_grid = (
+            np.r_[0, (sizes * own).cumsum()] for own in (self._merged, ~self._merged)
+        )
+        point_sizes = [sum(_whole_blocks(rows.size) for rows in own) for own in methods.points]
+        extras = [sum(rows.extra_size for rows in own) for own in methods.points]
+        merge_needs = np.diff(to_merge[methods.edges])
+        tower_needs = np.diff(to_grid[methods.edges]) + point_sizes + extras
+
+        room = max_size - lattice_size
+        wanted = max(_WAITING_PER_LATTICE * lattice_size, _MIN_WAITING)
+        self._merge_batches = _batches(
+            merge_needs, min(wanted, max(room / 2, room - tower_needs.sum()))
+        )
+        merge_size = max(
+            (int(merge_needs[batch].sum()) for batch in self._merge_batches), default=0
+        )
+        self._tower_batches = _batches(tower_needs, room - merge_size)
+
+        offsets = methods.rays["offset"]
+        for batch in self._merge_batches:
+            own = self._rays_of(batch)
+            offsets[own] = lattice_size + to_merge[own] - to_merge[own.start]
+        size = start = lattice_size + merge_size
+        for batch in self._tower_batches:
+            own = self._rays_of(batch)
+            places = start + to_grid[own] - to_grid[own.start]
+            offsets[own] = np.where(self._merged[own], offsets[own], places)
+            end = start + int(to_grid[own.stop] - to_grid[own.start])
+            for rows in (rows for index in batch for rows in methods.points[index]):
+                rows.offset, end = end, end + _whole_blocks(rows.size)
+            size = max(size, end)
+        self._store = self._workspace.store(8 * size)[: 8 * size].view(np.float64)
+
+    def _rays_of(self, chunks: range) -> slice:
+        return slice(self._methods.edges[chunks.start], self._methods.edges[chunks.stop])
+
+    def _members(self, merging: _Merging, chunks: range) -> NDArray[np.void]:
+        own = self._rays_of(chunks)
+        first, stop = merging.members.searchsorted([own.start, own.stop])
+        return self._methods.rays.take(merging.members[first:stop])
+
+    def _cleared_lattices(self, offset: int) -> list[_native.LatticeValues]:
+        return [each.lattice.cleared(self._store, offset + each.offset) for each in self._mergings]
+
+    def _contents(self, swapped: bool, chunks: range, lattice_offset: int | None) -> Contents:
+        """Collect what these chunks give the towers along one radial axis.
+
+        The lattices are included if there is an offset to say which copy of them is meant.
+        """
+        methods, own = self._methods, self._rays_of(chunks)
+        points = [
+            rows for index in chunks for rows in methods.points[index] if rows.swapped == swapped
+        ]
+        rays = [methods.rays[own][(methods.swapped[own] == swapped) & ~self._merged[own]]]
+        for each in self._mergings:
+            if lattice_offset is not None and each.swapped == swapped:
+                rays.append(each.lattice.rays(lattice_offset + each.offset))
+        return Contents(points, np.concatenate(rays))
+
+    def _sort(
+        self, chunks: range, lattice_offset: int | None
+    ) -> list[tuple[int, SortedBatch, Tower]]:
+        """List a batch's towers, each with the index of its subgrid and the sorted samples.
+
+        The last answer is kept, since gridding a residual asks for what degridding just did.
+        """
+        key = chunks, lattice_offset if self._mergings else None
+        if self._sorted[0] != key:
+            self._sorted = None, []  # so that two batches are never held at once
+            found, first = [], 0
+            for towers in self._towers:
+                contents = self._contents(towers.swapped, chunks, lattice_offset)
+                batch = SortedBatch(towers, contents, self._store, self._workspace)
+                own = towers.whole if len(self._tower_batches) == 1 else towers.around(contents)
+                found += [(first + tower.index, batch, tower) for tower in own]
+                first += len(towers.subgrids)
+            self._sorted = key, found
+        return self._sorted[1]
+
+    def _load(self, index: int, chunk: Chunk) -> Tally:
+        """Put a chunk's weighted samples in the store, and return what it counts as."""
+        rows = self._chunks[index]
+        if chunk.visibilities.shape != rows.shape:
+            raise ValueError("a chunk does not match its sampling")
+        visibilities = rows.in_ascending_order(np.asarray(chunk.visibilities, np.complex64))
+        weights = rows.in_ascending_order(np.asarray(chunk.weights, np.float32))
+        rows.check_skipped(weights)
+        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
+            self._resampler.to_rays(visibilities, weights, rows.waves, rays, self._store)
+        for points in self._methods.points[index]:
+            points.load(visibilities, weights, self._store)
+        gridded = rows.weight_on_grid(weights) if rows.off_grid else chunk.weight_sum
+        return replace(chunk.tally, off_grid=rows.off_grid, gridded_weight=Fraction(gridded))
+
+    def _unload(self, index: int, out: NDArray[np.complex64]) -> NDArray[np.complex64]:
+        """Fill `out` with a chunk's degridded samples: the adjoint of `_load`."""
+        rows = self._chunks[index]
+        visibilities = rows.room_in_ascending_order(out)
+        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
+            self._resampler.from_rays(self._store, rays, rows.waves, visibilities)
+        for points in self._methods.points[index]:
+            points.unload(self._store, visibilities)
+        rows.finish(visibilities, out)
+        # Finite pixels can add up to more than single precision holds.
+        if not np.isfinite(out.view(np.float32)).all():
+            raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
+        return out
 
 
-class PredictUnit:
-    """The adjoint of `InvertUnit`."""
+def _planes_reached(layout: Layout, chunks: Sequence[ChunkRows]) -> range:
+    """Find the w-planes from the lowest sample to the highest.
 
-    def __init__(
-        self, layout: Layout, samplings: Iterable[Sampling], workspace: Workspace | None = None
-    ) -> None:
-        tracks = no_tracks(layout)
-        self._parts = [ChunkTracks(layout, tracks, sampling) for sampling in samplings]
-        self.tally = Tally()
-        for part in self._parts:
-            self.tally += Tally(1, math.prod(part.shape), off_grid=part.off_grid)
-        self._towers = Towers(layout, tracks, workspace)
-        self.subgrids: list[Subgrid] = self._towers.subgrids
-        self._waiting = set(range(len(self.subgrids)))
-
-    def degrid(self, index: int, image: Image) -> None:
-        self._towers.degrid(index, image)
-        self._waiting.discard(index)
-
-    def visibilities(self, room: Room = _fresh) -> Iterator[NDArray[np.complex64]]:
-        """[row, channel] for each sampling in turn, each in an array that `room` gives."""
-        if self._waiting:
-            raise RuntimeError(f"{len(self._waiting)} subgrids have not been degridded")
-        return (_finite(part.spill(room(part.shape))) for part in self._parts)
+    Samples outside the layout are refused: facets keep only the bins that the plan foresaw, and
+    would silently drop any others.
+    """
+    survey = whole_survey()
+    for chunk in chunks:
+        survey.add_tracks(chunk.rates, chunk.counts, chunk.waves)
+    for _, low, high in survey.boxes():
+        scale = np.array([TILE, TILE, 1])
+        if (low < layout.low // scale).any() or (high > layout.high // scale).any():
+            raise ValueError("the chunks lie outside the footprints that the plan was made from")
+        first, last = (int(end[2] - layout.low[2]) // layout.plane_slabs for end in (low, high))
+        return range(first, last + 1)
+    return range(0)
 
 
-class ResidualUnit(PredictUnit):
-    """Degrid every subgrid, subtract, then grid. The same sorted tracks serve both ways."""
-
-    def subtract(self, pairs: Iterable[tuple[Chunk, NDArray[np.complex64]]]) -> None:
-        """Load each chunk minus its array from `visibilities`, in the order of the samplings."""
-        self.tally = Tally()
-        for part, (chunk, values) in zip(self._parts, pairs, strict=True):
-            np.subtract(chunk.visibilities, values, out=values)
-            self.tally += _fill(part, replace(chunk, visibilities=values))
-
-    def grid(self, index: int) -> Image:
-        return self._towers.grid(index)
+def _batches(needs: NDArray[np.int64], room: float) -> list[range]:
+    """Cut consecutive chunks into as few batches as fit in `room`. Each has at least one chunk."""
+    starts: list[int] = []
+    used = 0
+    for index, need in enumerate(needs.tolist()):
+        if not starts or (used and need and used + need > room):
+            starts.append(index)
+            used = 0
+        used += need
+    return [range(*ends) for ends in zip(starts, [*starts[1:], len(needs)], strict=False)]
 
 
-def _finite(visibilities: NDArray[np.complex64]) -> NDArray[np.complex64]:
-    """Finite pixels can add up to more than single precision holds."""
-    if not np.isfinite(visibilities.view(np.float32)).all():
-        raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
-    return visibilities
-
-
-def _fill(part: ChunkTracks, chunk: Chunk) -> Tally:
-    part.fill(chunk)
-    gridded = part.weight_on_grid(chunk.weights) if part.off_grid else chunk.weight_sum
-    return replace(chunk.tally, off_grid=part.off_grid, gridded_weight=Fraction(gridded))
+def _whole_blocks(doubles: int) -> int:
+    return -(-doubles // BLOCK) * BLOCK

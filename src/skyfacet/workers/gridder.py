@@ -15,7 +15,6 @@ from dataclasses import dataclass, field, replace
 from typing import ClassVar
 
 import numpy as np
-from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
@@ -41,11 +40,8 @@ from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import open_source
 from skyfacet.store import Ref, Store
 from skyfacet.transform import (
-    InvertUnit,
-    PredictUnit,
-    ResidualUnit,
+    Unit,
     Workspace,
-    join_contributions,
 )
 from skyfacet.workers.actor import Actor
 from skyfacet.workers.griddings import (
@@ -128,7 +124,7 @@ class Gridder(Actor[_State]):
     def _new_state(self, job: Job) -> _State:
         # So that the job's peak is its own. An abandoned attempt may hold the core for long.
         if not self._jobs and self._core.acquire(timeout=0.1):
-            self._reserve.workspace(job.layout)
+            self._reserve.workspace(job.layout, job.sample_bytes)
             self._core.release()
         return _State(open_source(self._store, job.observation), Preparation(self._store, job))
 
@@ -146,7 +142,7 @@ class Gridder(Actor[_State]):
         """
         with self._attempt(job, attempt, released) as (state, check):
             opened = list(self._readers.map(state.source.open_member, chunks))
-            samplings = deque(each.sampling for each in opened)
+            samplings = [each.sampling for each in opened]
             visibilities = job.kind not in ("density", "psf")
             sizes = [(place, each.max_bytes(visibilities)) for place, each in enumerate(opened)]
 
@@ -162,12 +158,13 @@ class Gridder(Actor[_State]):
                     stream = map(state.prepare.corrected, stream)
                     gridding = DensityPatches(DensityUnit(job.weight_grid, job.weighting, stream))
                 elif hosts:
-                    unit = ResidualUnit(job.layout, _draining(samplings), workspace)
-                    waited = _degrid(job, unit, hosts, check).waited
-                    gridding = _compare(job, unit, stream, state.prepare, check)
+                    unit = Unit(job.layout, samplings, "both", workspace, job.sample_bytes, check)
+                    model = ModelReader(job, hosts, unit.subgrids)
+                    gridding = _compare(job, unit, stream, model, state.prepare)
+                    waited = model.waited
                 else:
-                    stream = map(state.prepare, stream)
-                    gridding = _grid(job, InvertUnit(job.layout, stream, workspace), check)
+                    unit = Unit(job.layout, samplings, "invert", workspace, job.sample_bytes, check)
+                    gridding = _grid(job, unit, map(state.prepare, stream))
                 state.outbox[attempt] = gridding
                 return gridding.report(turn.spent(waited))
 
@@ -202,10 +199,11 @@ class Gridder(Actor[_State]):
             with self._core:
                 turn = _Turn()
                 check()
-                unit = PredictUnit(job.layout, _draining(samplings), self._sole_workspace(job))
-                model = _degrid(job, unit, hosts, check)
+                workspace, memory = self._sole_workspace(job), job.sample_bytes
+                unit = Unit(job.layout, _draining(samplings), "predict", workspace, memory, check)
+                model = ModelReader(job, hosts, unit.subgrids)
                 writes, indices = [], list(map(chunk_index, chunks))
-                arrays = unit.visibilities(turn.waiting()(self._behind.room))
+                arrays = unit.predict(model.images(), turn.waiting()(self._behind.room))
                 for index, visibilities in zip(indices, arrays, strict=True):
                     check()
                     writes.append(self._behind.write(_predicted_key(job, index), visibilities))
@@ -257,59 +255,42 @@ class Gridder(Actor[_State]):
         for id, other in list(self._jobs.items()):
             if id != job.id:
                 other.prepare.release()
-        return self._reserve.workspace(job.layout)
+        return self._reserve.workspace(job.layout, job.sample_bytes)
 
 
 def _predicted_key(job: Job, index: int) -> str:
     return f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
 
 
-def _grid(job: Job, unit: InvertUnit | ResidualUnit, check: Callable[[], None]) -> SubgridImages:
-    images = []
-    for index in range(len(unit.subgrids)):
-        check()
-        images.append(unit.grid(index))
+def _grid(job: Job, unit: Unit, chunks: Iterator[Chunk]) -> SubgridImages:
+    images = unit.invert(chunks)
     return SubgridImages(job.layout, unit.subgrids, images, unit.tally)
 
 
 def _compare(
-    job: Job,
-    unit: ResidualUnit,
-    chunks: Iterator[Chunk],
-    prepare: Preparation,
-    check: Callable[[], None],
+    job: Job, unit: Unit, chunks: Iterator[Chunk], model: ModelReader, prepare: Preparation
 ) -> Gridding:
-    """Of the data and a degridded model: their difference, the sums for gains, or both."""
+    """Compare data with a model: grid their difference, take the sums for gains, or both."""
     sums = prepare.new_sums() if job.solve else None
     noises: list[NoiseSums] = []
 
-    def pairs() -> Iterator[tuple[Chunk, NDArray[np.complex64]]]:
-        for chunk, model in zip(chunks, unit.visibilities(), strict=True):
-            if sums:
-                sums.add(
-                    chunk, model
-                )  # as stored: new gains replace the old, and do not add to them
-            prepared = prepare(chunk)
+    def residuals() -> Iterator[Chunk]:
+        for predicted, stored in zip(unit.predict(model.images()), chunks, strict=True):
+            if sums:  # of the data as stored: new gains replace the old, and do not add to them
+                sums.add(stored, predicted)
+            chunk = prepare(stored)
             if job.kind == "image":
-                noises.append(noise_sums(prepared, chunk.weights, model, job.layout.image))
-            yield prepared, model
+                noises.append(noise_sums(chunk, stored.weights, predicted, job.layout.image))
+            if job.kind != "solve":
+                np.subtract(chunk.visibilities, predicted, out=predicted)
+            yield replace(chunk, visibilities=predicted)
 
     if job.kind == "solve":
-        images = SubgridImages(
-            job.layout, [], [], sum((each.tally for each, _ in pairs()), Tally())
-        )
+        tally = sum((chunk.tally for chunk in residuals()), Tally())
+        images = SubgridImages(job.layout, [], [], tally)
     else:
-        unit.subtract(pairs())
-        images = replace(_grid(job, unit, check), noise=NoiseSums.total(noises))
+        images = replace(_grid(job, unit, residuals()), noise=NoiseSums.total(noises))
     return ImagesAndTerms(images, sums) if sums else images
-
-
-def _degrid(job: Job, unit: PredictUnit, hosts: Hosts, check: Callable[[], None]) -> ModelReader:
-    model = ModelReader(job, hosts, unit.subgrids)
-    for index, subgrid in enumerate(unit.subgrids):
-        check()
-        unit.degrid(index, join_contributions(job.layout, subgrid, model.next()))
-    return model
 
 
 def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.scheduler.messages import Incarnation, Job, Worker
-from skyfacet.transform import Subgrid
+from skyfacet.transform import Subgrid, join_contributions
 from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetHost, PeerCall
 
 Contributions = list[NDArray[np.complex128]]
@@ -24,10 +24,15 @@ class ModelReader:
         """Seconds and bytes, by facet worker."""
         self.waited = 0.0
         self._job = job
-        self._hosts = hosts
+        self._hosts, self._subgrids = hosts, subgrids
         self._batches = self._cut_batches(subgrids)
         self._ready: deque[Contributions] = deque()
         self._calls = self._request()
+
+    def images(self) -> Iterator[NDArray[np.complex128]]:
+        """Yield the model's [y, x] image in each subgrid."""
+        for subgrid in self._subgrids:
+            yield join_contributions(self._job.layout, subgrid, self.next())
 
     def next(self) -> Contributions:
         """The next subgrid's contribution from every facet, in order of facet."""

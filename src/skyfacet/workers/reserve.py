@@ -15,6 +15,7 @@ SMALLEST_CAP = 1024 * MIB
 SCRATCH_BYTES = 256 * MIB
 HEAP_BYTES = IO_BYTES + 64 * MIB  # less than any plan allows for chunks and messages
 _STEP = 16 * MIB
+_STORE_ADDRESSES = 4096 * MIB
 
 
 class Reserve:
@@ -26,16 +27,19 @@ class Reserve:
             allocator.reuse_buffers(HEAP_BYTES + 4 * _STEP)
         self._workspace = Workspace()
         self._workspace.scratch(MAX_SCRATCH)  # addresses only, so that it seldom has to move
+        self._workspace.store(min(cap, _STORE_ADDRESSES))
 
-    def workspace(self, layout: Layout) -> Workspace:
+    def workspace(self, layout: Layout, sample_bytes: int) -> Workspace:
         """With no more pages than the layout's plan counts on."""
         allocator.drop_pages(self._workspace.scratch(0)[scratch_bytes(layout) :])
+        allocator.drop_pages(self._workspace.store(0)[sample_bytes:])
         return self._workspace
 
     def restore(self, idle: Callable[[], bool]) -> None:
         """Give back all but the reserve, and fault that in for as long as there is no work."""
         scratch, buffers = self._workspace.scratch(0), []
         allocator.drop_pages(scratch[self._steps.stop :])
+        allocator.drop_pages(self._workspace.store(0))
         for start in self._steps:
             if not idle():
                 return

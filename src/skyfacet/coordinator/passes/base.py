@@ -114,6 +114,7 @@ class Pass(ABC, Generic[S]):
             run.step.may_be_empty,
             any(step.cleaning for step in run.steps[run.steps_done + 1 :]),
             run.owner,
+            plan.sample_bytes,
         )
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <cmath>
 #include <complex>
 #include <cstdint>
@@ -62,6 +64,64 @@ inline Place place_of(const Track& track, int k) {
   return {cell_at(track.rate[0] * node) >> TILE_SHIFT, cell_at(track.rate[1] * node) >> TILE_SHIFT,
           slab_at(track.rate[2] * node)};
 }
+
+constexpr int BLOCK = 8;            // steps of a ray that are stored and spread together
+constexpr int MAX_DENSITY = 8;      // blocks of a ray in one tile
+constexpr int PIECES = 32;          // of a cell, in each of which a tap of the row's kernel is a cubic
+constexpr int PHASE_TAPS = 32;      // of the filter along a ray, for its even and its odd inputs each
+constexpr int LATTICE_REACH = 10;   // of the filter across a lattice, to either side
+
+inline int block_at(int step) { return step >> 3; }
+
+// A line through the origin, with a complex value at each of its steps from `first` to `stop`.
+// Step j lies at j * (2 / density, across, up), in cells of u and v and layers of w.
+// rays.py has the same fields, and says more about each.
+struct Ray {
+  double across, up, steps_per_wave;
+  int64_t offset, stride;  // in doubles: of its first block in the store, and from block to block
+  int32_t first, stop, density, row, channels, sign;
+
+  double* block(double* store, int index) const { return store + offset + (index - block_at(first)) * stride; }
+  int tile_at(int step) const { return (block_at(step) - (step < 0) * (density - 1)) / density; }
+  Place place(int step) const { return {tile_at(step), cell_at(step * across) >> TILE_SHIFT, slab_at(step * up)}; }
+};
+
+// The first number from `first` to `stop` for which `holds` is false. It must stay false from there.
+template <typename Condition>
+int end_of(int first, int stop, Condition holds) {
+  if (first == stop || holds(stop - 1)) return stop;
+  if (!holds(first)) return first;
+  for (--stop; stop - first > 1;) {
+    const int middle = first + (stop - first) / 2;
+    (holds(middle) ? first : stop) = middle;
+  }
+  return stop;
+}
+
+// What takes a row's channels to a ray's steps: a kernel onto half steps, and then a filter.
+struct RowKernel {
+  alignas(64) double cubics[PIECES][4][GROUP];  // [piece][power, highest first][tap]
+  double filter[2][PHASE_TAPS];                 // for the even and the odd half steps
+  double turns[3];
+};
+
+// A [row, channel] array whose channels are adjacent in memory. The stride is in bytes.
+struct Samples {
+  char* start;
+  ptrdiff_t stride, rows, channels;
+  float* operator[](int row) const { return reinterpret_cast<float*>(start + row * stride); }
+};
+
+// Rays at evenly spaced slopes, whose values are [block][up][across][step].
+struct RayLattice {
+  alignas(64) double terms[TERMS][GROUP];
+  double filter[LATTICE_REACH + 1];  // from the middle outwards
+  double origin[2], spacing[2];      // of the slopes across and up
+  int nodes[2], first_block, blocks;
+  double* values;
+
+  size_t block_doubles() const { return size_t(2 * BLOCK) * nodes[0] * nodes[1]; }
+};
 
 // The plan of an in-place FFT, whose output is in digit-reversed order.
 struct Fft {
@@ -152,12 +212,15 @@ struct Room {
 
 struct Tower {
   const Axis &u, &v;
-  int slabs;
+  int first_slab, slabs;
   const int64_t* edges;  // [strip][slabs + 1]: where each slab's runs start
   const Run* runs;
   int64_t run_count;
   int key_shift;
   uint64_t keys_per_slab;  // what the same tile's key grows by in the next slab
+  const Ray* rays;         // in order of density, and then of their slope across
+  int64_t ray_count;
+  double* store;    // of the rays' values
   const double* z;  // [y][x]: turns of phase for each layer
   double height;    // of the first layer
   Complex* image;
@@ -177,6 +240,13 @@ struct Loops {
   size_t (*cut)(const Track*, size_t count, const uint64_t* const keys[3], const int low[3], Run*);
   void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
   void (*narrow)(const double* values, int count, float* out);
+  void (*to_rays)(const RowKernel&, const Ray*, size_t count, const double* waves, Samples visibilities,
+                  Samples weights, double* store);
+  void (*from_rays)(const RowKernel&, const Ray*, size_t count, const double* waves, double* store,
+                    Samples visibilities);
+  void (*to_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
+  void (*from_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
+  void (*filter_lattice)(const RayLattice&);
   void (*phasors)(const double* turns, double scale, size_t count, double* out);
   void (*to_image)(const Pruned&, Lines grid, Lines image, bool add, const Screen*);
   void (*to_grid)(const Pruned&, Lines image, Lines grid, const Screen*);

@@ -36,6 +36,36 @@ inline Vector alternating(double even, double odd) {
   return shuffled(even - Vector{}, odd - Vector{}, [](int lane) { return lane + lane % 2 * WIDTH; });
 }
 
+// One complex number, in every pair of lanes.
+inline Vector repeated(const double* pair) {
+  Vector out;
+  repeat_pair(pair, out);
+  return out;
+}
+
+// The eight taps of a kernel at an offset from -1 to 1, from its [power][tap] terms.
+inline void taps_at(const double (&terms)[TERMS][GROUP], double offset, double* out) {
+  for (int tap = 0; tap < GROUP; tap += WIDTH) {
+    Vector sum = lanes(terms[0], tap);
+    for (int term = 1; term < TERMS; ++term) sum = sum * offset + lanes(terms[term], tap);
+    lanes(out, tap) = sum;
+  }
+}
+
+// The taps across u or v at WIDTH offsets, `apart` doubles from one tap to the next.
+// The kernel is symmetric, so a tap and its mirror image share their even and odd powers.
+template <int Support>
+inline void taps_across(const Kernel& kernel, const Vector& offset, double* out, int apart) {
+  const Vector square = offset * offset;
+  for (int tap = 0; tap < Support / 2; ++tap) {
+    Vector odd = kernel.across[0][tap] - Vector{}, even = kernel.across[1][tap] - Vector{};
+    for (int term = 2; term < TERMS; term += 2)
+      odd = odd * square + kernel.across[term][tap], even = even * square + kernel.across[term + 1][tap];
+    lanes(out, tap * apart) = even + odd * offset;
+    lanes(out, (Support - 1 - tap) * apart) = even - odd * offset;
+  }
+}
+
 // Swaps the odd blocks of `Block` lanes in `a` with the even ones in `b`.
 template <int Block>
 inline void trade(Vector& a, Vector& b) {
@@ -81,6 +111,17 @@ inline __attribute__((always_inline)) void transpose(Part (&rows)[WIDTH]) {
 
 // Adding a number this large pushes the fraction out of a double.
 inline Vector nearest(const Vector& value) { return (value + 0x1.8p52) - 0x1.8p52; }
+
+inline Vector below(const Vector& value) {
+  const Vector near = nearest(value);
+  return near > value ? near - 1 : near;
+}
+
+inline Vector lane_numbers() {
+  Vector numbers;
+  for (int lane = 0; lane < WIDTH; ++lane) numbers[lane] = lane;
+  return numbers;
+}
 
 // exp(2 pi i turns), from the Taylor series of half the angle.
 inline Part phasor(const Vector& turns) {
@@ -194,6 +235,24 @@ struct Line {
 
   static constexpr std::align_val_t ALIGNMENT{64};
   Part* const parts;
+};
+
+// Scratch for vectors, of any contents.
+class Vectors {
+ public:
+  Vectors() = default;
+  Vectors(const Vectors&) = delete;
+  ~Vectors() { operator delete(start, Line::ALIGNMENT); }
+
+  Vector* at_least(size_t count) {
+    if (count <= size) return start;
+    operator delete(std::exchange(start, nullptr), Line::ALIGNMENT);
+    return start = (Vector*)operator new((size = 2 * count) * sizeof(Vector), Line::ALIGNMENT);
+  }
+
+ private:
+  Vector* start = nullptr;
+  size_t size = 0;
 };
 
 // The last stage of a size with prime factors above 7, which only a few odd facets have.

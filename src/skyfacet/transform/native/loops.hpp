@@ -2,8 +2,11 @@
 // defines NAME, WIDTH, REGISTERS, store_past_cache and finish_streaming.
 
 #include "lanes.hpp"
+#include "lattice.hpp"
 #include "lines.hpp"
+#include "rows.hpp"
 #include "spreader.hpp"
+#include "steps.hpp"
 #include "tower.hpp"
 
 template <bool Grid>
@@ -53,4 +56,6 @@ void narrow(const double* __restrict values, int count, float* __restrict out) {
     out[2 * c] = float(values[c]), out[2 * c + 1] = float(values[count + c]);
 }
 
-const Loops LOOPS{NAME, build<true>, build<false>, cut, widen, narrow, phasors, to_image, to_grid, evaluate};
+const Loops LOOPS{NAME,     build<true>, build<false>, cut,          widen,          narrow,
+                  to_rays,  from_rays,   merge<true>,  merge<false>, filter_lattice, phasors,
+                  to_image, to_grid,     evaluate};

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 #include <cstring>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,6 +29,10 @@ constexpr int WIDTH = 2, REGISTERS = 16;
 template <typename Vector>
 void store_past_cache(double* to, const Vector& value) { std::memcpy(to, &value, sizeof value); }
 inline void finish_streaming() {}
+template <typename Vector>
+void repeat_pair(const double* pair, Vector& out) { std::memcpy(&out, pair, sizeof out); }
+template <typename Vector>
+Vector in_register(Vector value) { return value; }
 #include "loops.hpp"
 }  // namespace portable
 
@@ -38,6 +43,8 @@ namespace avx2 {
 constexpr auto NAME = "avx2";
 constexpr int WIDTH = 4, REGISTERS = 16;
 inline void store_past_cache(double* to, __m256d value) { _mm256_stream_pd(to, value); }
+inline void repeat_pair(const double* pair, __m256d& out) { out = _mm256_broadcast_pd((const __m128d*)pair); }
+inline __m256d in_register(__m256d value) { asm("" : "+x"(value)); return value; }
 inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
 }  // namespace avx2
@@ -46,6 +53,8 @@ namespace avx512 {
 constexpr auto NAME = "avx512";
 constexpr int WIDTH = 8, REGISTERS = 32;
 inline void store_past_cache(double* to, __m512d value) { _mm512_stream_pd(to, value); }
+inline void repeat_pair(const double* pair, __m512d& out) { out = _mm512_broadcast_f64x2(_mm_load_pd(pair)); }
+inline __m512d in_register(__m512d value) { asm("" : "+v"(value)); return value; }
 inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
 }  // namespace avx512
@@ -87,7 +96,7 @@ void use_instruction_set(const std::string& name) {
 using Triple = std::array<double, 3>;
 using Span = std::array<int, 3>;  // first tile, tiles, period
 
-constexpr size_t ALIGNMENT = 64, BLOCK_BYTES = 16 << 20;
+constexpr size_t ALIGNMENT = 64;
 
 size_t scratch_bytes(Span along_u, Span along_v, int points_u, int points_v, int slabs) {
   const int cells_u = along_u[1] * TILE + WIDEST - 1, cells_v = along_v[1] * TILE + WIDEST - 1;
@@ -95,9 +104,46 @@ size_t scratch_bytes(Span along_u, Span along_v, int points_u, int points_v, int
   return room.all() + ALIGNMENT;
 }
 
+// A table of rays from NumPy. Whatever it holds, the loops stay within their arrays.
+struct Rays {
+  explicit Rays(const py::array& table) : first((const Ray*)table.data()), count(table.size()) {
+    require(table.itemsize() == sizeof(Ray) && table.flags() & py::array::c_style, "not a table of rays");
+    for (const Ray& ray : *this)
+      require(-(1 << 23) < ray.first && ray.first < ray.stop && ray.stop < 1 << 23 && 2 <= ray.density &&
+                  ray.density <= MAX_DENSITY && std::abs(ray.across) <= 3 && std::abs(ray.up) <= 3,
+              "a ray is out of range");
+  }
+
+  Rays(const py::array& table, const Packed<double>& store, bool packed) : Rays(table) {
+    require(!count || uintptr_t(store.data()) % ALIGNMENT == 0, "the store is not aligned");
+    for (const Ray& ray : *this) {
+      const int64_t more = block_at(ray.stop - 1) - block_at(ray.first);
+      require(0 <= ray.offset && ray.offset <= store.size() && 2 * BLOCK <= ray.stride && ray.stride < 1L << 36 &&
+                  (ray.offset | ray.stride) % BLOCK == 0 && (!packed || ray.stride == 2 * BLOCK) &&
+                  ray.offset + more * ray.stride + 2 * BLOCK <= store.size(),
+              "a ray lies outside the store");
+    }
+  }
+
+  const Ray* begin() const { return first; }
+  const Ray* end() const { return first + count; }
+  const Ray* const first;
+  const int64_t count;
+};
+
+Track checked_track(const double* rate, int64_t count, const Packed<double>& nodes) {
+  require(0 <= count && count <= nodes.size(), "a count is out of range");
+  const double farthest = count ? std::max(std::abs(nodes.data()[0]), std::abs(nodes.data()[count - 1])) : 0;
+  for (int axis = 0; count && axis < 3; ++axis)
+    require(std::abs(rate[axis]) * farthest < 1e9, "a sample lies absurdly far out");
+  return {{rate[0], rate[1], rate[2]}, nodes.data(), nullptr, 0, 0, 1};
+}
+
 class Tracks {
  public:
-  Tracks(Packed<double> across, Packed<double> up, Triple scale, Triple turns) : scale(scale) {
+  Tracks(Packed<double> across, Packed<double> up, Triple turns, size_t rows)
+      : storage(rows * sizeof(Track)) {  // NumPy asks for huge pages, which are quicker to fill
+    require(rows <= UINT32_MAX, "too many rows");
     kernel.support = across.size() / TERMS;
     require(kernel.support == GROUP || kernel.support == WIDEST, "bad support");
     for (int term = 0; term < TERMS; ++term) {
@@ -107,38 +153,47 @@ class Tracks {
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
-  py::object add(Packed<double> uvw, Packed<double> signs, Packed<int64_t> counts, Packed<double> nodes) {
+  void add(Packed<double> rates, Packed<double> signs, Packed<int64_t> counts, Packed<double> nodes,
+           Packed<double> values) {
     const py::ssize_t rows = signs.size(), stride = nodes.size();
-    require(uvw.size() == 3 * rows && counts.size() == rows, "one uvw and count for each row");
+    require(rates.size() == 3 * rows && counts.size() == rows, "one rate and count for each row");
+    require(values.size() == 2 * rows * stride, "values are [row, 2, node]");
     require(stride <= Run::MOST_NODES, "too many nodes");
     require(std::is_sorted(nodes.data(), nodes.data() + stride), "nodes must ascend");
-    require(size + rows <= UINT32_MAX, "too many rows");
-    reserve(size + rows);
-    keep(nodes);
-    Packed<double> values = allot(rows, stride);
-    lay(uvw.data(), signs.data(), counts.data(), nodes.data(), values.mutable_data(), rows, stride);
-    return values;
+    require((size + rows) * sizeof(Track) <= size_t(storage.size()), "more rows than were declared");
+    owners.insert(owners.end(), {nodes, values});
+    double* const start = values.mutable_data();
+    py::gil_scoped_release release;
+    for (py::ssize_t row = 0; row < rows; ++row) {
+      Track track = checked_track(rates.data() + 3 * row, counts.data()[row], nodes);
+      track.values = start + 2 * row * stride, track.sign = signs.data()[row];
+      track.count = counts.data()[row], track.stride = stride;
+      if (track.count) include(track, 0), include(track, track.count - 1);
+      tracks()[size++] = track;
+      samples += track.count;
+    }
   }
 
-  py::object cut(Packed<uint64_t> by_u, Packed<uint64_t> by_v, Packed<uint64_t> by_slab) {
-    require(by_u.size() > high[0] - low[0] && by_v.size() > high[1] - low[1] &&
-                by_slab.size() > high[2] - low[2], "the tables must cover the bounds");
+  py::object cut(Packed<uint64_t> by_u, Packed<uint64_t> by_v, Packed<uint64_t> by_slab, Span origin) {
+    const Packed<uint64_t>* const given[3] = {&by_u, &by_v, &by_slab};
+    for (int axis = 0; samples && axis < 3; ++axis)
+      require(origin[axis] <= low[axis] && high[axis] - origin[axis] < given[axis]->size(),
+              "the tables must cover the samples");
     static_assert(sizeof(Run) == sizeof(uint64_t));
     Packed<uint64_t> runs(samples);  // pages that stay untouched cost nothing
     const uint64_t* tables[3] = {by_u.data(), by_v.data(), by_slab.data()};
     py::ssize_t count;
     {
       py::gil_scoped_release release;
-      count = loops->cut(tracks(), size, tables, low.data(), (Run*)runs.mutable_data());
+      count = loops->cut(tracks(), size, tables, origin.data(), (Run*)runs.mutable_data());
     }
     return runs[py::slice(0, count, 1)];
   }
 
   template <bool Grid>
-  void tower(Packed<uint64_t> runs, uint64_t keys_per_slab,
-              Packed<int64_t> edges, Span along_u, Span along_v,
-              Packed<double> z, double height, Packed<Complex> image,
-              Packed<uint8_t> scratch) {
+  void tower(Packed<uint64_t> runs, uint64_t keys_per_slab, Packed<int64_t> edges, const py::array& table,
+             Packed<double> store, Span along_u, Span along_v, int first_slab, Packed<double> z,
+             double height, Packed<Complex> image, Packed<uint8_t> scratch) {
     require(image.ndim() == 2 && z.size() == image.size(), "z and image are [y, x]");
     const Axis u(along_u[0], along_u[1], along_u[2], image.shape(1), kernel.support);
     const Axis v(along_v[0], along_v[1], along_v[2], image.shape(0), kernel.support);
@@ -146,10 +201,11 @@ class Tracks {
     require(edges.ndim() == 2 && edges.shape(0) == u.tiles && edge < end, "edges are [strip, slab]");
     require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size(),
             "edges must ascend within the runs");
-    const Tower tower{u, v, int(edges.shape(1) - 1), edge,
-                        reinterpret_cast<const Run*>(runs.data()), runs.size(),
-                        key_shift(), keys_per_slab, z.data(), height,
-                        Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
+    const Rays rays(table, store, false);
+    const Tower tower{u, v, first_slab, int(edges.shape(1) - 1), edge,
+                      reinterpret_cast<const Run*>(runs.data()), runs.size(), key_shift(), keys_per_slab,
+                      rays.first, rays.count, store.mutable_data(), z.data(), height,
+                      Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
     void* cells = scratch.mutable_data();
     size_t bytes = scratch.size();
     require(std::align(ALIGNMENT, tower.room().all(), cells, bytes),
@@ -160,68 +216,25 @@ class Tracks {
 
   int key_shift() const { return Run::SAMPLE_BITS + 64 - __builtin_clzll(size | 1); }
 
-  std::array<int, 3> low{INT_MAX, INT_MAX, INT_MAX}, high{INT_MIN, INT_MIN, INT_MIN};
-  py::ssize_t samples = 0;
-
  private:
   Track* tracks() const { return (Track*)storage.data(); }
 
-  // NumPy asks for huge pages, which makes it several times faster to fill than a std::vector.
-  void reserve(size_t count) {
-    if (count * sizeof(Track) <= size_t(storage.nbytes())) return;
-    Packed<uint8_t> larger(4 * count * sizeof(Track));
-    std::copy_n(tracks(), size, (Track*)larger.mutable_data());
-    storage = larger;
-  }
-
-  // Values come from a few large blocks, for the same reason, and because gridding visits them in
-  // no order: with small pages most visits would miss the page table's cache.
-  Packed<double> allot(py::ssize_t rows, py::ssize_t stride) {
-    const py::ssize_t count = 2 * rows * stride;
-    const py::ssize_t fresh = std::min<py::ssize_t>(2 * samples, BLOCK_BYTES / sizeof(double));
-    const std::vector<py::ssize_t> shape{rows, 2, stride};
-    if (count > fresh / 8) return keep(Packed<double>(shape));  // so that little of a block is wasted
-    if (used + count > block.size()) block = keep(Packed<double>(fresh)), used = 0;
-    used += count;
-    return Packed<double>(shape, block.data() + used - count, block);
-  }
-
-  Packed<double> keep(Packed<double> array) { return owners.push_back(array), array; }
-
-  void lay(const double* uvw, const double* signs, const int64_t* counts, const double* nodes,
-           double* values, py::ssize_t rows, py::ssize_t stride) {
-    py::gil_scoped_release release;
-    for (py::ssize_t row = 0; row < rows; ++row) {
-      const double *at = uvw + 3 * row, sign = signs[row];
-      const int64_t count = counts[row];
-      require(0 < count && count <= stride, "a count is out of range");
-      const Track track{{sign * at[0] * scale[0], sign * at[1] * scale[1], sign * at[2] * scale[2]},
-                        nodes, values + 2 * row * stride, uint16_t(count), uint16_t(stride), float(sign)};
-      include(track, 0);
-      if (count > 1) include(track, count - 1);
-      tracks()[size++] = track;
-      samples += count;
-      for (double* part : {track.values, track.values + stride}) std::fill(part + count, part + stride, 0.0);
-    }
-  }
-
   void include(const Track& track, int k) {
-    for (double rate : track.rate)
-      require(std::abs(rate * track.nodes[k]) < 1e9, "a sample lies absurdly far out");
     const Place place = place_of(track, k);
     const int along[3] = {place.tile_u, place.tile_v, place.slab};
     for (int axis = 0; axis < 3; ++axis)
       low[axis] = std::min(low[axis], along[axis]), high[axis] = std::max(high[axis], along[axis]);
   }
 
-  const Triple scale;
   Kernel kernel;
   Packed<uint8_t> storage;
   size_t size = 0;
-  Packed<double> block;
-  py::ssize_t used = 0;
+  py::ssize_t samples = 0;
+  std::array<int, 3> low{INT_MAX, INT_MAX, INT_MAX}, high{INT_MIN, INT_MIN, INT_MIN};
   std::vector<py::object> owners;  // of the memory that tracks point into
 };
+
+#include "survey.hpp"
 
 // The rows of a [row, channel] array whose channels are adjacent in memory.
 template <typename T>
@@ -266,6 +279,93 @@ void narrow(Packed<double> values, Packed<int64_t> rows, Strided<std::complex<fl
   for (py::ssize_t i = 0; i < count; ++i)
     loops->narrow(values.data() + 2 * i * channels, channels, samples[rows.data()[i]]);
 }
+
+class RowResampler {
+ public:
+  RowResampler(Packed<double> cubics, Packed<double> filter, Triple turns) {
+    require(cubics.nbytes() == sizeof kernel.cubics && filter.nbytes() == sizeof kernel.filter, "bad kernel");
+    std::memcpy(kernel.cubics, cubics.data(), sizeof kernel.cubics);
+    std::memcpy(kernel.filter, filter.data(), sizeof kernel.filter);
+    std::copy(turns.begin(), turns.end(), kernel.turns);
+  }
+
+  void to_rays(Strided<std::complex<float>> visibilities, Strided<float> weights, Packed<double> waves,
+               const py::array& table, Packed<double> store) const {
+    const Samples samples = plain(Rows(visibilities)), weight = plain(Rows(weights));
+    require(weight.rows == samples.rows && (weight.channels == 1 || weight.channels == samples.channels),
+            "weights do not match");
+    const Rays rays = checked(table, store, waves, samples);
+    double* const values = store.mutable_data();
+    py::gil_scoped_release release;
+    loops->to_rays(kernel, rays.first, rays.count, waves.data(), samples, weight, values);
+  }
+
+  void from_rays(Packed<double> store, const py::array& table, Packed<double> waves,
+                 Strided<std::complex<float>> out) const {
+    require(out.writeable(), "the output is read-only");
+    const Samples samples = plain(Rows(out));
+    const Rays rays = checked(table, store, waves, samples);
+    double* const values = store.mutable_data();
+    py::gil_scoped_release release;
+    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, samples);
+  }
+
+ private:
+  template <typename T>
+  static Samples plain(const Rows<T>& rows) { return {rows.start, rows.stride, rows.count, rows.channels}; }
+
+  static Rays checked(const py::array& table, const Packed<double>& store, const Packed<double>& waves,
+                      const Samples& samples) {
+    const Rays rays(table, store, true);
+    const double* const wave = waves.data();
+    require(waves.size() == samples.channels, "one wavenumber for each channel");
+    for (py::ssize_t k = 1; k < waves.size(); ++k) require(wave[k - 1] <= wave[k], "wavenumbers must ascend");
+    for (const Ray& ray : rays) {
+      require(0 <= ray.row && ray.row < samples.rows && 0 < ray.channels && ray.channels <= samples.channels,
+              "no such samples");
+      for (const double step : {ray.steps_per_wave * wave[0], ray.steps_per_wave * wave[ray.channels - 1]})
+        require(ray.first + PHASE_TAPS / 2 + 1 <= step && step < ray.stop - PHASE_TAPS / 2 - 2,
+                "a ray is too short for its row");
+    }
+    return rays;
+  }
+
+  RowKernel kernel;
+};
+
+class LatticeValues {
+ public:
+  LatticeValues(Packed<double> terms, Packed<double> filter, std::array<double, 2> origin,
+                std::array<double, 2> spacing, int first_block, Packed<double> values)
+      : owner(values) {
+    require(terms.nbytes() == sizeof lattice.terms && filter.nbytes() == sizeof lattice.filter, "bad kernel");
+    require(values.ndim() == 4 && values.shape(3) == 2 * BLOCK && values.shape(1) * values.shape(2) < 1 << 26 &&
+                uintptr_t(values.data()) % ALIGNMENT == 0, "values are [block, up, across, 16], and aligned");
+    std::memcpy(lattice.terms, terms.data(), sizeof lattice.terms);
+    std::memcpy(lattice.filter, filter.data(), sizeof lattice.filter);
+    for (int axis = 0; axis < 2; ++axis)
+      lattice.origin[axis] = origin[axis], lattice.spacing[axis] = spacing[axis], lattice.nodes[axis] = values.shape(2 - axis);
+    lattice.first_block = first_block, lattice.blocks = values.shape(0), lattice.values = values.mutable_data();
+  }
+
+  template <bool Grid>
+  void merge(const py::array& table, Packed<double> store) const {
+    const Rays rays(table, store, true);
+    require(rays.count <= UINT32_MAX, "too many rays");
+    double* const values = store.mutable_data();
+    py::gil_scoped_release release;
+    if (rays.count) (Grid ? loops->to_lattice : loops->from_lattice)(lattice, rays.first, rays.count, values);
+  }
+
+  void filter() const {
+    py::gil_scoped_release release;
+    loops->filter_lattice(lattice);
+  }
+
+ private:
+  RayLattice lattice;
+  const py::object owner;
+};
 
 // Bin j of a contribution is bin (first + j) % period of the spectrum, which may stop short of that.
 template <bool Add>
@@ -378,7 +478,12 @@ PYBIND11_MODULE(_native, module) {
   module.attr("GROUP") = GROUP;
   module.attr("WIDEST") = WIDEST;
   module.attr("TERMS") = TERMS;
-  module.attr("BLOCK_BYTES") = BLOCK_BYTES;
+  module.attr("MAX_NODES") = Run::MOST_NODES;
+  module.attr("BLOCK") = BLOCK;
+  module.attr("MAX_DENSITY") = MAX_DENSITY;
+  module.attr("PIECES") = PIECES;
+  module.attr("PHASE_TAPS") = PHASE_TAPS;
+  module.attr("LATTICE_REACH") = LATTICE_REACH;
   module.attr("TILE") = TILE;
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
@@ -402,15 +507,28 @@ PYBIND11_MODULE(_native, module) {
       .def("unfold", &PrunedTransform::unfold, "pixels"_a, "screen"_a, "grid"_a.noconvert());
   module.def("add_bins", trade_bins<true>, "spectrum"_a.noconvert(), "period"_a, "contributions"_a, "firsts"_a);
   module.def("copy_bins", trade_bins<false>, "spectrum"_a, "period"_a, "contributions"_a.noconvert(), "firsts"_a);
+  py::class_<RowResampler>(module, "RowResampler")
+      .def(py::init<Packed<double>, Packed<double>, Triple>())
+      .def("to_rays", &RowResampler::to_rays, "visibilities"_a, "weights"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
+      .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "out"_a.noconvert());
+  py::class_<LatticeValues>(module, "LatticeValues")
+      .def(py::init<Packed<double>, Packed<double>, std::array<double, 2>, std::array<double, 2>, int, Packed<double>>(),
+           "terms"_a, "filter"_a, "origin"_a, "spacing"_a, "first_block"_a, "values"_a.noconvert())
+      .def("add", &LatticeValues::merge<true>)
+      .def("take", &LatticeValues::merge<false>, "rays"_a, "store"_a.noconvert())
+      .def("filter", &LatticeValues::filter);
+  py::class_<Survey>(module, "Survey")
+      .def(py::init<Span, Span, Span>())
+      .def("add_tracks", &Survey::add_tracks)
+      .def("add_rays", &Survey::add_rays)
+      .def("boxes", &Survey::boxes);
   py::class_<Tracks>(module, "Tracks")
-      .def(py::init<Packed<double>, Packed<double>, Triple, Triple>())
-      .def_readonly("low", &Tracks::low)
-      .def_readonly("high", &Tracks::high)
-      .def_readonly("samples", &Tracks::samples)
+      .def(py::init<Packed<double>, Packed<double>, Triple, size_t>())
       .def_property_readonly("key_shift", &Tracks::key_shift)
-      .def("add", &Tracks::add, "uvw"_a, "signs"_a, "counts"_a, "nodes"_a)
+      .def("add", &Tracks::add, "rates"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)
-      .def("grid", &Tracks::tower<true>, "runs"_a, "keys_per_slab"_a, "edges"_a,
-           "along_u"_a, "along_v"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
-      .def("degrid", &Tracks::tower<false>);
+      .def("grid", &Tracks::tower<true>, "runs"_a, "keys_per_slab"_a, "edges"_a, "rays"_a, "store"_a, "along_u"_a,
+           "along_v"_a, "first_slab"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
+      .def("degrid", &Tracks::tower<false>, "runs"_a, "keys_per_slab"_a, "edges"_a, "rays"_a, "store"_a.noconvert(),
+           "along_u"_a, "along_v"_a, "first_slab"_a, "z"_a, "height"_a, "image"_a, "scratch"_a);
 }

@@ -4,6 +4,9 @@
 // eight layers lie in a few neighbouring sheets, and the lanes that are left over get no weight.
 constexpr int SHEET_LAYERS = WIDTH / 2, GROUP_SHEETS = GROUP / SHEET_LAYERS;
 
+inline int first_sheet(int slab) { return slab / SHEET_LAYERS; }
+inline int last_sheet(int slab) { return (slab + GROUP - 1) / SHEET_LAYERS; }
+
 // The sheets of the two groups of layers that one group of slabs reaches, from one strip's start.
 struct Strip {
   Vector* sheets[2 * GROUP_SHEETS];
@@ -168,37 +171,22 @@ class Spreader {
     for (int s = 0; s < count; ++s) {
       cell[0][s] &= TILE - 1, cell[1][s] -= strip.first_cell;
       if (unsigned(cell[1][s]) >= unsigned(strip.cells)) throw std::out_of_range(OUTSIDE);
-      for (int tap = 0; tap < GROUP; tap += WIDTH) {
-        Vector sum = lanes(kernel.up[0], tap);
-        for (int term = 1; term < TERMS; ++term) sum = sum * at[2][s] + lanes(kernel.up[term], tap);
-        lanes(taps_w[s], WIDTH + tap) = sum;
-      }
+      taps_at(kernel.up, at[2][s], taps_w[s] + WIDTH);
     }
   }
 
   using Taps = double[APART + Support + APART][BATCH];  // [tap][sample], between rows of zeros
 
-  // The kernel is symmetric, so a tap and its mirror image share their even and odd powers.
   void weigh(const Vector& position, int s, int* cells, Taps& out) const {
-    const Vector near = nearest(position), below = near > position ? near - 1 : near;
-    *(Integers*)(cells + s) = __builtin_convertvector(below, Integers);
-    const Vector offset = 2 * (position - below) - 1, square = offset * offset;
-    for (int tap = 0; tap < Support / 2; ++tap) {
-      Vector odd = Vector{} + kernel.across[0][tap], even = Vector{} + kernel.across[1][tap];
-      for (int term = 2; term < TERMS; term += 2)
-        odd = odd * square + kernel.across[term][tap], even = even * square + kernel.across[term + 1][tap];
-      lanes(out[APART + tap], s) = even + odd * offset;
-      lanes(out[APART + Support - 1 - tap], s) = even - odd * offset;
-    }
+    const Vector whole = below(position);
+    *(Integers*)(cells + s) = __builtin_convertvector(whole, Integers);
+    taps_across<Support>(kernel, 2 * (position - whole) - 1, &out[APART][s], BATCH);
   }
 
   // A sample's weights for one sheet's layers, each twice.
   Vector along_w(int s, int slab, int sheet) const {
     return doubled(*(const Unaligned*)&taps_w[s][WIDTH + sheet * SHEET_LAYERS - slab]);
   }
-
-  static int first_sheet(int slab) { return slab / SHEET_LAYERS; }
-  static int last_sheet(int slab) { return (slab + GROUP - 1) / SHEET_LAYERS; }
 
   // Stores are what limits gridding, so two samples that nearly coincide share them.
   __attribute__((noinline)) void grid(const Sample* samples, int count) {

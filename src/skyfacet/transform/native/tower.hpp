@@ -11,7 +11,7 @@ constexpr int GROUP_PARTS = GROUP / WIDTH;
 // Which blocks of cells the samples reach: a bit for each block along v, for each part and column.
 class Occupancy {
  public:
-  Occupancy(const Track* tracks, const Tower& tower, int support)
+  Occupancy(const Track* tracks, const Segments& segments, const Tower& tower, int support)
       : tower(tower), marks(size_t(tower.groups()) * GROUP_PARTS * tower.u.cells) {
     while (tower.v.cells >> shift >= 63) ++shift;
     for (int strip = 0; strip < tower.u.tiles; ++strip)
@@ -23,6 +23,7 @@ class Occupancy {
         for (int part = slab / WIDTH; part <= (slab + GROUP - 1) / WIDTH; ++part)
           for (int c = 0; c < TILE + support - 1; ++c) marks[index(part, strip * TILE + c)] |= blocks[c];
       }
+    mark_rays(segments, support);
   }
 
   bool any(int part, int column) const { return marks[index(part, column)]; }
@@ -68,9 +69,30 @@ class Occupancy {
       next = std::partition_point(run, stop, in_tile);
       u[0] = 0, u[1] = TILE - 1, v[0] &= -TILE, v[1] = v[0] + TILE - 1;
     }
-    const uint64_t bits = (uint64_t(2) << ((v[1] + support - 1) >> shift)) - (uint64_t(1) << (v[0] >> shift));
-    for (int c = u[0]; c < u[1] + support; ++c) blocks[c] |= bits;
+    for (int c = u[0]; c < u[1] + support; ++c) blocks[c] |= bits(v[0], v[1] + support - 1);
     return next;
+  }
+
+  // A ray is taken to reach every column of each strip that it enters.
+  void mark_rays(const Segments& segments, int support) {
+    const int parts = tower.groups() * GROUP_PARTS;
+    std::vector<uint64_t> by_strip(size_t(parts) * tower.u.tiles);
+    for (const auto& group : segments)
+      for (const Segment& segment : group)
+        for (int strip = segment.first_strip; strip <= segment.last_strip; ++strip) {
+          const int steps = BLOCK * segment.density, first = (tower.u.first_tile + strip) * steps;
+          const Reach reach = segment.reach(tower, first, first + steps);
+          for (int part = reach.slabs[0] / WIDTH; part <= (reach.slabs[1] + GROUP - 1) / WIDTH; ++part)
+            by_strip[part * tower.u.tiles + strip] |= bits(reach.cells[0], reach.cells[1] + support - 1);
+        }
+    for (int part = 0; part < parts; ++part)
+      for (int strip = 0; strip < tower.u.tiles; ++strip)
+        for (int c = 0; c < TILE + support - 1; ++c)
+          marks[index(part, strip * TILE + c)] |= by_strip[part * tower.u.tiles + strip];
+  }
+
+  uint64_t bits(int first, int last) const {
+    return (uint64_t(2) << (last >> shift)) - (uint64_t(1) << (first >> shift));
   }
 
   const Tower& tower;
@@ -82,7 +104,8 @@ template <bool Grid, int Support>
 class Builder {
  public:
   Builder(const Kernel& kernel, const Track* tracks, const Tower& tower, char* scratch)
-      : spreader(kernel, tracks, tower), occupancy(tracks, tower, Support), tower(tower), u(tower.u),
+      : spreader(kernel, tracks, tower), segments(segments_in(tower)), steps_spreader(kernel, tower),
+        occupancy(tracks, segments, tower, Support), tower(tower), u(tower.u),
         v(tower.v), room(tower.room()), sheets((Vector*)scratch), half((Part*)(scratch + room.sheets())),
         sums(half + room.half() / sizeof(Part)), steps(sums + room.image() / sizeof(Part)),
         line(steps + room.image() / sizeof(Part)), row_parts(padded(u.points) / WIDTH) {}
@@ -125,6 +148,7 @@ class Builder {
     for (int sheet = 0; sheet < 2 * GROUP_SHEETS; ++sheet)
       strip.sheets[sheet] = column_at(group * GROUP_SHEETS + sheet, index * TILE);
     spreader.over(strip, index, group);
+    steps_spreader.over(strip, index, group, segments[group]);
   }
 
   // The columns that this strip is the first to reach.
@@ -271,6 +295,8 @@ class Builder {
   }
 
   Spreader<Grid, Support> spreader;
+  const Segments segments;
+  StepSpreader<Grid, Support> steps_spreader;
   const Occupancy occupancy;
   const Tower& tower;
   const Axis &u, &v;

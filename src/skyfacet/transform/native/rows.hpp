@@ -1,0 +1,240 @@
+// From a row's channels to the steps of its ray, and back: gridding in one dimension.
+//
+//   channels  <-(a kernel of 8 taps)->  half steps  <-(a filter, and the ray's phase)->  steps
+//
+// Values are (real, imaginary) pairs. Even and odd half steps are kept in two arrays, so that four
+// taps of a channel are adjacent in each, and the filter needs no shuffles.
+
+constexpr int PAIRS = WIDTH / 2;  // complex numbers in a vector
+
+// out[0][k] and out[1][k] are sum_t taps[t] in[k + t] for the two phases of the filter, for the
+// complex numbers k of `Count` vectors. Each input is loaded once for all the outputs that need it.
+template <int Count>
+inline void filter_phases(const double* const (&in)[2], const double (&taps)[2][PHASE_TAPS],
+                          Vector (&out)[2][Count]) {
+  constexpr int SPAN = 8;  // vectors of taps that are held in registers
+  for (int k = 0; k < Count; ++k) out[0][k] = out[1][k] = Vector{};
+#pragma GCC unroll 1
+  for (int start = 0; start < PHASE_TAPS; start += SPAN * PAIRS)
+#pragma GCC unroll 1
+    for (int t = start; t < start + PAIRS; ++t)
+#pragma GCC unroll 16
+      for (int i = 0; i < Count + SPAN - 1; ++i)
+#pragma GCC unroll 2
+        for (int phase = 0; phase < 2; ++phase) {
+          const Vector values = in_register(*(const Unaligned*)(in[phase] + 2 * t + i * WIDTH));
+#pragma GCC unroll 8
+          for (int k = 0; k < Count; ++k)
+            if (k <= i && i - k < SPAN) out[phase][k] += values * taps[phase][t + (i - k) * PAIRS];
+        }
+}
+
+// exp(2 pi i turns j) for one vector of steps j after another.
+class Turning {
+ public:
+  Turning(const RowKernel& kernel, const Ray& ray, int first) {
+    const double turns = kernel.turns[0] * 2 / ray.density + kernel.turns[1] * ray.across + kernel.turns[2] * ray.up;
+    phase = phasor((doubled(lane_numbers()) + first) * turns), advance = phasor(PAIRS * turns - Vector{});
+  }
+
+  Vector next(const Vector& values) {
+    const Vector swapped = shuffled(values, values, [](int lane) { return lane ^ 1; });
+    const Vector turned = values * phase.real + swapped * (phase.imaginary * alternating(-1, 1));
+    phase = phase * advance;
+    return turned;
+  }
+
+ private:
+  Part phase, advance;
+};
+
+class RowGridder {
+  static constexpr int PAD = 24;        // steps of scratch before a ray's first block
+  static constexpr int CHANNELS = 512;  // that are located at a time, and stay in the first-level cache
+  static constexpr int WAYS = 8;        // stretches of channels that are gridded in turn
+  static constexpr int COUNT = REGISTERS / 8;  // vectors that are filtered at a time
+
+ public:
+  RowGridder(const RowKernel& kernel, const double* waves) : kernel(kernel), waves(waves) {
+    for (int phase = 0; phase < 2; ++phase)
+      std::reverse_copy(kernel.filter[phase], kernel.filter[phase] + PHASE_TAPS, reversed[phase]);
+  }
+
+  // `next` points to the row that follows, which is fetched meanwhile.
+  void grid(const Ray& ray, const float* samples, const float* weights, bool one_weight,
+            const float* const (&next)[2], double* store) {
+    begin(ray);
+    for (size_t i = 0; i < 2 * length; i += WIDTH) lanes(halves, i) = Vector{};
+    for (int first = 0; first < ray.channels; first += CHANNELS) {
+      const int count = std::min(CHANNELS, ray.channels - first), each = count / WAYS;
+      locate(ray, first, count);
+      weigh(samples + 2 * first, weights + first * !one_weight, one_weight, count);
+      // Taken in order, each channel would wait for the store of the one before.
+      for (int k = 0; k < each; ++k) {
+        __builtin_prefetch(next[0] + 2 * (first + k * WAYS), 0, 2);
+        __builtin_prefetch(next[1] + (first + k * WAYS) * !one_weight, 0, 2);
+#pragma GCC unroll 8
+        for (int way = 0; way < WAYS; ++way) spread(way * each + k);
+      }
+      for (int k = each * WAYS; k < count; ++k) spread(k);
+    }
+
+    Turning turning(kernel, ray, origin + PAD);
+    const Vector conjugation = alternating(1, ray.sign);
+    double* const out = store + ray.offset;
+    for (int at = 0; at < doubles; at += COUNT * WIDTH) {
+      const double* const from = halves + at + 2 * PAD - PHASE_TAPS;
+      Vector sums[2][COUNT];
+      filter_phases({from, from + length}, kernel.filter, sums);
+      for (int k = 0; k < COUNT && at + k * WIDTH < doubles; ++k)
+        store_past_cache(out + at + k * WIDTH, turning.next((sums[0][k] + sums[1][k]) * conjugation));
+    }
+  }
+
+  // The adjoint of `grid`. Degridding works on complex conjugates, until here.
+  void degrid(const Ray& ray, const double* store, const double* next, float* samples) {
+    begin(ray);
+    double* const steps = halves + 2 * length;
+    Turning turning(kernel, ray, origin + PAD);
+    const Vector conjugation = alternating(1, -ray.sign);
+    for (int at = 0; at < doubles; at += WIDTH) {
+      __builtin_prefetch(next + at, 0, 2);
+      lanes(steps, 2 * PAD + at) = turning.next(lanes(store + ray.offset, at)) * conjugation;
+    }
+    // The ends of the first and last blocks were never set.
+    std::fill(steps, steps + 2 * (ray.first - origin), 0.0);
+    std::fill(steps + 2 * (ray.stop - origin), steps + length, 0.0);
+    // Only the half steps that channels reach, which stop a filter's reach short of either end.
+    const int start = 2 * (ray.first - origin + PHASE_TAPS / 2 - 2) / WIDTH * WIDTH;
+    for (int at = start; at < 2 * (ray.stop - origin - PHASE_TAPS / 2 + 2); at += COUNT * WIDTH) {
+      const double* const from = steps + at - (PHASE_TAPS - 2);
+      Vector sums[2][COUNT];
+      filter_phases({from, from}, reversed, sums);
+      for (int k = 0; k < COUNT; ++k)
+        for (int phase = 0; phase < 2; ++phase) lanes(halves + phase * length, at + k * WIDTH) = sums[phase][k];
+    }
+
+    typedef float Narrow __attribute__((vector_size(4 * WIDTH), aligned(4)));
+    for (int first = 0; first < ray.channels; first += CHANNELS) {
+      const int count = std::min(CHANNELS, ray.channels - first);
+      locate(ray, first, count);
+      float* const out = samples + 2 * first;
+      int k = 0;
+      for (; k + PAIRS <= count; k += PAIRS) {
+        __builtin_prefetch(out + 2 * k + 256, 1);
+        Vector sums[PAIRS];
+#pragma GCC unroll 4
+        for (int i = 0; i < PAIRS; ++i) sums[i] = gather(k + i);
+        *(Narrow*)(out + 2 * k) = __builtin_convertvector(sum_pairs_of_each(sums), Narrow);
+      }
+      for (; k < count; ++k) {
+        const Pair sum = sum_pairs(gather(k));
+        out[2 * k] = sum[0], out[2 * k + 1] = sum[1];
+      }
+    }
+  }
+
+ private:
+  void begin(const Ray& ray) {
+    origin = BLOCK * block_at(ray.first) - PAD;
+    doubles = 2 * BLOCK * (block_at(ray.stop - 1) - block_at(ray.first) + 1);
+    length = doubles + 2 * (2 * PAD + BLOCK);
+    halves = (double*)scratch.at_least(3 * length / WIDTH);
+  }
+
+  // For each channel: the piece of the kernel, its place in that piece, and where its taps go.
+  void locate(const Ray& ray, int first, int count) {
+    const double rate = 2 * PIECES * ray.steps_per_wave, start = PIECES * (2.0 * origin + GROUP / 2 - 1);
+    const double* __restrict const own = waves + first;
+    const int odd = length;
+#pragma omp simd simdlen(2 * WIDTH)
+    for (int k = 0; k < count; ++k) {
+      const double position = rate * own[k] - start;
+      const int whole = int(position), half = whole / PIECES;
+      fractions[k] = position - whole, pieces[k] = (whole & (PIECES - 1)) * 4 * GROUP;
+      places[0][k] = half & 1 ? half - 1 + odd : half, places[1][k] = half & 1 ? half + 1 : half + odd;
+    }
+  }
+
+  // A sample without weight becomes 0 whatever it held, since flagged samples need not be finite.
+  void weigh(const float* __restrict samples, const float* __restrict weights, bool one_weight, int count) {
+    const auto one = [&](int k, double weight) {
+      const double real = samples[2 * k] * weight, imaginary = samples[2 * k + 1] * weight;
+      values[2 * k] = weight > 0 ? real : 0, values[2 * k + 1] = weight > 0 ? imaginary : 0;
+    };
+    if (one_weight)
+      for (int k = 0; k < count; ++k) one(k, weights[0]);
+    else
+      for (int k = 0; k < count; ++k) one(k, weights[k]);
+  }
+
+  // Calls `visit` with each vector of half steps that the channel reaches, and its taps for them.
+  template <typename Visit>
+  __attribute__((always_inline)) void each_tap(int k, Visit visit) const {
+    const double *const terms = &kernel.cubics[0][0][0] + pieces[k], t = fractions[k];
+    double *const even = halves + places[0][k], *const odd = halves + places[1][k];
+#pragma GCC unroll 4
+    for (int tap = 0; tap < GROUP; tap += WIDTH) {
+      Vector taps = lanes(terms, tap);
+      for (int power = 1; power < 4; ++power) taps = taps * t + lanes(terms, power * GROUP + tap);
+      visit((Unaligned*)(even + tap), shuffled(taps, taps, [](int lane) { return lane & ~1; }));
+      visit((Unaligned*)(odd + tap), shuffled(taps, taps, [](int lane) { return lane | 1; }));
+    }
+  }
+
+  __attribute__((always_inline)) void spread(int k) const {
+    const Vector value = repeated(values + 2 * k);
+    each_tap(k, [&](Unaligned* half_steps, const Vector& taps) { *half_steps += taps * value; });
+  }
+
+  __attribute__((always_inline)) Vector gather(int k) const {
+    Vector sum = -Vector{};
+    each_tap(k, [&](const Unaligned* half_steps, const Vector& taps) { sum += taps * *half_steps; });
+    return sum;
+  }
+
+  // Pair i of the result is the sum of the pairs of vector i.
+  template <int Block = 2>
+  static Vector sum_pairs_of_each(Vector (&vectors)[PAIRS]) {
+    if constexpr (Block == WIDTH) {
+      return vectors[0];
+    } else {
+      for (int i = 0; i < PAIRS; i += Block) {
+        trade<Block>(vectors[i], vectors[i + Block / 2]);
+        vectors[i] += vectors[i + Block / 2];
+      }
+      return sum_pairs_of_each<2 * Block>(vectors);
+    }
+  }
+
+  const RowKernel kernel;
+  const double* const waves;
+  double reversed[2][PHASE_TAPS];
+
+  // Of the current ray.
+  Vectors scratch;
+  double* halves;  // [(even, odd)][length], from step `origin` on
+  size_t length;
+  int origin, doubles;  // the latter in its blocks
+
+  alignas(64) double values[2 * CHANNELS], fractions[CHANNELS];
+  alignas(64) int pieces[CHANNELS], places[2][CHANNELS];
+};
+
+void to_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves,
+             Samples visibilities, Samples weights, double* store) {
+  RowGridder gridder(kernel, waves);
+  for (size_t i = 0; i < count; ++i) {
+    const int row = rays[i].row, next = rays[std::min(i + 1, count - 1)].row;
+    gridder.grid(rays[i], visibilities[row], weights[row], weights.channels == 1,
+                 {visibilities[next], weights[next]}, store);
+  }
+  finish_streaming();
+}
+
+void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves, double* store,
+               Samples visibilities) {
+  RowGridder gridder(kernel, waves);
+  for (size_t i = 0; i < count; ++i)
+    gridder.degrid(rays[i], store, store + rays[std::min(i + 1, count - 1)].offset, visibilities[rays[i].row]);
+}

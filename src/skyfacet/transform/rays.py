@@ -1,0 +1,130 @@
+"""Rows that are gridded along their rays. docs/transform.md has the mathematics.
+
+A row's channels lie on a straight line through the origin, its ray. At any pixel the phase is
+linear along that line, at a rate that the field bounds. So the channels can be replaced by values
+g[j] at evenly spaced steps j of the ray, for which
+
+    sum over steps of g[j] exp(2 pi i j x) = sum over channels of V[c] exp(2 pi i position[c] x)
+
+at every rate x that the field allows. The steps of all rays lie on the same planes of constant u,
+so a step needs a kernel only along v and w. Rays that run more nearly along v than along u go to
+towers in which the two axes are exchanged.
+"""
+
+from functools import cache
+
+import numpy as np
+from numpy.polynomial import chebyshev, polynomial
+from numpy.typing import NDArray
+
+from skyfacet.transform import _native
+from skyfacet.transform._native import BLOCK, GROUP, MAX_DENSITY, PHASE_TAPS, PIECES, TILE
+from skyfacet.transform.kernel import Kernel
+from skyfacet.transform.layout import Layout
+
+RAY = np.dtype(
+    [
+        ("across", "f8"),  # cells along v for each step
+        ("up", "f8"),  # slabs of w for each step
+        ("steps_per_wave", "f8"),  # channel c lies at step steps_per_wave * waves[c]
+        ("offset", "i8"),  # where its first block of steps is in the unit's store, in doubles
+        ("stride", "i8"),  # doubles from one block to the next
+        ("first", "i4"),  # its first step; step 0 is at the origin
+        ("stop", "i4"),  # one more than its last
+        ("density", "i4"),  # blocks of steps in each tile along u
+        ("row", "i4"),  # in its chunk
+        ("channels", "i4"),  # how many of that row's ascending channels it stands for
+        ("sign", "i4"),  # -1 if the row was mirrored, so that its values are conjugated
+    ]
+)
+
+OVERSAMPLING = 1.5
+"""Steps, over the fewest that could describe the fastest phase along a ray."""
+
+END_STEPS = PHASE_TAPS // 2 + 2
+"""Steps by which a ray extends beyond its row's channels, at each end."""
+
+BLOCK_DOUBLES = 2 * BLOCK
+
+# These keep a ray's ends within the layout's margins.
+_MAX_ACROSS = 0.9
+_MAX_UP = 0.42
+
+# All rays are given steps for this much w, so that in a narrow field their density depends only on
+# their direction, and neighbours can share a lattice.
+_MIN_W_RATE = 0.04
+
+
+def trace_rays(
+    layout: Layout,
+    rates: NDArray[np.float64],
+    lowest: NDArray[np.float64],
+    highest: NDArray[np.float64],
+) -> tuple[NDArray[np.void], NDArray[np.bool_]]:
+    """Find the ray of each row.
+
+    Args:
+        layout: The grid that the rays cross.
+        rates: [3, row], cells and slabs for each wavelength per metre, with the radial axis first.
+        lowest: [row], the wavelengths per metre of each row's first channel.
+        highest: [row], the same of its last channel on the grid.
+
+    Returns:
+        [row] of `RAY`, with their geometry set, and [row], whether each can be used. A ray cannot
+        if it is too steep against the radial axis.
+    """
+    with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
+        across, up = np.where(rates[1:] == 0, 0, rates[1:] / rates[0])
+    sigma = layout.kernel.oversampling
+    w_rate = np.maximum(2 * np.abs(up) / layout.w_oversampling, _MIN_W_RATE / sigma)
+    per_cell = OVERSAMPLING * ((1 + np.abs(across)) / sigma + w_rate)
+    per_cell = np.maximum(per_cell, np.maximum(np.abs(across) / _MAX_ACROSS, np.abs(up) / _MAX_UP))
+    density = np.maximum(np.ceil(per_cell * (TILE / BLOCK)), TILE // BLOCK)
+    usable = density <= MAX_DENSITY
+
+    rays = np.zeros(len(density), RAY)
+    rays["density"] = density = np.minimum(density, MAX_DENSITY)
+    per_cell = density * (BLOCK / TILE)
+    rays["across"], rays["up"] = across / per_cell, up / per_cell
+    rays["steps_per_wave"] = rate = rates[0] * per_cell
+    ends = np.floor(rate * lowest), np.floor(rate * highest)
+    rays["first"] = np.minimum(*ends) + 1 - END_STEPS
+    rays["stop"] = np.maximum(*ends) + 1 + END_STEPS
+    rays["stride"] = BLOCK_DOUBLES
+    return rays, usable
+
+
+def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
+    """Return the doubles that each ray's values take, in whole blocks."""
+    blocks = (rays["stop"] - 1) // BLOCK - rays["first"] // BLOCK + 1
+    return blocks.astype(np.int64) * BLOCK_DOUBLES
+
+
+def row_resampler(layout: Layout) -> _native.RowResampler:
+    """Make the native object that takes channels to steps, and back."""
+    return _native.RowResampler(*_row_kernel(), layout.turns_per_cell)
+
+
+@cache
+def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Design the two stages of resampling, which together err by 1.1e-8 at worst.
+
+    Channels are spread over half steps by a kernel of 8 taps. A filter then undoes that kernel's
+    taper, and removes what would alias when every second value is dropped.
+
+    Returns:
+        The kernel's taps as cubics, [piece of a half step, power, tap], and the filter's taps for
+        even and for odd half steps, [2, tap].
+    """
+    kernel = Kernel(GROUP, 2 * OVERSAMPLING)
+    within = (chebyshev.chebpts1(4) + 1) / 2
+    offsets = 2 * np.add.outer(within, np.arange(PIECES)) / PIECES - 1
+    taps = np.moveaxis(polynomial.polyval(offsets, kernel.terms[::-1]), 0, -1)
+    cubics = np.linalg.solve(np.vander(within), taps.reshape(4, -1)).reshape(4, PIECES, GROUP)
+
+    kept = np.cos(np.linspace(0, np.pi / 2, 200)) / (4 * OVERSAMPLING)  # turns for each half step
+    rates = np.r_[kept, 0.5 - kept]
+    wanted = np.r_[np.full(len(kept), 2.0), np.zeros(len(kept))]
+    half = kernel.fit_filter(PHASE_TAPS - 1, rates, wanted)
+    whole = np.r_[0, half[:0:-1], half]
+    return np.ascontiguousarray(cubics.swapaxes(0, 1)), np.stack([whole[::2], whole[1::2]])

@@ -1,0 +1,114 @@
+"""Each way of gridding a row, forced in turn, on the samplings that are hardest for rays."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from hypothesis import given
+
+from skyfacet.planning import Options
+from skyfacet.transform import Unit, _native
+from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
+from tests.support.geometries import examples, problems
+from tests.support.methods import METHODS, forced, methods_used
+from tests.support.samples import BOUND, Samples, assert_within, band, geometry, inverted, noise
+
+SPREAD = Samples.scattered(geometry(64, 20), 150, band(40), w_depth=3)
+DIRECTIONS = np.array([[1, 0, 0], [0, 1, 0], [1, 1, 0], [1, -1, 0], [1, 1, 1], [-1, 0.46, 0.1]])
+LENGTHS = np.linspace(-1, 1, 25)[:, None, None] * np.abs(SPREAD.uvw[:, 0]).max()
+
+CASES = {
+    "every direction": SPREAD,
+    "at the origin": replace(SPREAD, uvw=np.r_[SPREAD.uvw * 0.01, np.zeros((2, 3))]),
+    "axes and diagonals": replace(SPREAD, uvw=(LENGTHS * DIRECTIONS).reshape(-1, 3)),
+    "a narrow wedge": replace(SPREAD, uvw=SPREAD.uvw * 0.05 + LENGTHS[-1] * [-0.5, 0.9, 0.2]),
+    "leaving the grid": replace(SPREAD, uvw=SPREAD.uvw * 1.4),
+    "w as large as u": Samples.scattered(geometry(64, 55), 150, band(40), w_depth=12),
+    "uneven channels": replace(
+        SPREAD, frequencies=1e9 * np.random.default_rng(0).uniform(1, 1.4, 50)
+    ),
+    "long rows": Samples.scattered(geometry(400, 3), 12, band(1300, 0.6), w_depth=9),
+}
+
+
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("case", CASES)
+def test_the_hard_places(case, method):
+    samples = CASES[case]
+    with forced(method):
+        unit = Unit(samples.plan().layout, [samples.chunk().sampling], "predict")
+        assert method in methods_used(unit)
+        assert_within(samples.errors())
+        weights = noise(*samples.shape, seed=1).real.clip(0).astype(np.float32)
+        assert samples.invert_error(weights=weights) <= BOUND
+
+
+@pytest.mark.parametrize("name", _native.instruction_sets())
+@pytest.mark.parametrize("method", ["rays", "lattices"])
+@pytest.mark.parametrize("facets", [4, 9])
+def test_instruction_sets(name, method, facets):
+    _native.use_instruction_set(name)
+    try:
+        with forced(method):
+            assert_within(CASES["leaving the grid"].errors(Options(facets=facets)))
+    finally:
+        _native.use_instruction_set(_native.instruction_sets()[-1])
+
+
+@pytest.mark.parametrize("method", ["rays", "lattices"])
+@examples(15)
+@given(problems())
+def test_any_geometry_meets_its_accuracy_with_a_margin(method, problem):
+    samples, options = problem
+    with forced(method):
+        assert_within(samples.errors(options), options.accuracy / 2)
+
+
+@pytest.mark.parametrize("method", ["rays", "lattices"])
+@examples(25)
+@given(problems())
+def test_towers_stay_within_the_margins_that_facets_allow_for(method, problem):
+    samples, options = problem
+    layout = samples.plan(options).layout
+    with forced(method):
+        unit = Unit(layout, [samples.chunk().sampling], "predict")
+    margins, sizes = np.array([MARGIN_CELLS, MARGIN_CELLS, MARGIN_SLABS]), [16, 16, 1]
+    for towers in unit._towers:
+        axes = [1, 0, 2] if towers.swapped else [0, 1, 2]
+        assert (np.take(towers.low, axes) >= (layout.low - margins) // sizes).all()
+        assert (np.take(towers.high, axes) <= (layout.high + margins) // sizes).all()
+
+
+def test_dense_rows_take_a_lattice_and_sparse_ones_do_not():
+    for rows, wanted in ((30_000, {"lattices"}), (30, {"rays"})):
+        samples = Samples.scattered(geometry(256, 2), rows, band(64), w_depth=0.1)
+        samples = replace(samples, uvw=samples.uvw * 0.02 + np.abs(samples.uvw).max(axis=0) / 3)
+        unit = Unit(samples.plan().layout, [samples.chunk().sampling], "predict")
+        assert methods_used(unit) == wanted
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_a_unit_with_little_memory_gives_the_same_in_several_batches(method):
+    samples = Samples.scattered(geometry(64, 10), 60_000, band(16), reach=0.2, w_depth=0.5)
+    layout, parts = samples.plan().layout, np.array_split(np.abs(samples.uvw), 40)
+    members = [replace(samples, uvw=uvw).chunk(seed) for seed, uvw in enumerate(parts)]
+    samplings = [chunk.sampling for chunk in members]
+
+    def residual(memory: int) -> tuple[Unit, list]:
+        unit = Unit(layout, samplings, "both", memory=memory)
+        pairs = zip(members, unit.predict(model), strict=True)
+        return unit, unit.invert(replace(a, visibilities=a.visibilities - b) for a, b in pairs)
+
+    with forced(method):
+        ample, model = inverted(layout, members)
+        model = [1e-6 * image for image in model]
+        pairs = zip(members, Unit(layout, samplings, "predict").predict(model), strict=True)
+        _, wanted = inverted(
+            layout, [replace(a, visibilities=a.visibilities - b) for a, b in pairs]
+        )
+        lattice_bytes = 8 * sum(each.lattice.size for each in ample._mergings)
+        tight, images = residual(max(2**20, int(2.7 * lattice_bytes)))
+    assert methods_used(tight) == methods_used(ample)
+    assert len(tight._merge_batches if method == "lattices" else tight._tower_batches) > 1
+    for image, other in zip(images, wanted, strict=True):
+        assert np.abs(image - other).max() <= 1e-11 * np.abs(other).max()
