@@ -1,5 +1,6 @@
 """`skyfacet up`, as a user or a script sees it."""
 
+import re
 import signal
 import stat
 import subprocess
@@ -66,7 +67,10 @@ def test_a_cluster_is_ready_private_and_alone_in_its_home(tmp_path):
         for secret in ("token", "engine-secret"):
             assert stat.S_IMODE((home / secret).stat().st_mode) == 0o600
 
-        ray_token = cluster.process("node0", "raylet").environ()["RAY_AUTH_TOKEN"]
+        of_ray = cluster.process("node0", "raylet").environ()
+        ray_token = of_ray["RAY_AUTH_TOKEN"]
+        # Even the holder of a certificate needs the token.
+        cluster.environment |= {k: v for k, v in of_ray.items() if re.match("RAY_.*TLS", k)}
         answer = "b'skyfacet'"
         assert answer in ask_the_head(cluster, RAY_AUTH_MODE="token", RAY_AUTH_TOKEN=ray_token)
         for refused in (

@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from skyfacet.allocator import ONE_ARENA
+from skyfacet.certificates import Keys
 from skyfacet.machine import LOOPBACK
 from skyfacet.node.processes import ONE_BLAS_THREAD, python_module
 from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, engine_token
@@ -92,8 +93,15 @@ class Folders:
             return False
 
 
-def environment(host: str) -> dict[str, str]:
-    """For every process that speaks to Ray. Workers inherit it from their raylet."""
+def environment(host: str, keys: Keys | None) -> dict[str, str]:
+    """For every process that speaks to Ray. Workers inherit it from their raylet.
+
+    With `keys`, every port takes mutual TLS only. Calls must carry the token either way.
+    """
+    tls = {}
+    if keys:
+        files = {"SERVER_CERT": keys.certificate, "SERVER_KEY": keys.key, "CA_CERT": keys.ca}
+        tls = {"RAY_USE_TLS": "1"} | {f"RAY_TLS_{name}": str(path) for name, path in files.items()}
     inherited = {
         name: value
         for name, value in os.environ.items()
@@ -104,6 +112,7 @@ def environment(host: str) -> dict[str, str]:
         **ONE_BLAS_THREAD,
         **ONE_ARENA,
         **{f"RAY_{name}": str(value) for name, value in _CONFIG.items()},
+        **tls,
         "RAY_AUTH_MODE": "token",
         "RAY_AUTH_TOKEN": engine_token(),
         "RAY_USAGE_STATS_ENABLED": "0",

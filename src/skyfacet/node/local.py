@@ -27,6 +27,7 @@ from typing import Any
 from skyfacet import errors
 from skyfacet.catalog import Catalog
 from skyfacet.catalog.socket_server import serve_catalog
+from skyfacet.certificates import write_private
 from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.logs import log_to_stderr
 from skyfacet.machine import (
@@ -83,6 +84,7 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
 
     `on_ready` gets the URL of every node's API, once all have joined.
     """
+    os.umask(0o077)
     home = home.absolute()
     address_file = home / "cluster.json"
     refusal = f"A cluster is already up in {home}: use it, stop it, or set another SKYFACET_HOME."
@@ -97,7 +99,7 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
         stack.callback(address_file.unlink, missing_ok=True)
         if _await_ready(cluster, catalog, stopping):
             urls = [node.url for node in nodes if node.url]
-            _write_private(address_file, json.dumps({"urls": urls, "pid": os.getpid()}))
+            write_private(address_file, json.dumps({"urls": urls, "pid": os.getpid()}).encode())
             on_ready(urls)
         while not stopping.wait(0.25):
             cluster.tend()
@@ -230,7 +232,7 @@ def _lay_out(
     for index in range(len(api_ports), settings.nodes):
         port = earlier[index] if index < len(earlier) else 0
         api_ports.append(reserve_again(0 if port in api_ports else port))
-    _write_private(home / "ports.json", json.dumps(api_ports))
+    write_private(home / "ports.json", json.dumps(api_ports).encode())
     return [
         NodeSettings(
             name=f"node{index}",
@@ -282,16 +284,8 @@ def _earlier_ports(path: Path) -> list[int]:
 
 def _secret(path: Path) -> str:
     if not path.exists() or not path.read_text().strip():
-        _write_private(path, secrets.token_urlsafe(32))
+        write_private(path, secrets.token_urlsafe(32).encode())
     return path.read_text().strip()
-
-
-def _write_private(path: Path, text: str) -> None:
-    """The file appears whole, and only its owner can read it."""
-    draft = path.with_suffix(".draft")
-    draft.touch(mode=0o600)
-    draft.write_text(text)
-    draft.replace(path)
 
 
 def _tell_parent(**outcome: object) -> None:

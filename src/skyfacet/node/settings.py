@@ -6,12 +6,14 @@ import re
 import socket
 from dataclasses import dataclass
 
+from skyfacet.certificates import Authority
 from skyfacet.errors import BadInputError
 from skyfacet.node.health_checks import HTTP_GREETING
 from skyfacet.node.tls import Tls, client_hello
 
 API_TOKEN = "SKYFACET_TOKEN"
 ENGINE_SECRET = "SKYFACET_ENGINE_SECRET"
+ENGINE_TLS = "SKYFACET_ENGINE_TLS"
 
 _NAME = re.compile(r"[A-Za-z0-9]([\w.-]{0,61}[A-Za-z0-9])?", re.ASCII)  # a valid Ray label
 _SPARE_PORTS = 16  # for the facet worker, the coordinator, and workers being replaced
@@ -79,10 +81,25 @@ class NodeSettings:
 
 def engine_token() -> str:
     """Ray's token, which lets its holder run any code on any node."""
+    return _derived_secret(b"skyfacet engine").hex()
+
+
+def engine_authority() -> Authority | None:
+    """The authority that vouches for Ray's processes, or None if their traffic is not encrypted.
+
+    Every node derives the same one, so a node at any address can issue its own certificate.
+    """
+    choice = os.environ.get(ENGINE_TLS) or "on"
+    if choice not in ("on", "off"):
+        raise BadInputError(f"Set {ENGINE_TLS} to on or off, the same on every node.")
+    return Authority.from_secret(_derived_secret(b"skyfacet authority")) if choice == "on" else None
+
+
+def _derived_secret(purpose: bytes) -> bytes:
     if not os.environ.get(API_TOKEN):
         raise BadInputError(f"Set {API_TOKEN} to the cluster's token, the same on every node.")
     secret = os.environ.get(ENGINE_SECRET) or os.environ[API_TOKEN]
-    return hmac.new(secret.encode(), b"skyfacet engine", "sha256").hexdigest()
+    return hmac.digest(secret.encode(), purpose, "sha256")
 
 
 def reserve_port(host: str, port: int = 0) -> socket.socket:

@@ -18,7 +18,7 @@ from pathlib import Path
 from threading import Event
 
 from skyfacet.logs import EPOCH, NODE, log_to_stderr
-from skyfacet.machine import api_processes
+from skyfacet.machine import LOOPBACK, api_processes
 from skyfacet.node import engine
 from skyfacet.node.health_checks import GRPC_GREETING, Reply, Touched
 from skyfacet.node.logs import trim_logs
@@ -33,7 +33,8 @@ from skyfacet.node.processes import (
     python_module,
     sole_use,
 )
-from skyfacet.node.settings import ENGINE_SECRET, NodeSettings, engine_token, reserve_port
+from skyfacet.node.settings import ENGINE_SECRET, NodeSettings, engine_authority, reserve_port
+from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import decode
@@ -58,10 +59,13 @@ class Supervisor:
         self._caps = MemoryCaps(settings.gridder_memory, settings.facet_memory)
         host, ports, logs = settings.host, settings.ports, folders.logs
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
-        for_ray = engine.environment(host)
+        authority = engine_authority()
+        keys = authority.issue(folders.run / "keys", [host, LOOPBACK]) if authority else None
+        for_ray = engine.environment(host, keys)
+        ray_greeting = client_hello("h2") if keys else GRPC_GREETING
         api_check = partial(Reply, host, settings.api_port or 0, settings.greeting)
-        head_check = partial(Reply, host, ports.head, GRPC_GREETING)
-        raylet_check = partial(Reply, host, ports.raylet, GRPC_GREETING)
+        head_check = partial(Reply, host, ports.head, ray_greeting)
+        raylet_check = partial(Reply, host, ports.raylet, ray_greeting)
         self._api = ManagedProcess("api", logs, for_api, api_check, patience=20.0)
         self._head = ManagedProcess(
             "head", logs, for_ray, head_check, patience=12.0, once_per_term=True
@@ -130,9 +134,10 @@ class Supervisor:
 
 def run_node(settings: NodeSettings) -> None:
     """Be a node until Ctrl-C or SIGTERM. This takes over the process: its signals and children."""
+    os.umask(0o077)
     os.environ[NODE] = settings.name
     log_to_stderr("INFO", "supervisor")
-    engine_token()
+    engine_authority()  # refuses bad settings before anything is started
     for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
         reserve_port(settings.host, port).close()
     catalog = open_catalog(settings.catalog)

@@ -32,10 +32,11 @@ class Tls:
         return cls(str(certificate.absolute()), str(key.absolute()), name)
 
 
-def client_hello() -> bytes:
+def client_hello(protocol: str = "http/1.1") -> bytes:
     """The first words of TLS. Only a server whose event loop runs answers them."""
     outgoing = ssl.MemoryBIO()
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.set_alpn_protocols([protocol])
     with suppress(ssl.SSLWantReadError):
         context.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="localhost").do_handshake()
     return outgoing.read()
