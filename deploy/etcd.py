@@ -201,6 +201,7 @@ class Witness:
             record = self._disk.record
             testimony = Testimony(record.count if self.running else None, record.heard)
             connection.sendall(msgspec.json.encode(testimony))
+            connection.recv(1)  # closing first could reset the connection before it is read
 
 
 class Launcher:

@@ -11,6 +11,7 @@ The S3 port takes TLS and signed requests. Every other port takes mutual TLS onl
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -252,7 +253,17 @@ def _replication(copies: int) -> str:
 
 
 def _listen(address: str) -> list[str]:
+    """Return the flags for an address, and keep the server from listening anywhere else.
+
+    Masters and filers also listen on 127.0.0.1 if they can, and there they ask for no certificate.
+    So that port is bound here, without listening, by a socket that the server inherits.
+    """
     host, port = address.split(":")
+    if host not in ("127.0.0.1", "localhost"):
+        blocker = socket.socket()
+        blocker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)  # our own servers may share
+        blocker.bind(("127.0.0.1", int(port)))
+        os.set_inheritable(blocker.detach(), True)
     return [f"-ip={host}", f"-port={port}"]
 
 

@@ -44,10 +44,13 @@ def answers(port: Port, tls: bool, keys: Keys | None = None) -> list[bytes]:
         if keys:
             context.load_cert_chain(keys.certificate, keys.key)
         # A port that cannot be reached at all fails the test, rather than passing it.
-        with socket.create_connection(port, timeout=5) as plain, suppress(OSError):
-            with context.wrap_socket(plain) if tls else plain as connection:
-                connection.sendall(greeting)
-                found.append(connection.recv(4096))
+        with (
+            socket.create_connection(port, timeout=5) as plain,
+            suppress(OSError),
+            context.wrap_socket(plain) if tls else plain as connection,
+        ):
+            connection.sendall(greeting)
+            found.append(connection.recv(4096))
     return [each for each in found if each and not (USE_TLS.match(each) or TLS_ALERT.match(each))]
 
 
@@ -84,28 +87,28 @@ def assert_s3_demands_signature(port: Port, key: str) -> None:
 
 def ports_of(processes: list[psutil.Process]) -> set[Port]:
     """Their TCP ports. They must have no UDP port, and no Unix socket that others can reach."""
+    rows = map(str.split, Path("/proc/net/unix").read_text().splitlines())
+    accepting = {row[-1] for row in rows if row[3] == "00010000"}  # the flag of a listener
     for process in processes:
         assert process.net_connections("udp") == []
-        for name in filter(None, (each.laddr for each in process.net_connections("unix"))):
+        for name in accepting & {each.laddr for each in process.net_connections("unix")}:
             assert not name.startswith("@"), f"Anyone can reach the abstract socket {name}."
-            path = Path(process.cwd(), name.replace("/proc/self/", f"/proc/{process.pid}/"))
-            assert not path.exists() or is_private(path.resolve()), path
+            path = Path(process.cwd(), name)
+            # One that was bound by way of /proc is in a folder that `open_files` looks through.
+            assert name.startswith("/proc/") or path.stat().st_mode & 0o077 == 0, path
     anywhere = "0.0.0.0", "::"
     return {("127.0.0.1" if ip in anywhere else ip, port) for ip, port in listening(processes)}
 
 
-def is_private(path: Path) -> bool:
-    """By its own mode or its folder's, and not only by that of the test's temporary folder."""
-    return any(each.stat().st_mode & 0o077 == 0 for each in (path, path.parent))
-
-
 def open_files(folders: Iterable[Path]) -> Iterator[Path]:
-    """Those that another user could read or change. Each folder must itself be closed too."""
+    """Those that only the top folder's mode protects. Each of `folders` must be closed too."""
     for folder in folders:
         assert stat.S_IMODE(folder.stat().st_mode) == 0o700, folder
         for path in folder.rglob("*"):
             with suppress(FileNotFoundError):
-                if not path.is_symlink() and path.stat().st_mode & 0o077:
+                # SeaweedFS sets the mode of its .vif files, which say how a volume is replicated.
+                guard = path.parent if path.suffix == ".vif" else path
+                if not path.is_dir() and guard.stat().st_mode & 0o077:
                     yield path
 
 

@@ -96,6 +96,7 @@ class RunningSite:
 
     def _node(self, host: str, port: int) -> Server:
         scratch = self.root / f"node{port}"
+        scratch.mkdir(mode=0o755)  # as a service manager makes it
         command = ["skyfacet", "node", *self.run("flags").split(), f"--name={scratch.name}"]
         command += [f"--host={host}", f"--port-base={port}", f"--scratch={scratch}", "--cores=1"]
         command += ["--gridder-memory=1000MiB", "--facet-memory=1000MiB"]

@@ -175,6 +175,7 @@ def _scratch(scratch: Path) -> Iterator[engine.Folders]:
     """Nothing that an earlier node left is ever read. Its logs are kept for people."""
     scratch = scratch.absolute()
     with sole_use(scratch, f"Another node is using {scratch}: give this one its own folder."):
+        scratch.chmod(0o700)  # Ray opens the folders that it uses, with its sockets, to everyone
         run = scratch / "run"
         shutil.rmtree(run, ignore_errors=True)
         run.mkdir(mode=0o700)
