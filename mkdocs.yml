@@ -66,6 +66,7 @@ nav:
       - docs/deployment.md
       - docs/monitoring.md
       - docs/runbook.md
+      - SECURITY.md
   - How it works:
       - docs/transform.md
       - docs/architecture.md
