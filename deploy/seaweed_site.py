@@ -37,6 +37,9 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def hosts(self) -> set[str]:
         return {*self.masters, *self.volumes, *self.gateways}
 
+    def make_keys(self, keys: Keys) -> None:
+        """The site's certificate and secrets are all that it needs."""
+
     def url(self, keys: Keys) -> str:
         endpoints = ",".join(map(self._endpoint, self.gateways))
         return f"s3://{self.bucket}?endpoint={endpoints}&ca={keys.ca}"
@@ -70,6 +73,10 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 raise UnavailableError(
                     f"The bucket is made, but {host} cannot write to it: restart `serve` there."
                 ) from None
+
+    def problems(self, keys: Keys) -> list[str]:
+        """It cannot tell: only `repair` finds missing copies."""
+        return []
 
     def repair(self, keys: Keys) -> None:
         seaweed.repair(self._master_addresses, keys.folder)

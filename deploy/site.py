@@ -22,6 +22,7 @@ import msgspec
 import typer
 
 from deploy import etcd_backup, secrets_file
+from deploy.ceph_site import CephSite
 from deploy.etcd import STOP_SECONDS, Member
 from deploy.seaweed_site import SeaweedSite
 from skyfacet.certificates import Authority, Keys
@@ -39,6 +40,9 @@ class StoreSite(Protocol):
     def hosts(self) -> set[str]:
         """Every machine that runs one of its servers."""
 
+    def make_keys(self, keys: Keys) -> None:
+        """Add to the folder whichever keys of its own it lacks."""
+
     def url(self, keys: Keys) -> str:
         """The value of `skyfacet node --store`."""
 
@@ -49,6 +53,9 @@ class StoreSite(Protocol):
 
     def prepare(self, keys: Keys) -> None:
         """Make a new store ready for its first object."""
+
+    def problems(self, keys: Keys) -> list[str]:
+        """A sentence for each reason why no further machine should be stopped now."""
 
     def repair(self, keys: Keys) -> None:
         """Restore every object's copies."""
@@ -62,11 +69,14 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     apis: list[str] = []
     keys: str = "keys"
     etcd_port: int = 2379
+    ceph: CephSite | None = None
     seaweed: SeaweedSite | None = None
 
     def __post_init__(self) -> None:
         if not self.members:
             raise ValueError("Name at least one member")
+        if self.ceph and self.seaweed:
+            raise ValueError("Give one store, [ceph] or [seaweed]")
 
     @classmethod
     def read(cls, path: Path) -> "Site":
@@ -79,7 +89,7 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def store(self) -> StoreSite | None:
         """None if the site has a store that is run by others."""
-        return self.seaweed
+        return self.ceph or self.seaweed
 
     @property
     def tls(self) -> Keys:
@@ -148,6 +158,8 @@ def keys(
     issuer = Authority.load_or_create(authority)
     issuer.issue(found.tls.folder, {*hosts, "127.0.0.1"}, timedelta(days=days))
     secrets_file.complete(found.tls)
+    if found.store:
+        found.store.make_keys(found.tls)
     print(f"Copy {found.keys} to every machine, privately. No machine needs {authority}.")
 
 
@@ -171,6 +183,8 @@ def serve(
     with suppress(KeyboardInterrupt):
         if etcd:
             etcd.keep_running(*once)
+        if bootstrap and "monitor" in servers:
+            servers["monitor"].keep_running("--bootstrap")
         while True:
             for server in servers.values():
                 server.keep_running()
@@ -197,8 +211,9 @@ def flags(site: Path) -> None:
 
 @app.command()
 def status(site: Path) -> None:
-    """Say how each etcd member is. Exits 0 only if all vote, so that one more may be stopped."""
-    members = _open(site).etcd
+    """Say how the catalog and the store are. Exits 0 only if one more machine may be stopped."""
+    found = _open(site)
+    members = found.etcd
     voting = [member for member in members if member.has_quorum()]
     for member in members:
         if member in voting:
@@ -207,7 +222,10 @@ def status(site: Path) -> None:
             print(f"{member.host}: is starting, catching up or without a quorum; see its log")
         else:
             print(f"{member.host}: does not answer")
-    sys.exit(voting != members)
+    problems = found.store.problems(found.tls) if found.store else []
+    for problem in problems:
+        print(problem)
+    sys.exit(voting != members or bool(problems))
 
 
 @app.command()

@@ -30,6 +30,9 @@ if [ "$1" = test-tools ]; then
     need chromium chromium
     need etcd etcd-server
     need etcdctl etcd-client
+    need ceph-mon ceph-mon
+    need ceph-mgr ceph-mgr
+    need ceph-osd ceph-osd
     need promtool prometheus
     need nft nftables
     need ip iproute2

@@ -1,6 +1,7 @@
 """Equivalent servers, of which one is used for as long as it works."""
 
 import random
+import time
 import traceback
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
@@ -26,16 +27,29 @@ class Failover(Generic[Server]):
         self._servers = servers
         self._patience = patience
         self._current = random.randrange(len(servers))  # spreads the processes over the servers
+        self._waiting: dict[object, tuple[int, float]] = {}  # each request's server, and its start
+
+    def leave_slow_server(self) -> None:
+        """From now on use the server whose oldest unanswered request is the youngest, if any."""
+        count, now = len(self._servers), time.monotonic()
+        ages = [0.0] * count
+        for index, started in list(self._waiting.values()):
+            ages[index] = max(ages[index], now - started)
+        in_turn = [(self._current + step) % count for step in range(count)]
+        self._current = min(in_turn, key=ages.__getitem__)
 
     def once(self, request: Callable[[Server], T]) -> T:
         """Ask the current server. If it fails, the next request goes to another."""
-        index = self._current
+        index, token = self._current, object()
+        self._waiting[token] = index, time.monotonic()
         try:
             return request(self._servers[index])
         except UnavailableError:
             if self._current == index:
                 self._current = (index + 1) % len(self._servers)
             raise
+        finally:
+            del self._waiting[token]
 
     def repeat(self, request: Callable[[Server], T]) -> T:
         """Ask until one answers, or all have been tried and patience has run out."""

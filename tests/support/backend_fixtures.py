@@ -6,6 +6,7 @@ import pytest
 
 from skyfacet.catalog.socket_server import serve_catalog
 from skyfacet.state.backends import open_catalog
+from tests.support.ceph import Ceph
 from tests.support.servers import EtcdCluster, Seaweed
 
 
@@ -21,10 +22,18 @@ def seaweed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Seaweed]:
         yield cluster
 
 
-@pytest.fixture(params=["directory", "s3"])
+@pytest.fixture(scope="session")
+def ceph(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ceph]:
+    with Ceph(tmp_path_factory.mktemp("ceph")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["directory", "s3", "ceph"])
 def store_url(request: pytest.FixtureRequest, tmp_path: Path) -> str:
     if request.param == "s3":
         return request.getfixturevalue("seaweed").url_of(uuid.uuid4().hex)
+    if request.param == "ceph":
+        return request.getfixturevalue("ceph").url_of(uuid.uuid4().hex)
     return f"file://{tmp_path}/store"
 
 

@@ -8,10 +8,15 @@ from urllib.parse import parse_qsl, urlsplit
 from skyfacet.catalog import Catalog
 from skyfacet.errors import BadInputError
 from skyfacet.store import Store
+from skyfacet.store.hedged import HedgedStore
 
 
 def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: bool = True) -> Store:
-    """A path, file:///path, or s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]].
+    """Open a store by its URL, which has one of these forms:
+
+        /path, or file:///path
+        ceph://monitor:port[,more]/pool[/prefix]?keyring=FILE[&user=NAME]
+        s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]]
 
     A cluster's processes use `identity.open_cluster_store`, which checks that it is the right one.
     """
@@ -21,6 +26,8 @@ def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: boo
         from skyfacet.store.directory import DirectoryStore
 
         return DirectoryStore(Path(rest or url), create, cache_puts)
+    if scheme == "ceph":
+        return _open_ceph(url, local_writes=not cache_puts)
     if scheme == "s3":
         from skyfacet.store.s3 import S3Store
 
@@ -30,11 +37,28 @@ def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: boo
         ca = _readable(options.pop("ca")) if "ca" in options else None
         usable = all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints)
         if parts.netloc and usable and not options:
-            return S3Store(parts.netloc, parts.path.strip("/"), endpoints, ca=ca)
+            store = S3Store(parts.netloc, parts.path.strip("/"), endpoints, ca=ca)
+            return HedgedStore(store, store.alternative())
     raise BadInputError(
-        f"Give the store as a folder or as s3://bucket/prefix?endpoint=http://host:port, "
-        f"not {url!r}."
+        "Give the store as a folder, as ceph://host:port/pool?keyring=FILE or as "
+        f"s3://bucket/prefix?endpoint=http://host:port, not {url!r}."
     )
+
+
+def _open_ceph(url: str, local_writes: bool) -> Store:
+    from skyfacet.store.ceph import CephStore
+
+    place, _, query = url.removeprefix("ceph://").partition("?")
+    addresses, pool, prefix, *_ = *place.split("/", 2), "", ""
+    monitors, options = addresses.split(","), {"user": "skyfacet"} | dict(parse_qsl(query))
+    have_ports = all(monitor.rpartition(":")[2].isdigit() for monitor in monitors)
+    if not (have_ports and pool and options.keys() == {"user", "keyring"}):
+        raise BadInputError(
+            f"Give a Ceph store as ceph://host:port,host:port/pool?keyring=FILE, not {url!r}."
+        )
+    keyring = _readable(options["keyring"])
+    store = CephStore(monitors, pool, prefix.strip("/"), options["user"], keyring, local_writes)
+    return HedgedStore(store, store.alternative())
 
 
 def open_catalog(url: str) -> Catalog:

@@ -13,7 +13,7 @@ from functools import cache, partial
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Bytes, Store, exists
+from skyfacet.store import Bytes, Health, Store, exists
 
 RECHECK_SECONDS = 30.0
 """How long a successful check is trusted. A missing object always causes a fresh check."""
@@ -85,6 +85,9 @@ class IdentifiedStore:
 
     def delete(self, key: str) -> None:
         self._checked().delete(key)
+
+    def health(self) -> Health:
+        return self._store.health()
 
     def _checked(self) -> Store:
         if time.monotonic() >= self._trusted_until:

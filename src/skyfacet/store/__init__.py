@@ -23,6 +23,18 @@ _PART = 8 * 2**20
 _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 
+@dataclass(frozen=True)
+class Health:
+    """What a store knows of its own space and copies. None stands for what it cannot tell."""
+
+    used_bytes: int | None = None
+    free_bytes: int | None = None
+    """How much more can be put, allowing for copies."""
+    missing_copies: int | None = None
+    """Copies, or erasure-coded parts, that have yet to be rebuilt."""
+    servers_down: int | None = None
+
+
 class Store(Protocol):
     """Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever."""
 
@@ -42,11 +54,15 @@ class Store(Protocol):
     def keys(self, prefix: str) -> Iterator[str]:
         """The keys below the folder `prefix`, which ends in a slash.
 
-        A listing may omit objects that can be read, so it serves only to find orphans.
+        A listing may omit objects that can be read, and may name one whose put never finished.
+        So it serves only to find orphans.
         """
 
     def delete(self, key: str) -> None:
         """Remove the object, if it is there."""
+
+    def health(self) -> Health:
+        """Report on space and copies."""
 
 
 @dataclass(frozen=True)

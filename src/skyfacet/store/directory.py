@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from skyfacet.errors import NotFoundError, UnavailableError
-from skyfacet.store import Bytes, check_key
+from skyfacet.store import Bytes, Health, check_key
 
 SLACK_BYTES = 2 * 2**30
 """Left free, or a tenth of a smaller disk, for the catalog and logs that may share it."""
@@ -97,6 +97,11 @@ class DirectoryStore:
             self._require_mounted()
             (self._root / check_key(key)).unlink(missing_ok=True)
 
+    def health(self) -> Health:
+        with self._unavailable_on_failure():
+            self._require_mounted()
+            return Health(shutil.disk_usage(self._root).used, max(self._room(), 0))
+
     def _create(self) -> None:
         with self._unavailable_on_failure():
             missing = [path for path in self._incoming.parents if not path.exists()]
@@ -115,9 +120,12 @@ class DirectoryStore:
             self._durable_folders.clear()
         self._durable_folders.add(folder)
 
-    def _require_room(self, size: int) -> None:
+    def _room(self) -> int:
         disk = shutil.disk_usage(self._root)
-        if disk.free - size < min(SLACK_BYTES, disk.total // 10):
+        return disk.free - min(SLACK_BYTES, disk.total // 10)
+
+    def _require_room(self, size: int) -> None:
+        if size > self._room():
             raise UnavailableError("The store is full: free some space on its disk.", 5.0)
 
     def _require_mounted(self) -> None:

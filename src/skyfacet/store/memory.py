@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from skyfacet.errors import NotFoundError
-from skyfacet.store import Bytes, check_key
+from skyfacet.store import Bytes, Health, check_key
 
 
 class MemoryStore:
@@ -28,3 +28,6 @@ class MemoryStore:
 
     def delete(self, key: str) -> None:
         self.objects.pop(check_key(key), None)
+
+    def health(self) -> Health:
+        return Health(used_bytes=sum(map(len, list(self.objects.values()))))

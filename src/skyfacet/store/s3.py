@@ -1,19 +1,20 @@
 """A store in an S3 bucket, through any of several gateways. Credentials are AWS_* variables."""
 
+import copy
 import logging
 import os
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 from obstore import exceptions
 from obstore.store import S3Store as Bucket
 
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.failover import Failover
-from skyfacet.store import Bytes, check_key
+from skyfacet.store import Bytes, Health, check_key
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -43,12 +44,19 @@ class S3Store:
             _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
         ]
         self._gateways = Failover(buckets, patience=timeout / 2)
+        self._is_alternative = False
+
+    def alternative(self) -> Self:
+        """Return the same store by another gateway, for a request that is taking too long."""
+        other = copy.copy(self)
+        other._is_alternative = True
+        return other
 
     def put(self, key: str, *parts: Bytes) -> None:
         check_key(key)
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         if sum(map(len, views)) <= LARGEST_SINGLE_PUT:
-            body = b"".join(views)
+            body = b"".join(parts)
             self._ask(lambda bucket: bucket.put(key, body, use_multipart=False))
         else:
             self._ask(
@@ -70,6 +78,10 @@ class S3Store:
         check_key(key)
         self._ask(lambda bucket: bucket.delete(key))
 
+    def health(self) -> Health:
+        """S3 has no way to ask about space or copies."""
+        return Health()
+
     def _ask(self, request: Callable[[Bucket], T]) -> T:
         """Every request may be repeated, because a key only ever gets the same bytes."""
 
@@ -83,6 +95,8 @@ class S3Store:
                     "the bucket and the AWS_* credentials."
                 ) from error
 
+        if self._is_alternative:
+            self._gateways.leave_slow_server()
         return self._gateways.repeat(attempt)
 
 

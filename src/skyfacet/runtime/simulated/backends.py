@@ -9,7 +9,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import UnavailableError
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Machine, Process, this_thread
-from skyfacet.store import Bytes, check_key
+from skyfacet.store import Bytes, Health, check_key
 from skyfacet.store.memory import MemoryStore
 
 T = TypeVar("T")
@@ -163,6 +163,9 @@ class SimulatedStore(_Server):
             return True
 
         self._write(Write(this_thread().process, "delete", check_key(key)), apply)
+
+    def health(self) -> Health:
+        return self._read(self.contents.health)
 
     def cut_power(self) -> None:
         """Lose every change that is not synced yet."""

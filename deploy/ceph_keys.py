@@ -1,0 +1,54 @@
+"""The cephx keyrings of a site, which stand in its folder of keys."""
+
+import base64
+import hashlib
+import secrets
+import struct
+import uuid
+from pathlib import Path
+
+from skyfacet.certificates import Keys, write_private
+
+USER = "skyfacet"
+
+_AES = 1
+
+
+def admin_keyring(keys: Keys) -> Path:
+    """The keys that found and administer the cluster. Only storage machines need them."""
+    return keys.folder / "ceph-admin.keyring"
+
+
+def node_keyring(keys: Keys) -> Path:
+    """The key with which Skyfacet's nodes read and write their pools, and can do nothing else."""
+    return keys.folder / "ceph.keyring"
+
+
+def complete(keys: Keys) -> None:
+    """Make whichever keyring is missing."""
+    if not admin_keyring(keys).exists():
+        everything = dict.fromkeys(("mon", "osd", "mgr"), "allow *")
+        text = section("mon.", new_secret(), mon="allow *")
+        text += section("client.admin", new_secret(), **everything)
+        write_private(admin_keyring(keys), text.encode())
+    if not node_keyring(keys).exists():
+        write_private(node_keyring(keys), section(f"client.{USER}", new_secret()).encode())
+
+
+def new_secret() -> str:
+    """A key as Ceph encodes one: its type, a time of creation, its length, and its bytes."""
+    header = struct.pack("<HIIH", _AES, 0, 0, 16)
+    return base64.b64encode(header + secrets.token_bytes(16)).decode()
+
+
+def section(entity: str, secret: str, **caps: str) -> str:
+    return f"[{entity}]\n\tkey = {secret}\n" + capabilities(**caps)
+
+
+def capabilities(**caps: str) -> str:
+    return "".join(f'\tcaps {service} = "{grant}"\n' for service, grant in caps.items())
+
+
+def first_cluster_id(keys: Keys) -> uuid.UUID:
+    """An id on which the first monitors agree without talking to each other."""
+    return uuid.UUID(bytes=hashlib.sha256(admin_keyring(keys).read_bytes()).digest()[:16])

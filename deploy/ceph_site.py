@@ -1,0 +1,168 @@
+"""The `[ceph]` table of a site's file: which machine runs which of Ceph's daemons."""
+
+import math
+import platform
+import re
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from deploy import ceph_keys
+from deploy.etcd import Member
+from skyfacet.certificates import Keys
+from skyfacet.errors import UnavailableError
+from skyfacet.store import ceph
+from skyfacet.store.rados import Connection
+
+T = TypeVar("T")
+
+PREPARE_SECONDS = 180
+
+
+def bucket_name(host: str) -> str:
+    """The name by which Ceph knows a machine."""
+    return "host-" + re.sub(r"[^\w-]", "-", host)
+
+
+class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Implements `deploy.site.StoreSite`. deploy/site.example.toml explains each field."""
+
+    monitors: list[str]
+    osds: list[str]
+    disk_gb: float
+    redundancy: str = "3"
+    pool: str = "skyfacet"
+    encrypt: bool = False
+    osd_memory_gb: float = 2.0
+    rebuild_after_seconds: int = 30
+    reserve_disk: bool = True
+    port: int = 3300
+
+    def __post_init__(self) -> None:
+        if not self.monitors:
+            raise ValueError("Name at least one monitor")
+        if not re.fullmatch(r"[3-9]|([2-9]|1\d)\+[2-4]", self.redundancy):
+            raise ValueError('Give `redundancy` as 3 or more copies ("3"), or as a code ("4+2")')
+        if len(set(self.osds)) < self.width:
+            raise ValueError(f"Name at least {self.width} osds for that redundancy")
+        if self.disk_gb < 1:
+            raise ValueError("Give `disk_gb` as at least 1")
+
+    @property
+    def width(self) -> int:
+        """The number of machines that hold a part of each object."""
+        return sum(map(int, self.redundancy.split("+")))
+
+    @property
+    def monitor_addresses(self) -> list[str]:
+        return [f"{host}:{self.port}" for host in self.monitors]
+
+    def connect(self, keys: Keys, seconds: float) -> Connection:
+        """Connect as the administrator. No call will take longer than `seconds`."""
+        return ceph.connect(self.monitor_addresses, "admin", ceph_keys.admin_keyring(keys), seconds)
+
+    def hosts(self) -> set[str]:
+        return {*self.monitors, *self.osds}
+
+    def make_keys(self, keys: Keys) -> None:
+        ceph_keys.complete(keys)
+
+    def url(self, keys: Keys, prefix: str = "") -> str:
+        place = "/".join(filter(None, (",".join(self.monitor_addresses), self.pool, prefix)))
+        return f"ceph://{place}?keyring={ceph_keys.node_keyring(keys)}"
+
+    def launchers(
+        self, host: str, directory: Path, keys: Keys, members: Sequence[Member]
+    ) -> dict[str, list[object]]:
+        roles = ["monitor", "manager"] * (host in self.monitors) + ["osd"] * (host in self.osds)
+        common = host, msgspec.json.encode(self).decode(), f"--keys={keys.folder}"
+        return {
+            role: ["deploy.ceph", role, directory / role, *common]
+            for role in roles + ["watch"] * bool(roles)
+        }
+
+    def prepare(self, keys: Keys) -> None:
+        """Make the two pools and the nodes' user. Running it again changes nothing."""
+        admin = _wait_for(lambda: self.connect(keys, 10), "Ceph's monitors have no quorum")
+        _wait_for(
+            lambda: admin.monitor("osd stat")["num_up_osds"] >= self.width,
+            f"Fewer than {self.width} of Ceph's OSDs are up",
+        )
+        index = ceph.index_pool(self.pool)
+        copies, _, parity = self.redundancy.partition("+")
+        groups = self._groups(100 / self.width)
+        if parity:
+            self._make_code(admin, int(copies), int(parity))
+            code = {"pool_type": "erasure", "erasure_code_profile": self.pool}
+            self._make_pool(admin, self.pool, groups, int(copies) + 1, **code)
+        else:
+            self._make_pool(admin, self.pool, groups, 2, size=int(copies))
+        # The index survives as many lost machines as the data do.
+        size = int(parity) + 1 if parity else int(copies)
+        self._make_pool(admin, index, min(self._groups(8), ceph.SHARDS), 2, size=size)
+        pools = ", ".join(f"allow rw pool={pool}" for pool in (self.pool, index))
+        user = ceph_keys.node_keyring(keys).read_text()
+        user += ceph_keys.capabilities(mon="allow r", osd=pools)
+        admin.monitor("auth import", user.encode())
+        # The managers are given no modules, on purpose.
+        admin.monitor("health mute", code="MGR_MODULE_ERROR", sticky=True)
+        _wait_for(lambda: _all_active(admin), "Ceph's pools are not ready")
+
+    def problems(self, keys: Keys) -> list[str]:
+        try:
+            status = self.connect(keys, 5).monitor("status")
+        except OSError:
+            return ["Ceph's monitors have no quorum"]
+        found = []
+        if len(status["quorum"]) < len(self.monitors):
+            found.append(f"Only {len(status['quorum'])} of Ceph's monitors vote")
+        if (up := status["osdmap"]["num_up_osds"]) < len(self.osds):
+            found.append(f"Only {up} of Ceph's {len(self.osds)} OSDs are up")
+        states = status["pgmap"]["pgs_by_state"]
+        if unclean := sum(each["count"] for each in states if "clean" not in each["state_name"]):
+            found.append(f"Ceph is rebuilding or moving {unclean} placement groups")
+        return found
+
+    def repair(self, keys: Keys) -> None:
+        """Ceph restores copies by itself, so there is nothing to do."""
+
+    def reconcile(self, keys: Keys) -> None:
+        """Ceph keeps nothing in etcd."""
+
+    def _groups(self, per_osd: float) -> int:
+        return 2 ** max(4, round(math.log2(per_osd * len(self.osds))))
+
+    def _make_code(self, admin: Connection, data: int, parity: int) -> None:
+        plugin = "isa" if platform.machine() == "x86_64" else "jerasure"
+        profile = [f"k={data}", f"m={parity}", f"plugin={plugin}", "stripe_unit=65536"]
+        profile.append("crush-failure-domain=host")
+        admin.monitor("osd erasure-code-profile set", name=self.pool, profile=profile)
+
+    def _make_pool(
+        self, admin: Connection, pool: str, groups: int, min_size: int, **options: object
+    ) -> None:
+        """A write needs `min_size` machines, so what is acknowledged survives one more loss."""
+        admin.monitor("osd pool create", pool=pool, pg_num=groups, pgp_num=groups, **options)
+        admin.monitor("osd pool set", pool=pool, var="min_size", val=str(min_size))
+        admin.monitor("osd pool application enable", pool=pool, app="skyfacet")
+
+
+def _all_active(admin: Connection) -> bool:
+    expected = sum(pool["pg_num"] for pool in admin.monitor("osd dump")["pools"])
+    states = admin.monitor("status")["pgmap"]["pgs_by_state"]
+    active = (each["count"] for each in states if "active" in each["state_name"].split("+"))
+    return sum(active) == expected
+
+
+def _wait_for(attempt: Callable[[], T], complaint: str) -> T:
+    deadline = time.monotonic() + PREPARE_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(OSError):
+            if result := attempt():
+                return result
+        time.sleep(0.5)
+    raise UnavailableError(f"{complaint}: start `serve` on every machine, and see its log.")

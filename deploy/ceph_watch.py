@@ -1,0 +1,257 @@
+"""What a Ceph cluster needs beside its own daemons, so that it looks after itself.
+
+Ceph marks a silent OSD down, but never a slow one, and one slow link or disk holds up nearly every
+client. So each storage machine times a few of the others, and *fences* one that is far slower than
+the rest: it marks the OSD down, and forbids it to come up. Every client then routes around it.
+
+The monitors' machines lift those fences again, publish the table by which writers place their
+stripes, and remove OSDs whose disks have been replaced. All of them do so, and may repeat each
+other. Nothing here is needed for the safety of data, and nothing reads the wall clock.
+"""
+
+import statistics
+import sys
+import threading
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from deploy.ceph_site import CephSite, bucket_name
+from skyfacet.certificates import Keys
+from skyfacet.store.ceph import index_pool
+from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
+from skyfacet.store.rados import Connection
+
+PROBE_BYTES = 2**19
+PEERS = 4
+MIN_SLOW_SECONDS = 0.25
+SLOW_RATIO = 8.0
+SLOW_ROUNDS = 4
+"""An OSD is slow if, in this many rounds running, its probe takes at least `MIN_SLOW_SECONDS`, and
+`SLOW_RATIO` times as long as the next slowest. A round is one second."""
+
+FIRST_FENCE_SECONDS, MAX_FENCE_SECONDS, FORGET_SECONDS = 20, 3600, 600
+"""Each fence of an OSD lasts three times as long as its last, unless that is long past."""
+
+CROWDED_MARGIN = 0.08
+"""An OSD is crowded if it has used this much more of its disk than the median one."""
+
+_FENCES = "skyfacet/fence/"  # in the monitors' own keys: the length of each OSD's last fence
+
+
+def run(site: CephSite, host: str, keys: Keys) -> None:
+    """Do this machine's duties for ever."""
+    admin = site.connect(keys, 10)
+    period = max(1.0, len(site.osds) / 20)  # the maps grow with the cluster
+    duties: list[tuple[Callable[[], None], float]] = []
+    if host in site.osds:
+        duties.append((Prober(admin, host, period).round, 1.0))
+    if host in site.monitors:
+        duties.append((Fences(admin).review, 1.0))
+        duties.append((Publisher(admin, site.pool).publish, 2 * period))
+        duties.append((HealthLog(admin).report, 2.0))
+        duties.append((lambda: remove_replaced(admin), 10 * period))
+    threads = [threading.Thread(target=_repeat, args=duty, daemon=True) for duty in duties]
+    for thread in threads:
+        thread.start()
+    while all(thread.is_alive() for thread in threads):
+        time.sleep(1)
+    sys.exit(1)
+
+
+def outlier(seconds: Mapping[int, float]) -> int | None:
+    """Return the one OSD whose probe took far longer than every other's, if there is one.
+
+    A fixed threshold would blame a busy cluster. A prober whose own link is slow sees several slow
+    peers, and so blames none.
+    """
+    if len(seconds) < 3:
+        return None
+    *_, second, slowest = sorted(seconds, key=seconds.__getitem__)
+    limit = max(MIN_SLOW_SECONDS, SLOW_RATIO * seconds[second])
+    return slowest if seconds[slowest] >= limit else None
+
+
+class Prober:
+    """Times the OSDs that follow this machine's own, in a ring."""
+
+    def __init__(self, admin: Connection, host: str, refresh_seconds: float) -> None:
+        self._admin, self._bucket, self._refresh_seconds = admin, bucket_name(host), refresh_seconds
+        self._threads = ThreadPoolExecutor(4 * PEERS, "probe")
+        self._probes: dict[int, tuple[float, Future[float]]] = {}
+        self._peers: list[int] = []
+        self._next_refresh = 0.0
+        self._suspect: int | None = None
+        self._rounds = 0
+
+    def round(self) -> None:
+        if time.monotonic() >= self._next_refresh:
+            self._peers = self._find_peers()
+            self._next_refresh = time.monotonic() + self._refresh_seconds
+        suspect = outlier(self._measure())
+        self._rounds = self._rounds + 1 if suspect == self._suspect else 1
+        self._suspect = suspect
+        if suspect is not None and self._rounds >= SLOW_ROUNDS:
+            fence(self._admin, suspect)
+
+    def _find_peers(self) -> list[int]:
+        hosts = _hosts(self._admin)
+        up = sorted(osd["osd"] for osd in self._admin.monitor("osd dump")["osds"] if osd["up"])
+        own = [place for place, number in enumerate(up) if hosts.get(number) == self._bucket]
+        return (up[own[0] + 1 :] + up[: own[0] + 1])[:PEERS] if own else []
+
+    def _measure(self) -> dict[int, float]:
+        """Return each peer's seconds. A probe that is unanswered counts for its age so far."""
+        for peer in self._peers:
+            if peer not in self._probes or self._probes[peer][1].done():
+                self._probes[peer] = time.monotonic(), self._threads.submit(self._probe, peer)
+        wait([self._probes[peer][1] for peer in self._peers], timeout=0.9)
+        seconds = {}
+        for peer in self._peers:
+            started, probe = self._probes[peer]
+            seconds[peer] = probe.result() if probe.done() else time.monotonic() - started
+        return seconds
+
+    def _probe(self, peer: int) -> float:
+        """Send bytes over the OSD's link, and have it write a block to its disk and sync it."""
+        started = time.monotonic()
+        with suppress(OSError):  # a refusal is quick, and a timeout is slow
+            self._admin.osd(peer, "bench", bytes(PROBE_BYTES), count=4096, size=4096)
+        return time.monotonic() - started
+
+
+def fence(admin: Connection, number: int) -> None:
+    """Keep an OSD down, if no other is, and if every object can be read and written without it."""
+    osds = admin.monitor("osd dump")["osds"]
+    if any(_is_fenced(osd) or (osd["in"] and not osd["up"]) for osd in osds):
+        return
+    admin.manager("osd ok-to-stop", ids=[str(number)])  # raises if it is not
+    last = _fence_lengths(admin).get(number)
+    seconds = min(3 * last, MAX_FENCE_SECONDS) if last else FIRST_FENCE_SECONDS
+    if any(map(_is_fenced, admin.monitor("osd dump")["osds"])):  # another prober was quicker
+        return
+    admin.monitor("config-key set", key=f"{_FENCES}{number}", val=str(seconds))
+    admin.monitor("osd set-group", flags="noup", who=[f"osd.{number}"])
+    admin.monitor("osd down", ids=[str(number)])
+    _say(f"Fenced osd.{number} for {seconds} s, because it is far slower than the others")
+
+
+class Fences:
+    """Lifts a fence once its time is up, or at once if the slow OSD may be needed."""
+
+    def __init__(self, admin: Connection) -> None:
+        self._admin = admin
+        self._since: dict[tuple[int, bool], float] = {}  # by OSD, and whether it is fenced
+
+    def review(self) -> None:
+        lengths, now = _fence_lengths(self._admin), time.monotonic()
+        osds = self._admin.monitor("osd dump")["osds"] if lengths else []
+        fenced = [osd["osd"] for osd in osds if _is_fenced(osd) and osd["osd"] in lengths]
+        failed = any(osd["in"] and not osd["up"] and osd["osd"] not in fenced for osd in osds)
+        states = [(number, number in fenced) for number in lengths]
+        self._since = {state: self._since.get(state, now) for state in states}
+        for (number, is_fenced), since in self._since.items():
+            if is_fenced and (failed or number != fenced[0] or now - since >= lengths[number]):
+                self._admin.monitor("osd unset-group", flags="noup", who=[f"osd.{number}"])
+                _say(f"Lifted the fence of osd.{number}")
+            elif not is_fenced and now - since >= FORGET_SECONDS:
+                self._admin.monitor("config-key rm", key=f"{_FENCES}{number}")
+
+
+class Publisher:
+    """Keeps the table of `skyfacet.store.ceph_placement` up to date."""
+
+    def __init__(self, admin: Connection, pool: str) -> None:
+        self._admin, self._pool = admin, pool
+        self._index: Any = None
+
+    def publish(self) -> None:
+        self._index = self._index or self._admin.pool(index_pool(self._pool))
+        table = msgspec.msgpack.encode(Table(self._osds(), self._groups()))
+        if self._index.entry(TABLE_OBJECT, TABLE_ENTRY) != table:
+            self._index.update(TABLE_OBJECT, {TABLE_ENTRY: table})
+
+    def _osds(self) -> dict[int, Osd]:
+        hosts, nodes = _hosts(self._admin), self._admin.manager("osd df")["nodes"]
+        used = {node["id"]: node["utilization"] / 100 for node in nodes if node["kb"]}
+        crowded = statistics.median(used.values() or [0]) + CROWDED_MARGIN
+        return {
+            number: Osd(hosts[number], _address(osd), used.get(number, 0) > crowded)
+            for osd in self._admin.monitor("osd dump")["osds"]
+            if osd["up"] and (number := osd["osd"]) in hosts
+        }
+
+    def _groups(self) -> list[list[int]]:
+        pools = self._admin.monitor("osd dump")["pools"]
+        pool = next((pool for pool in pools if pool["pool_name"] == self._pool), None)
+        if pool is None:
+            return []
+        listed = self._admin.manager("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
+        acting = {group["pgid"]: group["acting"] for group in listed}
+        return [acting.get(f"{pool['pool']}.{number:x}", []) for number in range(pool["pg_num"])]
+
+
+class HealthLog:
+    """Logs each of Ceph's health checks when it fails, and when it passes again."""
+
+    def __init__(self, admin: Connection) -> None:
+        self._admin = admin
+        self._failing: set[str] = set()
+
+    def report(self) -> None:
+        checks = self._admin.monitor("health")["checks"]
+        failing = {name for name, check in checks.items() if not check["muted"]}
+        for name in failing - self._failing:
+            _say(f"{name}: {checks[name]['summary']['message']}")
+        for name in self._failing - failing:
+            _say(f"{name} is over")
+        self._failing = failing
+
+
+def remove_replaced(admin: Connection) -> None:
+    """Remove each OSD whose machine has a new one, once no object depends on it."""
+    for node in admin.monitor("osd tree")["nodes"]:
+        if node["type"] != "osd" or node["status"] != "down" or node["crush_weight"]:
+            continue
+        if admin.manager("osd safe-to-destroy", ids=[str(node["id"])])["safe_to_destroy"]:
+            admin.monitor("osd purge-actual", id=node["id"], yes_i_really_mean_it=True)
+            _say(f"Removed {node['name']}, whose disk was replaced")
+
+
+def _hosts(admin: Connection) -> dict[int, str]:
+    nodes = admin.monitor("osd tree")["nodes"]
+    machines = (node for node in nodes if node["type"] == "host")
+    return {number: machine["name"] for machine in machines for number in machine["children"]}
+
+
+def _fence_lengths(admin: Connection) -> dict[int, int]:
+    found = admin.monitor("config-key dump", key=_FENCES)
+    return {int(key.removeprefix(_FENCES)): int(seconds) for key, seconds in found.items()}
+
+
+def _is_fenced(osd: Mapping[str, Any]) -> bool:
+    return "noup" in osd["state"]
+
+
+def _address(osd: Mapping[str, Any]) -> str:
+    return osd["public_addrs"]["addrvec"][0]["addr"].rpartition(":")[0]
+
+
+def _repeat(duty: Callable[[], None], seconds: float) -> None:
+    complaint = ""
+    while True:
+        started = time.monotonic()
+        try:
+            duty()
+        except OSError as error:
+            if complaint != (complaint := str(error)):
+                _say(f"Will try again: {complaint}")
+        time.sleep(max(0.0, started + seconds - time.monotonic()))
+
+
+def _say(message: str) -> None:
+    print(time.strftime("%Y-%m-%dT%H:%M:%S"), message, file=sys.stderr, flush=True)

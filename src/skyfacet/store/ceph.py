@@ -1,0 +1,337 @@
+"""A store in two pools of a Ceph cluster, through librados.
+
+The *data pool*, replicated or erasure-coded, holds each object's bytes in stripes. The *index
+pool*, which is replicated, holds a sorted map in 256 shards, with two kinds of entry:
+
+    KEY          the object: its bytes if they are few, and otherwise the names of its stripes
+    KEY#UPLOAD   the stripes of one attempt to put the object, whether or not it finished
+
+A put records its upload, writes the stripes, and then sets KEY, so an object appears whole. Every
+stripe is named by an upload before it exists, so a listing finds what a crashed writer left. A
+delete cancels the key's uploads in the same step that removes KEY, and a put sets KEY only if its
+upload has not been cancelled, so KEY never names a stripe that a delete has removed.
+
+The index is there because Ceph can list a pool only as a whole. It also leaves a writer free to
+choose its stripes' names: see `ceph_placement`.
+"""
+
+import copy
+import errno
+import itertools
+import logging
+import os
+import secrets
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Self, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+
+from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.store import Bytes, Health, check_key
+from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Placement, Table
+from skyfacet.store.rados import Connection, Copy
+
+T = TypeVar("T")
+U = TypeVar("U")
+log = logging.getLogger(__name__)
+
+STRIPE_BYTES = 8 * 2**20
+MAX_INLINE_BYTES = 2048
+SHARDS = 256
+TIMEOUT_SECONDS = 20.0
+"""For one request to Ceph. It outlasts the loss of a machine that also leads the monitors."""
+
+CLIENT_SETTINGS = {
+    # Leave a silent monitor quickly, or the news that an OSD is down arrives late.
+    "mon_client_ping_interval": "1",
+    "mon_client_ping_timeout": "2.5",
+    "mon_client_hunt_interval": "1",
+    "mon_client_hunt_interval_max_multiple": "2",
+    "ms_max_backoff": "1",
+    # The callers bound what is in flight. The library's own bound would block with no deadline.
+    "objecter_inflight_op_bytes": str(2**36),
+    "objecter_inflight_ops": "65536",
+    "ms_async_op_threads": "2",
+    "auth_client_required": "cephx",
+    "log_to_stderr": "false",
+    "err_to_stderr": "false",
+    "log_file": "",
+    "admin_socket": "",
+}
+
+_STRIPES_AT_ONCE = 4
+_SHARDS_AT_ONCE = 16
+
+
+class _Entry(msgspec.Struct, frozen=True, array_like=True):
+    """A value in the index. The bytes are `inline`, or in one stripe for each of `numbers`."""
+
+    size: int
+    inline: bytes = b""
+    upload: str = ""
+    stripe_bytes: int = 0
+    numbers: list[int] = []
+    cancelled: bool = False
+
+    def stripes(self, key: str) -> list[str]:
+        return [f"{_stem(key, self.upload)}{number}" for number in self.numbers]
+
+
+_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_Entry).decode
+
+
+def index_pool(pool: str) -> str:
+    return f"{pool}-index"
+
+
+def connect(monitors: Sequence[str], user: str, keyring: Path, seconds: float) -> Connection:
+    """Open a session with the monitors at these HOST:PORT addresses, as `client.USER`."""
+    addresses = ",".join(f"v2:{monitor}" for monitor in monitors)
+    return Connection(
+        user, seconds, CLIENT_SETTINGS | {"mon_host": addresses, "keyring": str(keyring)}
+    )
+
+
+class _Session:
+    """A connection and its two pools. A process has one for each cluster, as it costs threads."""
+
+    def __init__(self, connection: Connection, pool: str) -> None:
+        self.connection = connection
+        self.index, self.data = connection.pool(index_pool(pool)), connection.pool(pool)
+
+
+_connections: dict[tuple[object, ...], Connection] = {}
+_sessions: dict[tuple[object, ...], _Session] = {}
+
+
+class CephStore:
+    """A `Store` that connects at its first call."""
+
+    remote = True
+
+    def __init__(
+        self,
+        monitors: Sequence[str],
+        pool: str,
+        prefix: str,
+        user: str,
+        keyring: Path,
+        local_writes: bool = False,
+        timeout: float = TIMEOUT_SECONDS,
+    ) -> None:
+        """Use `local_writes` only where many machines write alike.
+
+        It puts one copy of everything on the writer's own machine, if that runs an OSD.
+        """
+        self._cluster = tuple(monitors), user, keyring, timeout
+        self._pool, self._prefix = pool, f"{check_key(prefix)}/" if prefix else ""
+        self._local_writes = local_writes
+        self._connecting = threading.Lock()
+        self._placement, self._placement_expires = Placement(Table(), local_writes), 0.0
+        self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
+        self._is_alternative = False
+
+    def alternative(self) -> Self:
+        """Return the same store by other machines, for a request that is taking too long.
+
+        It reads from any copy, and writes away from the OSDs that hold up a put of the same key.
+        """
+        other = copy.copy(self)
+        other._is_alternative = True
+        return other
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        key = self._prefix + check_key(key)
+        views = [memoryview(part).cast("B") for part in parts if len(part)]
+        size = sum(map(len, views))
+        with self._session() as session:
+            if size <= MAX_INLINE_BYTES:
+                session.index.update(_shard(key), {key: _encode(_Entry(size, b"".join(views)))})
+            else:
+                self._put_stripes(session, key, views, size)
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        name = self._prefix + check_key(key)
+        # Only the primary is believed when it says that something is absent.
+        first = (Copy.ANY, Copy.ANY) if self._is_alternative else (Copy.PRIMARY, Copy.NEAREST)
+        with self._session() as session:
+            for index_copy, data_copy in (first, (Copy.PRIMARY, Copy.PRIMARY)):
+                if value := session.index.entry(_shard(name), name, index_copy):
+                    with suppress(FileNotFoundError):
+                        return self._read(session, name, _decode(value), length, start, data_copy)
+                elif index_copy is Copy.PRIMARY:
+                    break
+        raise NotFoundError(f"The store has no object {key}.")
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        folder = self._prefix + (f"{check_key(prefix.removesuffix('/'))}/" if prefix else "")
+        with self._session() as session:
+
+            def list_shard(number: int) -> set[str]:
+                names = session.index.entries(f"index.{number}", folder)
+                return {name.partition("#")[0].removeprefix(self._prefix) for name in names}
+
+            for first in range(0, SHARDS, 4 * _SHARDS_AT_ONCE):
+                numbers = range(first, first + 4 * _SHARDS_AT_ONCE)
+                yield from itertools.chain(*_map(list_shard, numbers, _SHARDS_AT_ONCE))
+
+    def delete(self, key: str) -> None:
+        key = self._prefix + check_key(key)
+        with self._session() as session:
+            found = session.index.entries(_shard(key), f"{key}#")
+            uploads = {name: _decode(value) for name, value in found.items()}
+            cancelled = {
+                name: _encode(msgspec.structs.replace(upload, cancelled=True))
+                for name, upload in uploads.items()
+            }
+            with suppress(FileNotFoundError):  # the shard has never been written
+                session.index.update(_shard(key), cancelled, delete=[key])
+            _discard(session, key, uploads)
+
+    def health(self) -> Health:
+        with self._session() as session:
+            status, space = map(session.connection.monitor, ("status", "df"))
+        pool = {each["name"]: each["stats"] for each in space["pools"]}.get(self._pool, {})
+        groups, osds = status["pgmap"], status["osdmap"]
+        return Health(
+            used_bytes=pool.get("stored"),
+            free_bytes=pool.get("max_avail"),
+            missing_copies=groups.get("degraded_objects", 0) if groups["num_pgs"] else None,
+            servers_down=osds["num_osds"] - osds["num_up_osds"],
+        )
+
+    def _put_stripes(self, session: _Session, key: str, views: list[memoryview], size: int) -> None:
+        placement, upload = self._current_placement(session), secrets.token_hex(8)
+        held_up = list(self._writing.values()) if self._is_alternative else []
+        avoid = {osd for other, osds in held_up if other == key for osd in osds}
+        starts, drawn = range(0, size, STRIPE_BYTES), itertools.count()
+        numbers = [placement.choose(_stem(key, upload), drawn, avoid) for _ in starts]
+        entry = _Entry(size, b"", upload, STRIPE_BYTES, numbers)
+        record, value = f"{key}#{upload}", _encode(entry)
+
+        def write(stripe: tuple[str, int]) -> None:
+            name, start = stripe
+            self._writing[name] = key, placement.osds_of(name)
+            try:
+                session.data.write(name, _cut(views, start, STRIPE_BYTES))
+            finally:
+                del self._writing[name]
+
+        session.index.update(_shard(key), {record: value})
+        try:
+            _map(write, zip(entry.stripes(key), starts, strict=True), _STRIPES_AT_ONCE)
+            session.index.update(_shard(key), {key: value}, expect=(record, value))
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.ECANCELED):  # so KEY was not set
+                _discard(session, key, {record: entry})
+            raise
+
+    def _read(
+        self, session: _Session, key: str, entry: _Entry, length: int | None, start: int, by: Copy
+    ) -> memoryview:
+        if not entry.numbers:
+            return memoryview(entry.inline)[start:][:length]
+        stop = entry.size if length is None else min(entry.size, start + length)
+        out, names = np.empty(max(stop - start, 0), np.uint8).data, entry.stripes(key)
+        if not out:
+            return out
+        self._current_placement(session)  # which tells the library what is nearest
+
+        def read(number: int) -> bool:
+            base = number * entry.stripe_bytes
+            low, high = max(start, base), min(stop, base + entry.stripe_bytes)
+            piece = out[low - start : high - start]
+            return session.data.read_into(names[number], low - base, piece, by) == len(piece)
+
+        numbers = range(start // entry.stripe_bytes, -(-stop // entry.stripe_bytes))
+        if not all(_map(read, numbers, _STRIPES_AT_ONCE)):
+            raise FileNotFoundError
+        return out
+
+    def _current_placement(self, session: _Session) -> Placement:
+        """One caller at a time reads the table again. The others carry on with the old one."""
+        if time.monotonic() >= self._placement_expires:
+            self._placement_expires = time.monotonic() + max(5.0, self._placement.size / 10)
+            with suppress(OSError, msgspec.DecodeError):
+                value = session.index.entry(TABLE_OBJECT, TABLE_ENTRY, Copy.ANY) or b""
+                placement = Placement(msgspec.msgpack.decode(value, type=Table), self._local_writes)
+                if placement.host and placement.host != self._placement.host:
+                    session.connection.configure("crush_location", f"host={placement.host}")
+                self._placement = placement
+        return self._placement
+
+    @contextmanager
+    def _session(self) -> Iterator[_Session]:
+        """Yield this process's session, and turn the library's errors into the contract's."""
+        try:
+            yield _sessions.get((os.getpid(), self._cluster, self._pool)) or self._connect()
+        except OSError as error:
+            log.info("The Ceph pool %s failed: %s", self._pool, error)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                raise UnavailableError(
+                    "The store is full: delete something, or add a storage machine.", 5.0
+                ) from None
+            raise UnavailableError(
+                f"The Ceph pool {self._pool} failed ({error.strerror}): check its servers, that "
+                "it has been prepared, and the keyring."
+            ) from None
+
+    def _connect(self) -> _Session:
+        if not self._connecting.acquire(timeout=self._cluster[-1]):
+            raise OSError(errno.ETIMEDOUT, "No monitor answers")
+        try:
+            cluster = os.getpid(), self._cluster
+            if cluster not in _connections:
+                _connections[cluster] = connect(*self._cluster)
+            if (*cluster, self._pool) not in _sessions:
+                _sessions[*cluster, self._pool] = _Session(_connections[cluster], self._pool)
+            return _sessions[*cluster, self._pool]
+        finally:
+            self._connecting.release()
+
+
+def _discard(session: _Session, key: str, uploads: Mapping[str, _Entry]) -> None:
+    """Remove the stripes of uploads that KEY cannot name, and only then the record of them."""
+    if uploads:
+        stripes = [name for upload in uploads.values() for name in upload.stripes(key)]
+        _map(session.data.remove, stripes, _STRIPES_AT_ONCE)
+        session.index.update(_shard(key), {}, delete=uploads)
+
+
+def _shard(key: str) -> str:
+    return f"index.{xxhash.xxh3_64_intdigest(key.encode()) % SHARDS}"
+
+
+def _stem(key: str, upload: str) -> str:
+    return f"{key}#{upload}."
+
+
+def _cut(views: list[memoryview], start: int, size: int) -> memoryview:
+    """Up to `size` bytes from `start` on, of the views laid end to end. Copies only at a join."""
+    pieces = []
+    for view in views:
+        if piece := view[max(start, 0) : max(start + size, 0)]:
+            pieces.append(piece)
+        start -= len(view)
+    return pieces[0] if len(pieces) == 1 else memoryview(b"".join(pieces))
+
+
+def _map(function: Callable[[T], U], items: Iterable[T], threads: int) -> list[U]:
+    """Call `function` on several items at once. No call is under way once it returns or raises."""
+    items = list(items)
+    if len(items) <= 1:
+        return list(map(function, items))
+    with ThreadPoolExecutor(threads, "ceph") as pool:
+        futures = [pool.submit(function, item) for item in items]
+        for failed in wait(futures, return_when="FIRST_EXCEPTION").done:
+            if error := failed.exception():
+                pool.shutdown(cancel_futures=True)
+                raise error
+    return [future.result() for future in futures]

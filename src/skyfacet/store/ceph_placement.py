@@ -1,0 +1,89 @@
+"""Choosing a stripe's name, and with it the machines that will hold the stripe.
+
+Ceph hashes an object's name to a placement group, and keeps each group on a few object storage
+daemons (OSDs). The first of them, the primary, receives a write and sends it on to the others. A
+writer that tries names until the primary is its own machine saves one trip over the network.
+
+This is only ever a preference. With a table that is stale or missing, Ceph stores the stripe just
+as safely, on other machines.
+"""
+
+import socket
+from collections.abc import Collection, Iterator
+from functools import cache
+
+import msgspec
+import numpy as np
+
+from skyfacet.store.rados import name_hash
+
+TABLE_OBJECT, TABLE_ENTRY = "placement", "table"
+"""Where, in the index pool, the site's launcher publishes a `Table`."""
+
+_AVOIDED_COST, _CROWDED_COST, _REMOTE_COST = 100, 2, 1
+_MAX_TRIES = 4096
+
+
+class Osd(msgspec.Struct, frozen=True, array_like=True):
+    host: str  # the name of its machine in Ceph's map
+    address: str
+    crowded: bool  # whether its disk is much fuller than the others
+
+
+class Table(msgspec.Struct, frozen=True):
+    osds: dict[int, Osd] = {}
+    groups: list[list[int]] = []
+    """The OSDs of each placement group of the data pool, primary first."""
+
+
+class Placement:
+    """One machine's view of a `Table`. Without one, it takes every name that it is offered."""
+
+    def __init__(self, table: Table, local_writes: bool) -> None:
+        """With `local_writes`, names whose primary is on this machine are preferred."""
+        local = [number for number, osd in table.osds.items() if _is_local(osd.address)]
+        self.host = table.osds[local[0]].host if local else ""
+        self.size = len(table.osds)
+        self._groups = table.groups or [[]]
+        width = max(1, *map(len, self._groups))
+        self._members = np.array([[*osds, *[-1] * (width - len(osds))] for osds in self._groups])
+        crowded = [number for number, osd in table.osds.items() if osd.crowded]
+        self._costs = _CROWDED_COST * np.isin(self._members, crowded).sum(axis=1)
+        if local_writes:
+            self._costs += _REMOTE_COST * ~np.isin(self._members[:, 0], local)
+
+    def osds_of(self, name: str) -> list[int]:
+        return self._groups[self._group_of(name)]
+
+    def choose(self, stem: str, numbers: Iterator[int], avoid: Collection[int] = ()) -> int:
+        """Draw from `numbers` until `stem` and the number make a name with the best placement.
+
+        The best holds fewest of the OSDs to `avoid`, then fewest crowded ones, then is local.
+        """
+        costs = self._costs
+        if avoid:
+            costs = costs + _AVOIDED_COST * np.isin(self._members, list(avoid)).sum(axis=1)
+        # Several groups are always good enough, or one would take all of this machine's writes.
+        enough = np.partition(costs, rank := min(3, len(costs) - 1))[rank]
+        for _ in range(_MAX_TRIES):
+            number = next(numbers)
+            if costs[self._group_of(f"{stem}{number}")] <= enough:
+                break
+        return number
+
+    def _group_of(self, name: str) -> int:
+        count = len(self._groups)
+        mask = (1 << (count - 1).bit_length()) - 1
+        group = name_hash(name) & mask
+        return group if group < count else group & (mask >> 1)
+
+
+@cache
+def _is_local(address: str) -> bool:
+    """A process can listen only on the addresses of its own machine."""
+    try:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.bind((address, 0))
+    except OSError:
+        return False
+    return True

@@ -1,0 +1,177 @@
+"""Short deadlines and second attempts, for any store that is reached over a network.
+
+A request that takes far longer than its like lately have is sent again by another route, and the
+first answer wins. This is safe because a key only ever gets the same bytes. Delays are judged
+against recent ones, so a store that is merely busy is not sent everything twice.
+"""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import Generic, TypeVar
+
+from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.store import Bytes, Health, Store
+
+T = TypeVar("T")
+
+MAX_HEDGED_BYTES = 64 * 2**20
+"""A larger request is passed straight on, because there may be no memory for a second copy."""
+
+MAX_SPARE_BYTES, MAX_SPARE_REQUESTS = 2 * MAX_HEDGED_BYTES, 8
+"""Bounds on the requests of one process that have two attempts under way, or an abandoned one."""
+
+MIN_HEDGE_SECONDS, HEDGE_FACTOR = 0.5, 8
+MIN_DEADLINE_SECONDS, DEADLINE_FACTOR = 10.0, 80
+"""The factors multiply the usual time of such a request."""
+
+_UNIT_BYTES = 4 * 2**20
+
+
+class _UsualTime:
+    """The lower quartile of recent times, which stays low while one server of a few is slow."""
+
+    def __init__(self) -> None:
+        self._seconds_per_unit = deque([0.1], maxlen=32)
+
+    def add(self, seconds: float, size: int) -> None:
+        self._seconds_per_unit.append(seconds / (1 + size / _UNIT_BYTES))
+
+    def of(self, size: int) -> float:
+        recent = sorted(self._seconds_per_unit.copy())
+        return recent[len(recent) // 4] * (1 + size / _UNIT_BYTES)
+
+
+class HedgedStore:
+    """A `Store` that asks `alternative` too when `store` is slow. Both hold the same objects.
+
+    The attempt that loses runs on until its backend gives up. So a put may take effect again
+    after it has returned, which at worst leaves an orphan of an object that was deleted meanwhile.
+    """
+
+    remote = True
+
+    def __init__(self, store: Store, alternative: Store) -> None:
+        self._routes = store, alternative
+        self._reads, self._writes = _UsualTime(), _UsualTime()
+        self._lock = threading.Lock()
+        self._spare_bytes = self._spare_requests = 0
+        self.hedges = 0
+        """How many second attempts have been made."""
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        size = sum(memoryview(part).nbytes for part in parts)
+        if size > MAX_HEDGED_BYTES:
+            return self._routes[0].put(key, *parts)
+        data = b"".join(parts)  # the caller may reuse its memory while the loser still runs
+        return self._race(lambda store: store.put(key, data), size, self._writes)
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        if length is None or length > MAX_HEDGED_BYTES:
+            return self._routes[0].get(key, length, start)
+        return self._race(lambda store: store.get(key, length, start), length, self._reads)
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        return self._routes[0].keys(prefix)
+
+    def delete(self, key: str) -> None:
+        """Never hedged, because a late delete could remove an object that was put again."""
+        self._routes[0].delete(key)
+
+    def health(self) -> Health:
+        return self._routes[0].health()
+
+    def _race(self, request: Callable[[Store], T], size: int, usual: _UsualTime) -> T:
+        started, expected = time.monotonic(), usual.of(size)
+        hedge_at = started + max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * expected)
+        deadline = started + max(
+            MIN_DEADLINE_SECONDS + size / _UNIT_BYTES, DEADLINE_FACTOR * expected
+        )
+        race = _Race(request)
+        race.start(self._routes[0])
+        try:
+            while not race.wait(min(hedge_at, deadline)):
+                if time.monotonic() >= deadline:
+                    raise UnavailableError("The store did not answer in time: check its servers.")
+                if self._reserve(size):
+                    race.start(self._routes[1])
+                    race.when_all_have_ended(lambda: self._release(size))
+                    hedge_at = deadline
+                else:
+                    hedge_at = time.monotonic() + MIN_HEDGE_SECONDS
+            return race.result()
+        finally:
+            usual.add(time.monotonic() - started, size)
+
+    def _reserve(self, size: int) -> bool:
+        with self._lock:
+            if self._spare_requests >= MAX_SPARE_REQUESTS:
+                return False
+            if self._spare_bytes + size > MAX_SPARE_BYTES:
+                return False
+            self._spare_bytes += size
+            self._spare_requests += 1
+            self.hedges += 1
+            return True
+
+    def _release(self, size: int) -> None:
+        with self._lock:
+            self._spare_bytes -= size
+            self._spare_requests -= 1
+
+
+class _Race(Generic[T]):
+    """Attempts at one request, each in a thread. It is settled by an answer, or when all fail."""
+
+    def __init__(self, request: Callable[[Store], T]) -> None:
+        self._request = request
+        self._changed = threading.Condition()
+        self._running = 0
+        self._answers: list[T] = []
+        self._errors: list[Exception] = []
+        self._afterwards: Callable[[], None] | None = None
+
+    def start(self, store: Store) -> None:
+        with self._changed:
+            self._running += 1
+        threading.Thread(target=self._attempt, args=(store,), name="store", daemon=True).start()
+
+    def when_all_have_ended(self, action: Callable[[], None]) -> None:
+        with self._changed:
+            if self._running:
+                self._afterwards = action
+            else:
+                action()
+
+    def wait(self, until: float) -> bool:
+        """Return whether it is settled by `until`, on the monotonic clock."""
+        with self._changed:
+            return self._changed.wait_for(self._is_settled, max(0.0, until - time.monotonic()))
+
+    def result(self) -> T:
+        with self._changed:
+            if self._answers:
+                return self._answers.pop()
+            # Keep no error, whose traceback would hold the request's bytes in a cycle.
+            self._errors.sort(key=lambda error: not isinstance(error, UnavailableError))
+            del self._errors[:-1]
+            raise self._errors.pop()
+
+    def _is_settled(self) -> bool:
+        final = any(not isinstance(error, UnavailableError) for error in self._errors)
+        return bool(self._answers) or final or not self._running
+
+    def _attempt(self, store: Store) -> None:
+        answers, errors = [], []
+        try:
+            answers.append(self._request(store))
+        except Exception as error:
+            errors.append(error.with_traceback(None) if isinstance(error, SkyfacetError) else error)
+        with self._changed:
+            self._answers += answers
+            self._errors += errors
+            self._running -= 1
+            if self._afterwards and not self._running:
+                self._afterwards()
+            self._changed.notify()

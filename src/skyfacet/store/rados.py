@@ -1,0 +1,285 @@
+"""The few calls of Ceph's client library, librados, that Skyfacet needs.
+
+They go through ctypes. Ceph's own Python binding is built for the system's interpreter alone, and
+cannot read into an array or write from one. Every call blocks without holding the interpreter's
+lock, and raises `OSError` on failure, with `ETIMEDOUT` once the connection's deadline has passed.
+"""
+
+import ctypes
+import errno
+import json
+import os
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
+from ctypes import POINTER, byref, c_char_p, c_int, c_size_t, c_uint8, c_uint64, c_void_p
+from enum import IntEnum
+from functools import cache
+from typing import Any
+
+import numpy as np
+
+from skyfacet.errors import BadInputError
+
+_FULL_TRY = 64  # a full pool answers ENOSPC and still deletes; otherwise it blocks for ever
+_DO_NOT_CACHE = 0x20
+_EQUAL = 1
+_PAGE = 1000  # entries of an object's map in one reply
+_NAME_HASH = "_Z22ceph_str_hash_rjenkinsPKcj"
+
+_HANDLE, _TEXT, _SIZE = c_void_p, c_char_p, c_size_t
+_TEXTS, _SIZES, _OUT = POINTER(c_char_p), POINTER(c_size_t), c_void_p
+_COMMAND = [_TEXTS, _SIZE, _TEXT, _SIZE, _OUT, _OUT, _OUT, _OUT]
+_SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
+    "create": (c_int, [_OUT, _TEXT]),
+    "conf_set": (c_int, [_HANDLE, _TEXT, _TEXT]),
+    "connect": (c_int, [_HANDLE]),
+    "shutdown": (None, [_HANDLE]),
+    "mon_command": (c_int, [_HANDLE, *_COMMAND]),
+    "mgr_command": (c_int, [_HANDLE, *_COMMAND]),
+    "osd_command": (c_int, [_HANDLE, c_int, *_COMMAND]),
+    "buffer_free": (None, [_HANDLE]),
+    "ioctx_create": (c_int, [_HANDLE, _TEXT, _OUT]),
+    "create_read_op": (_HANDLE, []),
+    "release_read_op": (None, [_HANDLE]),
+    "read_op_operate": (c_int, [_HANDLE, _HANDLE, _TEXT, c_int]),
+    "read_op_read": (None, [_HANDLE, c_uint64, _SIZE, _OUT, _OUT, _OUT]),
+    "read_op_omap_get_vals2": (None, [_HANDLE, _TEXT, _TEXT, c_uint64, _OUT, _OUT, _OUT]),
+    "read_op_omap_get_vals_by_keys": (None, [_HANDLE, _TEXTS, _SIZE, _OUT, _OUT]),
+    "omap_get_next": (c_int, [_HANDLE, _OUT, _OUT, _OUT]),
+    "omap_get_end": (None, [_HANDLE]),
+    "create_write_op": (_HANDLE, []),
+    "release_write_op": (None, [_HANDLE]),
+    "write_op_operate": (c_int, [_HANDLE, _HANDLE, _TEXT, _OUT, c_int]),
+    "write_op_set_flags": (None, [_HANDLE, c_int]),
+    "write_op_write_full": (None, [_HANDLE, c_void_p, _SIZE]),
+    "write_op_remove": (None, [_HANDLE]),
+    "write_op_omap_cmp": (None, [_HANDLE, _TEXT, c_uint8, _TEXT, _SIZE, _OUT]),
+    "write_op_omap_set": (None, [_HANDLE, _TEXTS, _TEXTS, _SIZES, _SIZE]),
+    "write_op_omap_rm_keys": (None, [_HANDLE, _TEXTS, _SIZE]),
+}
+
+
+class Copy(IntEnum):
+    """Which copy serves a read. An erasure-coded pool always reads through the primary."""
+
+    PRIMARY = 0
+    ANY = 1
+    NEAREST = 2
+
+
+class Connection:
+    """A session with a Ceph cluster, which lasts as long as the process. Threads may share one."""
+
+    def __init__(self, user: str, seconds: float, settings: Mapping[str, str]) -> None:
+        """Connect as `client.USER`. No call takes longer than `seconds`.
+
+        `settings` are Ceph's options, and must include `mon_host` and a `keyring`.
+        """
+        self._handle = c_void_p()
+        _check(_library().rados_create(byref(self._handle), user.encode()))
+        deadlines = "client_mount_timeout", "rados_mon_op_timeout", "rados_osd_op_timeout"
+        try:
+            for name, value in {**dict.fromkeys(deadlines, f"{seconds:.0f}"), **settings}.items():
+                self.configure(name, value)
+            _check(_library().rados_connect(self._handle))
+        except OSError:
+            _library().rados_shutdown(self._handle)
+            raise
+
+    def configure(self, name: str, value: str) -> None:
+        _check(_library().rados_conf_set(self._handle, name.encode(), value.encode()), name)
+
+    def pool(self, name: str) -> "Pool":
+        handle = c_void_p()
+        _check(_library().rados_ioctx_create(self._handle, name.encode(), byref(handle)), name)
+        return Pool(handle)
+
+    def monitor(self, prefix: str, data: bytes = b"", **arguments: object) -> Any:
+        """Send a command to the monitors. Return its decoded JSON, or else its bytes."""
+        return self._command(_library().rados_mon_command, (), prefix, data, arguments)
+
+    def manager(self, prefix: str, **arguments: object) -> Any:
+        """Send a command to the active manager."""
+        return self._command(_library().rados_mgr_command, (), prefix, b"", arguments)
+
+    def osd(self, number: int, prefix: str, data: bytes = b"", **arguments: object) -> Any:
+        """Send a command to one object storage daemon (OSD)."""
+        return self._command(_library().rados_osd_command, (number,), prefix, data, arguments)
+
+    def _command(
+        self, call: Any, target: tuple[int, ...], prefix: str, data: bytes, arguments: Any
+    ) -> Any:
+        request = _texts([json.dumps({"prefix": prefix, "format": "json", **arguments})])
+        output, status, sizes = c_void_p(), c_void_p(), (c_size_t(), c_size_t())
+        replies = byref(output), byref(sizes[0]), byref(status), byref(sizes[1])
+        code = call(self._handle, *target, request, 1, data, len(data), *replies)
+        answer, message = _take(output, sizes[0]), _take(status, sizes[1])
+        _check(code, f"{prefix}: {message.decode(errors='replace')}")
+        try:
+            return json.loads(answer)
+        except ValueError:
+            return answer
+
+
+class Pool:
+    """Named objects. Each has bytes, and in a replicated pool also a sorted map (its omap)."""
+
+    def __init__(self, handle: c_void_p) -> None:
+        self._handle = handle
+
+    def write(self, name: str, data: memoryview) -> None:
+        """Replace the object's bytes atomically. They are on every copy's disk on return."""
+        with self._writing(name) as operation:
+            _library().rados_write_op_write_full(operation, _address(data), len(data))
+            _library().rados_write_op_set_flags(operation, _DO_NOT_CACHE)
+
+    def remove(self, name: str) -> None:
+        """Remove the object, if it is there."""
+        try:
+            with self._writing(name) as operation:
+                _library().rados_write_op_remove(operation)
+        except FileNotFoundError:
+            pass
+
+    def read_into(self, name: str, start: int, out: memoryview, copy: Copy = Copy.PRIMARY) -> int:
+        """Fill `out` from byte `start` on, and return how many bytes the object had for it."""
+        size, code = c_size_t(), c_int()
+        with self._reading(name, copy) as operation:
+            arguments = start, len(out), _address(out), byref(size), byref(code)
+            _library().rados_read_op_read(operation, *arguments)
+        _check(code.value)
+        return size.value
+
+    def update(
+        self,
+        name: str,
+        put: Mapping[str, bytes],
+        delete: Collection[str] = (),
+        expect: tuple[str, bytes] | None = None,
+    ) -> None:
+        """Change the object's map atomically. Fails with `ECANCELED` unless it holds `expect`."""
+        library = _library()
+        with self._writing(name) as operation:
+            if expect:
+                key, value = expect
+                library.rados_write_op_omap_cmp(
+                    operation, key.encode(), _EQUAL, value, len(value), None
+                )
+            if put:
+                values = (c_char_p * len(put))(*put.values())
+                sizes = (c_size_t * len(put))(*map(len, put.values()))
+                library.rados_write_op_omap_set(operation, _texts(put), values, sizes, len(put))
+            if delete:
+                library.rados_write_op_omap_rm_keys(operation, _texts(delete), len(delete))
+
+    def entry(self, name: str, key: str, copy: Copy = Copy.PRIMARY) -> bytes | None:
+        """Return one value of the object's map, or None if it or the object is absent."""
+        request = _library().rados_read_op_omap_get_vals_by_keys
+        found = self._read_map(name, copy, lambda op, out: request(op, _texts([key]), 1, out, None))
+        return found.get(key)
+
+    def entries(self, name: str, prefix: str) -> dict[str, bytes]:
+        """Return the entries of the object's map whose keys start with `prefix`."""
+        found: dict[str, bytes] = {}
+        more = c_uint8()
+
+        def request(operation: int, out: Any) -> None:
+            after = next(reversed(found), "").encode()
+            _library().rados_read_op_omap_get_vals2(
+                operation, after, prefix.encode(), _PAGE, out, byref(more), None
+            )
+
+        while True:
+            more.value = 0
+            found |= self._read_map(name, Copy.PRIMARY, request)
+            if not more.value:
+                return found
+
+    def _read_map(self, name: str, copy: Copy, request: Any) -> dict[str, bytes]:
+        found: dict[str, bytes] = {}
+        iterator, key, value, size = c_void_p(), c_char_p(), c_void_p(), c_size_t()
+        try:
+            with self._reading(name, copy) as operation:
+                request(operation, byref(iterator))
+            while True:
+                _library().rados_omap_get_next(iterator, byref(key), byref(value), byref(size))
+                if key.value is None:
+                    return found
+                found[key.value.decode()] = ctypes.string_at(value, size.value)
+        except FileNotFoundError:
+            return {}
+        finally:
+            _library().rados_omap_get_end(iterator)
+
+    @contextmanager
+    def _reading(self, name: str, copy: Copy) -> Iterator[int]:
+        """Yield an operation to be filled with steps, and carry it out on leaving."""
+        library = _library()
+        operation = library.rados_create_read_op()
+        try:
+            yield operation
+            _check(library.rados_read_op_operate(operation, self._handle, name.encode(), copy))
+        finally:
+            library.rados_release_read_op(operation)
+
+    @contextmanager
+    def _writing(self, name: str) -> Iterator[int]:
+        library = _library()
+        operation = library.rados_create_write_op()
+        try:
+            yield operation
+            target = self._handle, name.encode()
+            _check(library.rados_write_op_operate(operation, *target, None, _FULL_TRY))
+        finally:
+            library.rados_release_write_op(operation)
+
+
+def name_hash(name: str) -> int:
+    """Return the hash by which Ceph gives an object its placement group.
+
+    The function is not part of the library's public interface. Where it is missing, every name
+    hashes to 0, so that names are in effect chosen at random, which costs only speed.
+    """
+    function, encoded = _hash_function(), name.encode()
+    return function(encoded, len(encoded)) if function else 0
+
+
+@cache
+def _hash_function() -> Any:
+    # PyDLL keeps the interpreter's lock, which is too dear to give up for so short a call.
+    if function := getattr(ctypes.PyDLL(_library()._name), _NAME_HASH, None):
+        function.restype, function.argtypes = ctypes.c_uint, [c_char_p, ctypes.c_uint]
+    return function
+
+
+@cache
+def _library() -> ctypes.CDLL:
+    try:
+        library = ctypes.CDLL("librados.so.2")
+    except OSError:
+        raise BadInputError("A Ceph store needs its client library: install librados2.") from None
+    for name, (result, arguments) in _SIGNATURES.items():
+        function = getattr(library, f"rados_{name}")
+        function.restype, function.argtypes = result, arguments
+    return library
+
+
+def _check(code: int, context: str = "") -> None:
+    if code < 0:
+        reason = "No such object or pool" if code == -errno.ENOENT else os.strerror(-code)
+        raise OSError(-code, f"{reason} ({context})" if context else reason)
+
+
+def _address(data: memoryview) -> int:
+    return np.frombuffer(data, np.uint8).ctypes.data
+
+
+def _texts(values: Collection[str]) -> Any:
+    return (c_char_p * len(values))(*(value.encode() for value in values))
+
+
+def _take(buffer: c_void_p, size: c_size_t) -> bytes:
+    """Copy a buffer that the library allocated, and free it."""
+    data = ctypes.string_at(buffer, size.value) if buffer else b""
+    _library().rados_buffer_free(buffer)
+    return data

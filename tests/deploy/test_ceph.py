@@ -1,0 +1,155 @@
+"""A Ceph cluster from the site's launchers keeps what it acknowledged, and mends itself."""
+
+import os
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+
+import pytest
+
+from deploy import ceph_keys, ceph_watch
+from deploy.ceph_watch import outlier
+from skyfacet.errors import UnavailableError
+from skyfacet.state.backends import open_store
+from skyfacet.store import Ref, Store, find_damage, write
+from skyfacet.store.ceph import CephStore
+from tests.support.ceph import Ceph
+from tests.support.servers import wait_until
+
+
+@contextmanager
+def writing(store: Store) -> Iterator[list[Ref]]:
+    """Put objects until the block ends, and then check every one that was acknowledged."""
+    acknowledged, done = [], threading.Event()
+
+    def keep_writing(writer: int) -> None:
+        while not done.wait(0.1):
+            with suppress(UnavailableError):
+                data = os.urandom((100, 20_000, 300_000)[writer])
+                acknowledged.append(write(store, f"load/{os.urandom(8).hex()}", data))
+
+    with ThreadPoolExecutor() as threads:
+        writers = [threads.submit(keep_writing, writer) for writer in range(3)]
+        try:
+            wait_until(lambda: len(acknowledged) > 50)
+            yield acknowledged
+        finally:
+            done.set()
+    assert [writer.result() for writer in writers] == [None] * 3
+    assert not list(find_damage(store, acknowledged))
+
+
+def wait_for_more(acknowledged: list[Ref]) -> None:
+    before = len(acknowledged)
+    wait_until(lambda: len(acknowledged) > before + 50)
+
+
+def is_whole_without(ceph: Ceph, lost: int) -> bool:
+    """Whether every placement group is clean on the OSDs that remain."""
+    groups = ceph.admin.manager("pg dump", dumpcontents=["pgs_brief"])["pg_stats"]
+    return all("clean" in group["state"] and lost not in group["acting"] for group in groups)
+
+
+@pytest.mark.parametrize(("redundancy", "machines"), [("3", 5), ("2+2", 6)])
+def test_machines_destroyed_in_turn_lose_nothing_and_rejoin_empty(tmp_path, redundancy, machines):
+    """Three disks go in all, which is more than the objects could survive without rebuilding."""
+    with Ceph(tmp_path, machines, redundancy=redundancy, rebuild_after_seconds=5) as ceph:
+        store = open_store(ceph.url)
+        with writing(store) as acknowledged:
+            for osd in ceph.osds[:2]:
+                number = ceph.number_of(osd)
+                osd.wipe()
+                wait_until(lambda: store.health().missing_copies)
+                wait_for_more(acknowledged)
+                wait_until(lambda: is_whole_without(ceph, number), 300)  # noqa: B023
+            assert store.health().servers_down == 2
+            ceph.osds[2].wipe()
+            for osd in ceph.osds[:3]:
+                osd.start()
+            wait_until(lambda: not store.health().servers_down, 300)
+        assert len(ceph.osd_states()) == machines
+        wait_until(lambda: store.health().missing_copies == 0)
+
+
+def test_empty_monitors_found_no_cluster_and_catch_up_with_a_quorum(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph, writing(open_store(ceph.url)) as acknowledged:
+        for monitor in ceph.monitors:
+            monitor.wipe()
+            monitor.start()
+            wait_until((monitor.directory / "data").exists)
+            wait_until(lambda: not ceph.site.problems(ceph.keys))
+            wait_for_more(acknowledged)
+        for server in ceph.servers.values():
+            server.kill()
+        kept = tmp_path / "kept"
+        ceph.monitors[0].directory.rename(kept)
+        ceph.monitors[1].wipe()
+        for monitor in ceph.monitors[:2]:
+            monitor.start()
+        time.sleep(8)
+        assert ceph.site.problems(ceph.keys) == ["Ceph's monitors have no quorum"]
+        ceph.monitors[0].wipe()
+        kept.rename(ceph.monitors[0].directory)
+        for server in ceph.servers.values():
+            if server is not ceph.monitors[1]:
+                server.start()
+        ceph.wait_until_whole()
+        wait_for_more(acknowledged)
+
+
+def test_a_slow_machine_is_fenced_and_let_back_and_deadlines_hold(tmp_path):
+    with Ceph(tmp_path, osds=4) as ceph, writing(open_store(ceph.url)) as acknowledged:
+        slow, number = ceph.osds[0], ceph.number_of(ceph.osds[0])
+
+        def is_fenced_after_a_stutter() -> bool:
+            with slow.paused():  # too briefly for Ceph's own heartbeats to notice
+                time.sleep(1.5)
+            time.sleep(0.02)
+            return "noup" in ceph.osd_states()[number]
+
+        deadline = time.monotonic() + 120
+        while not is_fenced_after_a_stutter():
+            assert time.monotonic() < deadline
+        wait_until(lambda: "up" not in ceph.osd_states()[number])
+        ceph_watch.fence(ceph.admin, other := ceph.number_of(ceph.osds[1]))
+        assert "noup" not in ceph.osd_states()[other]
+        wait_for_more(acknowledged)
+        wait_until(lambda: "up" in ceph.osd_states()[number])
+
+        keyring = ceph_keys.node_keyring(ceph.keys)
+        hasty = CephStore(
+            ceph.site.monitor_addresses, "skyfacet", "", "skyfacet", keyring, timeout=2
+        )
+        hasty.put("object", bytes(10_000))
+        with ExitStack() as stack:
+            for osd in ceph.osds:
+                stack.enter_context(osd.paused())
+            for call in (hasty.put, hasty.get, hasty.delete, lambda _: list(hasty.keys(""))):
+                with pytest.raises(UnavailableError, match="timed out"):
+                    call("object")
+        wait_for_more(acknowledged)
+
+
+def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_path):
+    with Ceph(tmp_path, disk_gb=1) as ceph:
+        store, data, refs = open_store(ceph.url), os.urandom(10_000_000), []
+        with pytest.raises(UnavailableError, match="full"):
+            while True:
+                refs.append(write(store, f"filling/{len(refs)}", data))
+                time.sleep(0.1)  # an OSD looks at its space once a second, and these are tiny
+        assert len(refs) > 40 and not list(find_damage(store, refs))
+        wait_until(lambda: store.health().free_bytes < 50e6)
+        for key in list(store.keys("filling/")):
+            store.delete(key)
+        wait_until(lambda: store.put("after", data) is None, 30)
+        assert store.health().servers_down == 0
+
+
+def test_only_one_far_slower_peer_is_an_outlier():
+    assert outlier({1: 0.01, 2: 0.02, 3: 0.9}) == 3
+    assert outlier({1: 0.001, 2: 0.001, 3: 0.1}) is None  # it is quick enough
+    assert outlier({1: 0.4, 2: 0.7, 3: 2.0}) is None  # all are busy
+    assert outlier({1: 0.01, 2: 3.0, 3: 4.0}) is None  # the prober's own link is slow
+    assert outlier({1: 0.01, 2: 3.0}) is None

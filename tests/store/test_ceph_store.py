@@ -1,0 +1,141 @@
+"""What the Ceph backend does beyond the contract in test_store.py, against a real cluster."""
+
+import itertools
+import os
+import subprocess
+import uuid
+from collections import Counter
+
+import msgspec
+import pytest
+
+from deploy import ceph_keys
+from skyfacet.errors import BadInputError, NotFoundError, UnavailableError
+from skyfacet.state.backends import open_store
+from skyfacet.store import ceph as backend
+from skyfacet.store import ceph_placement, checksum
+from skyfacet.store.ceph import STRIPE_BYTES, CephStore
+from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Placement, Table
+from skyfacet.store.rados import Pool
+from tests.support.ceph import Ceph
+from tests.support.servers import wait_until
+
+
+def plain_store(ceph: Ceph, prefix: str = "", **options) -> CephStore:
+    keyring, site = ceph_keys.node_keyring(ceph.keys), ceph.site
+    prefix = prefix or uuid.uuid4().hex
+    return CephStore(site.monitor_addresses, site.pool, prefix, "skyfacet", keyring, **options)
+
+
+def stripes(ceph: Ceph, containing: str) -> list[str]:
+    """The names in the data pool, as Ceph's own tool lists them."""
+    settings = ceph.monitors[0].directory / "ceph.conf"
+    names = subprocess.check_output(["rados", "-c", settings, "-p", "skyfacet", "ls"], text=True)
+    return [name for name in names.split() if containing in name]
+
+
+def published_table(ceph: Ceph) -> Table:
+    value = ceph.admin.pool("skyfacet-index").entry(TABLE_OBJECT, TABLE_ENTRY)
+    return msgspec.msgpack.decode(value, type=Table) if value else Table()
+
+
+def test_ranges_cross_stripes_and_parts_and_a_delete_leaves_no_stripe(ceph):
+    store, data = plain_store(ceph), os.urandom(17 * STRIPE_BYTES + 5)  # past Ceph's own limit
+    cuts = [0, 7, STRIPE_BYTES, STRIPE_BYTES + 1, 3 * STRIPE_BYTES - 2, len(data)]
+    for _ in range(2):  # as after a lost acknowledgement
+        store.put("striped", *(memoryview(data)[a:b] for a, b in itertools.pairwise(cuts)))
+    assert checksum(store.get("striped")) == checksum(data)
+    for start, length in itertools.product([*cuts, len(data) + 9], (0, 3, 2 * STRIPE_BYTES + 1)):
+        for route in (store, store.alternative()):
+            assert checksum(route.get("striped", length, start)) == checksum(data[start:][:length])
+    assert len(stripes(ceph, "/striped#")) == 2 * 18
+    store.delete("striped")
+    assert not stripes(ceph, "/striped#") and not list(store.keys(""))
+
+
+def test_what_a_crashed_writer_left_is_absent_but_listed_and_can_be_deleted(ceph, monkeypatch):
+    store, write = plain_store(ceph), Pool.write
+
+    def write_and_crash(pool, name, data):
+        write(pool, name, data)
+        raise SystemExit
+
+    monkeypatch.setattr(Pool, "write", write_and_crash)
+    with pytest.raises(SystemExit):
+        store.put("run/crashed", bytes(10_000))
+    with pytest.raises(NotFoundError):
+        store.get("run/crashed")
+    assert list(store.keys("run/")) == ["run/crashed"] and stripes(ceph, "/crashed#")
+    store.delete("run/crashed")
+    assert not stripes(ceph, "/crashed#")
+
+
+@pytest.mark.parametrize("deleter_crashes", [False, True])
+def test_a_put_that_a_delete_overtakes_is_not_acknowledged(ceph, monkeypatch, deleter_crashes):
+    store, write, discard = plain_store(ceph), Pool.write, backend._discard
+
+    def write_and_be_deleted(pool, name, data):
+        write(pool, name, data)
+        with monkeypatch.context() as patch:
+            patch.setattr(backend, "_discard", (lambda *_: None) if deleter_crashes else discard)
+            store.delete("overtaken")
+
+    monkeypatch.setattr(Pool, "write", write_and_be_deleted)
+    with pytest.raises(UnavailableError):
+        store.put("overtaken", bytes(10_000))
+    assert not list(store.keys("")) and not stripes(ceph, "/overtaken#")
+
+
+def test_a_listing_is_whole_when_a_shard_has_more_than_a_page(ceph):
+    index, entries = ceph.admin.pool("skyfacet-index"), {f"p/{i:04d}": b"" for i in range(2500)}
+    index.update("paged", entries | {"o": b"", "q": b""})
+    assert index.entries("paged", "p/") == entries
+
+
+def test_stripes_go_where_the_writer_means_them_to(ceph, monkeypatch):
+    """Ceph itself is asked where each name is."""
+    wait_until(lambda: (groups := published_table(ceph).groups) and all(groups))
+    monkeypatch.setattr(ceph_placement, "_is_local", ceph.site.osds[1].__eq__)
+    for local_writes, primaries in ((True, {ceph.number_of(ceph.osds[1])}), (False, {0, 1, 2})):
+        store = plain_store(ceph, prefix := uuid.uuid4().hex, local_writes=local_writes)
+        for number in range(40):
+            store.put(f"placed{number}", bytes(5000))
+        places = (
+            ceph.admin.monitor("osd map", pool="skyfacet", object=name)
+            for name in stripes(ceph, prefix)
+        )
+        assert {place["acting_primary"] for place in places} == primaries
+
+
+def test_names_avoid_slow_machines_first_and_crowded_ones_next(monkeypatch):
+    monkeypatch.setattr(ceph_placement, "_is_local", "0".__eq__)
+    osds = {number: Osd(f"host{number}", str(number), number == 5) for number in range(6)}
+    placement = Placement(Table(osds, [*map(list, itertools.permutations(osds, 3))]), True)
+
+    def used(avoid=()) -> Counter[int]:
+        drawn = itertools.count()
+        names = [f"stem{placement.choose('stem', drawn, avoid)}" for _ in range(100)]
+        return Counter(osd for name in names for osd in placement.osds_of(name))
+
+    assert used()[0] == 100 and set(used()) == {0, 1, 2, 3, 4}
+    assert set(used(avoid={0, 1, 2})) == {3, 4, 5}
+
+
+def test_a_wrong_key_or_pool_is_an_outage_and_never_a_missing_object(ceph, tmp_path):
+    forged = tmp_path / "forged"
+    forged.write_text(ceph_keys.section("client.skyfacet", ceph_keys.new_secret()))
+    place, _, query = ceph.url.partition("?")
+    for url in (f"{place}?keyring={forged}", f"{place}-other?{query}"):
+        with pytest.raises(UnavailableError):
+            open_store(url).get("object")
+    for url in (place, f"{place}?keyring=/absent", f"ceph://host/pool?{query}", ceph.url + "&x=1"):
+        with pytest.raises(BadInputError):
+            open_store(url)
+
+
+def test_the_nodes_key_cannot_administer_the_cluster(ceph):
+    keyring = ceph_keys.node_keyring(ceph.keys)
+    node = backend.connect(ceph.site.monitor_addresses, "skyfacet", keyring, 10)
+    for command, arguments in (("auth ls", {}), ("osd down", {"ids": ["0"]})):
+        with pytest.raises(PermissionError):
+            node.monitor(command, **arguments)

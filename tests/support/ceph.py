@@ -1,0 +1,80 @@
+"""A real Ceph cluster on loopback addresses, started by the launchers in deploy/."""
+
+import random
+import shutil
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from deploy.ceph_site import CephSite
+from skyfacet.certificates import Keys
+from skyfacet.store.rados import Connection
+from tests.support.servers import Server, wait_until
+
+
+class Ceph:
+    """A context manager. `url` opens it as a store. Monitors and OSDs have separate machines."""
+
+    def __init__(self, root: Path, osds: int = 3, monitors: int = 1, **settings: Any) -> None:
+        draw = random.SystemRandom()
+        network = f"127.{draw.randrange(1, 255)}.{draw.randrange(255)}"
+        hosts = [f"{network}.{number + 1}" for number in range(monitors + osds)]
+        small = {"disk_gb": 4, "osd_memory_gb": 1, "reserve_disk": False}
+        self.site = CephSite(hosts[:monitors], hosts[monitors:], **small | settings)
+        self.root, self.keys = root, Keys(root / "keys")
+        self.keys.folder.mkdir(parents=True)
+        self.site.make_keys(self.keys)
+        self.servers = {
+            (host, role): Server(root / host / role, arguments)
+            for host in hosts
+            for role, arguments in self.site.launchers(host, root / host, self.keys, []).items()
+        }
+        self.monitors = [self.servers[host, "monitor"] for host in self.site.monitors]
+        self.osds = [self.servers[host, "osd"] for host in self.site.osds]
+        self.url = self.url_of("")
+
+    def __enter__(self) -> "Ceph":
+        try:
+            for server in self.monitors:
+                server.start("--bootstrap")
+            wait_until(self._has_quorum)
+            for server in self.servers.values():
+                if not server.process:
+                    server.start()
+            self.site.prepare(self.keys)
+            self.wait_until_whole()
+        except BaseException:
+            self._kill()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._kill()
+        for server in self.osds:
+            shutil.rmtree(server.directory, ignore_errors=True)
+
+    def url_of(self, prefix: str) -> str:
+        return self.site.url(self.keys, prefix)
+
+    @cached_property
+    def admin(self) -> Connection:
+        return self.site.connect(self.keys, 20)
+
+    def number_of(self, osd: Server) -> int:
+        return int((osd.directory / "data" / "whoami").read_text())
+
+    def osd_states(self) -> dict[int, list[str]]:
+        return {osd["osd"]: osd["state"] for osd in self.admin.monitor("osd dump")["osds"]}
+
+    def wait_until_whole(self) -> None:
+        wait_until(lambda: not self.site.problems(self.keys))
+
+    def _has_quorum(self) -> bool:
+        try:
+            return bool(self.admin)
+        except OSError:
+            return False
+
+    def _kill(self) -> None:
+        for server in self.servers.values():
+            server.kill()
