@@ -28,6 +28,8 @@ from skyfacet.store.rados import Connection
 
 KeysFolder = Annotated[Path, typer.Option(help="Made by `python -m deploy.site keys`.")]
 
+SLACK_GB = 2.0
+
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 _SETTINGS = {
@@ -64,11 +66,6 @@ _SETTINGS = {
     "osd_recovery_sleep_hdd": 0,
     "osd_delete_sleep_hdd": 0,
     "osd_scrub_auto_repair": "true",
-    # Writes stop while there is still room to delete and to rebuild.
-    "mon_osd_nearfull_ratio": 0.8,
-    "mon_osd_full_ratio": 0.9,
-    "mon_osd_backfillfull_ratio": 0.89,
-    "osd_failsafe_full_ratio": 0.95,
     # Monitors share a disk that is meant to be nearly filled by the OSD's file.
     "mon_data_avail_warn": 5,
     "mon_data_avail_crit": 1,
@@ -130,6 +127,7 @@ def osd(directory: Path, host: str, settings: str, keys: KeysFolder) -> None:
     admin, data = _admin(site, keys), Path("data").absolute()
     if not data.exists():
         _make_osd(admin, data)
+    Path("identity.json").unlink(missing_ok=True)  # or a later, empty disk would claim to be this
     number = int((data / "whoami").read_text())
     _take_place(admin, number, (data / "fsid").read_text().strip(), host, site)
     _become("ceph-osd", number, f"--osd-data={data}", f"--keyring={data / 'keyring'}")
@@ -147,7 +145,12 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
     directory.mkdir(parents=True, exist_ok=True)
     os.chdir(directory)
     mode = "secure" if site.encrypt else "crc secure"
+    # Writes go on for a few seconds after a disk is called full, and at 100% an OSD cannot start.
+    full = max(0.5, min(0.9, 1 - SLACK_GB / site.disk_gb))
     values = _SETTINGS | {
+        "mon_osd_nearfull_ratio": full - 0.1,
+        "mon_osd_backfillfull_ratio": full - 0.01,
+        "mon_osd_full_ratio": full,
         "mon_host": ",".join(f"v2:{address}" for address in site.monitor_addresses),
         "public_addr": socket.gethostbyname(host),
         "cluster_addr": socket.gethostbyname(host),
@@ -175,18 +178,24 @@ def _write_first_map(site: CephSite, keys: Keys) -> None:
 
 
 def _make_osd(admin: Connection, data: Path) -> None:
-    """Format a disk under a new identity. If this is cut short, the next start begins again."""
-    new, identity, secret = data.with_name("new"), str(uuid.uuid4()), ceph_keys.new_secret()
+    """Format a disk as a new OSD. If this is cut short, the next start makes the same OSD."""
+    new, identity = data.with_name("new"), data.with_name("identity.json")
+    if not identity.exists():
+        drawn = json.dumps([str(uuid.uuid4()), ceph_keys.new_secret()])
+        write_private(identity.with_suffix(".new"), drawn.encode())
+        _publish(identity.with_suffix(".new"), identity)
+    name, secret = json.loads(identity.read_text())
+    secrets = json.dumps({"cephx_secret": secret}).encode()
+    number = admin.monitor("osd new", secrets, uuid=name)["osdid"]
+    # It is marked in when it first boots. Ceph 16's monitors crash if several new ones are in.
+    admin.monitor("osd out", ids=[str(number)])
     shutil.rmtree(new, ignore_errors=True)
     new.mkdir()
-    secrets = json.dumps({"cephx_secret": secret}).encode()
-    number = admin.monitor("osd new", secrets, uuid=identity)["osdid"]
     write_private(new / "keyring", ceph_keys.section(f"osd.{number}", secret).encode())
-    options = f"--osd-data={new}", f"--keyring={new / 'keyring'}", f"--osd-uuid={identity}"
+    options = f"--osd-data={new}", f"--keyring={new / 'keyring'}", f"--osd-uuid={name}"
     try:
         _run("ceph-osd", "--conf=ceph.conf", f"--id={number}", "--mkfs", *options)
     except subprocess.CalledProcessError:
-        admin.monitor("osd purge-actual", id=number, yes_i_really_mean_it=True)
         shutil.rmtree(new)
         sys.exit(f"Cannot make an OSD in {data.parent}: check that it has room for `disk_gb`.")
     _publish(new, data)
@@ -225,7 +234,7 @@ def _admin(site: CephSite, keys: Path) -> Connection:
 
 
 def _publish(new: Path, final: Path) -> None:
-    """Rename a finished folder, so that a power cut leaves all of it or none."""
+    """Rename a finished file or folder, so that a power cut leaves all of it or none."""
     for path in (*new.rglob("*"), new):
         _sync(path)
     new.rename(final)

@@ -40,7 +40,7 @@ FIRST_FENCE_SECONDS, MAX_FENCE_SECONDS, FORGET_SECONDS = 20, 3600, 600
 CROWDED_MARGIN = 0.08
 """An OSD is crowded if it has used this much more of its disk than the median one."""
 
-_FENCES = "skyfacet/fence/"  # in the monitors' own keys: the length of each OSD's last fence
+_FENCES = "skyfacet/fence/"  # in the monitors' own keys: the length of each OSD's present or next fence
 
 
 def run(site: CephSite, host: str, keys: Keys) -> None:
@@ -130,8 +130,7 @@ def fence(admin: Connection, number: int) -> None:
     if any(_is_fenced(osd) or (osd["in"] and not osd["up"]) for osd in osds):
         return
     admin.manager("osd ok-to-stop", ids=[str(number)])  # raises if it is not
-    last = _fence_lengths(admin).get(number)
-    seconds = min(3 * last, MAX_FENCE_SECONDS) if last else FIRST_FENCE_SECONDS
+    seconds = _fence_lengths(admin).get(number, FIRST_FENCE_SECONDS)
     if any(map(_is_fenced, admin.monitor("osd dump")["osds"])):  # another prober was quicker
         return
     admin.monitor("config-key set", key=f"{_FENCES}{number}", val=str(seconds))
@@ -157,6 +156,9 @@ class Fences:
         for (number, is_fenced), since in self._since.items():
             if is_fenced and (failed or number != fenced[0] or now - since >= lengths[number]):
                 self._admin.monitor("osd unset-group", flags="noup", who=[f"osd.{number}"])
+                # Set here, and only now, so that several watchers at once triple it only once.
+                longer = min(3 * lengths[number], MAX_FENCE_SECONDS)
+                self._admin.monitor("config-key set", key=f"{_FENCES}{number}", val=str(longer))
                 _say(f"Lifted the fence of osd.{number}")
             elif not is_fenced and now - since >= FORGET_SECONDS:
                 self._admin.monitor("config-key rm", key=f"{_FENCES}{number}")
