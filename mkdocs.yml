@@ -63,6 +63,7 @@ nav:
   - Running a cluster:
       - docs/operations.md
       - docs/storage.md
+      - docs/ceph.md
       - docs/deployment.md
       - docs/monitoring.md
       - docs/runbook.md

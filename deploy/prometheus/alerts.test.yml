@@ -14,6 +14,10 @@ tests:
       - {series: 'skyfacet_node_up{node="b"}', values: 0x240}
       - {series: 'skyfacet_node_state{node="b",state="drained"}', values: 1x240}
       - {series: 'skyfacet_node_reaches_store{node="a"}', values: 1x240}
+      - {series: skyfacet_store_free_bytes, values: 20x240}
+      - {series: skyfacet_store_used_bytes, values: 80x240}
+      - {series: skyfacet_store_missing_copies, values: 0x100 900x40 0x100}
+      - {series: skyfacet_store_servers_down, values: 0x100 1x10 0x130}
       - {series: 'skyfacet_node_cores{node="a"}', values: 4x240}
       - {series: 'skyfacet_node_workers{node="a"}', values: 5x240}
       - {series: 'skyfacet_node_cores{node="leads"}', values: 0x240}
@@ -46,6 +50,10 @@ tests:
       - {series: 'skyfacet_node_up{node="b"}', values: 0x240}
       - {series: 'skyfacet_node_state{node="b",state="draining"}', values: 1x240}
       - {series: 'skyfacet_node_reaches_store{node="a"}', values: 0x240}
+      - {series: skyfacet_store_free_bytes, values: 10x240}
+      - {series: skyfacet_store_used_bytes, values: 90x240}
+      - {series: skyfacet_store_missing_copies, values: 900x240}
+      - {series: skyfacet_store_servers_down, values: 1x240}
       - {series: 'skyfacet_node_cores{node="a"}', values: 4x240}
       - {series: 'skyfacet_node_workers{node="a"}', values: 4x240}
       - {series: 'skyfacet_node_memory_kills_total{node="a"}', values: 0x200 1x40}
@@ -67,4 +75,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 18}]

@@ -34,6 +34,26 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} cannot reach the store."}
 
+      - alert: StoreFilling
+        expr: >-
+          min(skyfacet_store_free_bytes / (skyfacet_store_free_bytes + skyfacet_store_used_bytes))
+          < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Under 15% of the store is free."}
+
+      - alert: CopiesMissing
+        expr: max(skyfacet_store_missing_copies) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} copies are missing, and some have been for 15 minutes."}
+
+      - alert: StorageServerDown
+        expr: max(skyfacet_store_servers_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} storage servers are down or fenced."}
+
       - alert: WorkersMissing
         expr: >-
           max by (node) (skyfacet_node_workers) <= max by (node) (skyfacet_node_cores > 0)

@@ -133,7 +133,7 @@ def test_a_slow_machine_is_fenced_and_let_back_and_deadlines_hold(tmp_path):
 
 
 def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_path):
-    with Ceph(tmp_path, disk_gb=1) as ceph:
+    with Ceph(tmp_path, disk_gb=2) as ceph:
         store, data, refs = open_store(ceph.url), os.urandom(10_000_000), []
         with pytest.raises(UnavailableError, match="full"):
             while True:

@@ -64,6 +64,7 @@ def test_the_queue_the_runs_and_the_nodes_are_shown(service):
     )
     assert abs(found["oldest_queued_timestamp_seconds",] - queued.submitted) < 1e-3
     assert ended.id not in text
+    assert found["store_free_bytes",] > 0 and ("store_missing_copies",) not in found
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 
 

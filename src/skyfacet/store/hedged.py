@@ -26,7 +26,11 @@ MIN_HEDGE_SECONDS, HEDGE_FACTOR = 0.5, 8
 MIN_DEADLINE_SECONDS, DEADLINE_FACTOR = 10.0, 80
 """The factors multiply the usual time of such a request."""
 
+HEALTH_SECONDS = 3.0
+"""Well within the time that Prometheus allows for a scrape."""
+
 _UNIT_BYTES = 4 * 2**20
+_TOO_SLOW = "The store did not answer in time: check its servers."
 
 
 class _UsualTime:
@@ -80,7 +84,11 @@ class HedgedStore:
         self._routes[0].delete(key)
 
     def health(self) -> Health:
-        return self._routes[0].health()
+        race = _Race(lambda store: store.health())
+        race.start(self._routes[0])
+        if not race.wait(time.monotonic() + HEALTH_SECONDS):
+            raise UnavailableError(_TOO_SLOW)
+        return race.result()
 
     def _race(self, request: Callable[[Store], T], size: int, usual: _UsualTime) -> T:
         started, expected = time.monotonic(), usual.of(size)
@@ -93,7 +101,7 @@ class HedgedStore:
         try:
             while not race.wait(min(hedge_at, deadline)):
                 if time.monotonic() >= deadline:
-                    raise UnavailableError("The store did not answer in time: check its servers.")
+                    raise UnavailableError(_TOO_SLOW)
                 if self._reserve(size):
                     race.start(self._routes[1])
                     race.when_all_have_ended(lambda: self._release(size))

@@ -16,6 +16,7 @@ from skyfacet.service.routes.drains import Roll
 from skyfacet.state.nodes import all_nodes, lease_beat
 from skyfacet.state.records import Run
 from skyfacet.state.runs import ACTIVE, Runs
+from skyfacet.store import Health, Store
 
 router = APIRouter(tags=["cluster"])
 
@@ -33,6 +34,13 @@ _NODE_FIELDS = {
     "load": ("load", "Of the machine, over the last minute."),
 }
 """The end of each metric's name, with the field of the node's report, and its meaning."""
+
+_STORE_FIELDS = {
+    "used_bytes": "What the store holds, not counting copies.",
+    "free_bytes": "How much more can be put, allowing for copies.",
+    "missing_copies": "Copies, or erasure-coded parts, that have yet to be rebuilt.",
+    "servers_down": "Storage servers that are dead, silent, or fenced for being slow.",
+}
 
 
 @router.get("/metrics", response_class=Response, responses={200: {"content": {"text/plain": {}}}})
@@ -58,7 +66,19 @@ class _Cluster(Collector):
             found = [*_of_nodes(self._runs.catalog), *_of_runs(self._runs)]
         except UnavailableError:
             found = []
-        return [_gauge("catalog_up", "1 if this node could read it.", {(): bool(found)}), *found]
+        up = _gauge("catalog_up", "1 if this node could read it.", {(): bool(found)})
+        return [up, *found, *_of_store(self._runs.store)]
+
+
+def _of_store(store: Store) -> Iterator[Metric]:
+    """A figure that the store cannot tell has no sample."""
+    try:
+        health = store.health()
+    except UnavailableError:
+        health = Health()
+    for field, meaning in _STORE_FIELDS.items():
+        value = getattr(health, field)
+        yield _gauge(f"store_{field}", meaning, {} if value is None else {(): value})
 
 
 def _of_nodes(catalog: Catalog) -> Iterator[Metric]:
