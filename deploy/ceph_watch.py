@@ -40,7 +40,8 @@ FIRST_FENCE_SECONDS, MAX_FENCE_SECONDS, FORGET_SECONDS = 20, 3600, 600
 CROWDED_MARGIN = 0.08
 """An OSD is crowded if it has used this much more of its disk than the median one."""
 
-_FENCES = "skyfacet/fence/"  # in the monitors' own keys: the length of each OSD's present or next fence
+_FENCES = "skyfacet/fence/"
+"""In the monitors' own keys: the length of each OSD's present or next fence."""
 
 
 def run(site: CephSite, host: str, keys: Keys) -> None:
