@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 from skyfacet.client.ingest import Batch, Source, ingest
+from skyfacet.data import ordering
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats import sorting, survey
+from skyfacet.formats import survey
 from skyfacet.formats.ms import MeasurementSet
 from tests.support.encoded_chunks import encoded
 from tests.support.measurement_sets import all_chunks, build, edit
@@ -54,8 +55,7 @@ def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
             main.putcell("DATA", 20, -main.getcell("DATA", 20))
 
     monkeypatch.setattr(survey, "PROBE_SAMPLES", 1)
-    monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 240)
-    monkeypatch.setattr(sorting, "_MIN_ROWS", 1)
+    monkeypatch.setattr(ordering, "MAX_BLOCK_SAMPLES", 240)
     path = build(tmp_path / "a.ms", blemished=False)
     with pytest.raises(KeyboardInterrupt):
         service.client.ingest(path, "obs", progress=interrupt)
@@ -147,8 +147,7 @@ sys.stdin.read()
 def test_a_program_that_locks_the_set_during_an_ingest_costs_nothing(
     service, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 240)
-    monkeypatch.setattr(sorting, "_MIN_ROWS", 1)
+    monkeypatch.setattr(ordering, "MAX_BLOCK_SAMPLES", 240)
     path, acknowledged = build(tmp_path / "a.ms", blemished=False), []
     with ExitStack() as other_program:
 

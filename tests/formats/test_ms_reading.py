@@ -9,9 +9,10 @@ import numpy as np
 import pytest
 from casacore.tables import default_ms, table
 
+from skyfacet.data import ordering
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting, survey
-from skyfacet.formats.ms import MeasurementSet, stokes, write_model_column
+from skyfacet.formats.ms import MeasurementSet, stokes, tiles, write_model_column
 from tests.support.measurement_sets import (
     PLAIN,
     Setup,
@@ -60,9 +61,10 @@ def samples_of(source, stokes="I"):
 )
 def test_chunks_hold_each_sample_once(tmp_path, monkeypatch, setups, manager, small_blocks):
     if small_blocks:
-        monkeypatch.setattr(sorting, "BLOCK_SAMPLES", 2000)
+        monkeypatch.setattr(sorting, "STAGED_SAMPLES", 2000)
+        monkeypatch.setattr(ordering, "MAX_BLOCK_SAMPLES", 6000)
+        monkeypatch.setattr(tiles, "MIN_CHANNELS", 1)
         monkeypatch.setattr(sorting, "PART_SAMPLES", 100)
-        monkeypatch.setattr(sorting, "_MIN_ROWS", 20)
         monkeypatch.setattr(stokes, "_PIECE_SAMPLES", 100)
     path = build(tmp_path / "a.ms", setups, rows=300, fields=2, manager=manager)
     source = pickle.loads(pickle.dumps(MeasurementSet(path, field=1)))

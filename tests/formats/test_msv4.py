@@ -132,9 +132,8 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
     check_one_partition(tmp_path)
     check_a_resumed_ingest_gives_the_image(tmp_path, plain)
     with monkeypatch.context() as small:
-        small.setattr(sorting, "BLOCK_SAMPLES", 700)
+        small.setattr(sorting, "STAGED_SAMPLES", 700)
         small.setattr(sorting, "PART_SAMPLES", 1)
-        small.setattr(sorting, "_MIN_ROWS", 1)
         small.setattr(reading, "_MAX_SAMPLES", 250)
         small.setattr(reading, "_PIECE_SAMPLES", 50)
         small.setattr(reading, "_SEGMENT_ROWS", 170)

@@ -8,7 +8,6 @@ from skyfacet.data import ordering
 from skyfacet.data.chunks import Tally, footprints
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats import sorting
 from skyfacet.formats.ms import MeasurementSet
 from skyfacet.simulate import Simulation
 from skyfacet.state import chunk_table, records, views
@@ -61,7 +60,7 @@ def stores(tmp_path, monkeypatch):
 @pytest.fixture(scope="module")
 def recording(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(sorting, "_BLOCK_ROWS", 10)
+        patch.setattr(ordering, "MAX_BLOCK_ROWS", 10)
         return MeasurementSet(build(tmp_path_factory.mktemp("views") / "a.ms", SETUPS, rows=90))
 
 

@@ -150,6 +150,7 @@ def all_chunks(source, stokes="I"):
     """Of a `Recording`, by way of pickled bundles, as another process would have them."""
     bundles = [bundle for block in source.stage() for bundle in block[stokes]]
     numbered = [pair for bundle in bundles for pair in pickle.loads(pickle.dumps(bundle)).read()]
+    numbered.sort(key=lambda pair: pair[0])
     assert [index for index, _ in numbered] == list(range(source.chunk_count))
     return [chunk for _, chunk in numbered]
 

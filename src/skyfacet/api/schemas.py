@@ -7,6 +7,7 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from skyfacet import errors
 from skyfacet.data.contents import Contents
+from skyfacet.data.merging import Description, SourceFile
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing, Stokes
 from skyfacet.science.calibration import Calibration, GainSummary, Solving
@@ -24,6 +25,8 @@ CHECKSUM_HEADER = "Skyfacet-Checksum"
 """XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
 
 MAX_CHUNKS_AT_ONCE = 48  # in one request, and so in one stored object and one commit
+
+MAX_SENDERS = 1024  # of one observation
 
 LARGEST_TILE = 2048
 """Pixels along the side of a model's tile."""
@@ -148,6 +151,47 @@ class NewObservation(RequestBody):
     contents: Contents | None = Field(
         default=None, description="Needed for selecting. Every chunk must agree with it."
     )
+    senders: int = Field(
+        default=0,
+        ge=0,
+        le=MAX_SENDERS,
+        description="In place of contents: how many senders will each declare their own files.",
+    )
+
+
+class NewDelivery(RequestBody):
+    fingerprint: str = Field(
+        min_length=1,
+        max_length=256,
+        description="Names this sender's data. It can resume only with the same fingerprint.",
+    )
+    description: Description
+
+    @model_validator(mode="after")
+    def _has_files(self) -> Self:
+        if not self.description.files:
+            raise errors.BadInputError("Declare at least one file.")
+        return self
+
+
+class DeliveryInfo(Answer):
+    sender: int
+    first_chunk: int = Field(description="The chunks of its files follow on from here, in turn.")
+    files: list[SourceFile]
+    window_numbers: dict[int, int] = Field(
+        description="The number that its chunks must give for each window that it declared."
+    )
+
+    @property
+    def indices(self) -> range:
+        return range(self.first_chunk, self.first_chunk + sum(each.chunks for each in self.files))
+
+
+class IngestProgress(Answer):
+    deliveries: list[DeliveryInfo] = Field(description="Of the senders who have declared so far.")
+    received: list[tuple[int, int]] = Field(
+        description="The chunks that are durable, as ascending runs from a start up to a stop."
+    )
 
 
 class NewStreamedObservation(RequestBody):
@@ -178,6 +222,7 @@ class ObservationInfo(Answer):
     recipe: SimulationRecipe | None
     streamed: bool
     created: float | None = None
+    senders: int = 0
 
 
 class NewModel(RequestBody):

@@ -29,25 +29,45 @@ _MODEL_TILE = 2048
 
 
 def ingest(
-    path: Annotated[Path, typer.Argument(metavar="OBS.ms", help="Or an MSv4 in Zarr.")],
+    paths: Annotated[
+        list[Path],
+        typer.Argument(
+            metavar="OBS.ms...",
+            help="Or an MSv4 in Zarr. Several are sub-bands or stretches of one observation.",
+        ),
+    ],
     name: NewName,
     column: Annotated[str, typer.Option(help="That holds the visibilities.")] = "DATA",
     field: Annotated[str | None, typer.Option(help="Its number or name, if several.")] = None,
     stokes: Annotated[
         str, typer.Option(help="Such as IQUV. Q, U and V are stored as NAME.Q, NAME.U and NAME.V.")
     ] = "I",
+    sender: Annotated[
+        str,
+        typer.Option(
+            metavar="I/N",
+            help="N machines each have their own files, and this is number I, from 0.",
+        ),
+    ] = "0/1",
+    shard: Annotated[
+        str,
+        typer.Option(metavar="I/N", help="N machines all name these files; send only share I."),
+    ] = "0/1",
     processes: Processes = None,
 ) -> None:
-    """Send a Measurement Set to the service. If this is interrupted, run it again to resume."""
+    """Send Measurement Sets to the service. If this is interrupted, run it again to resume."""
+    from skyfacet.client.ingest import open_files
     from skyfacet.client.parallel import allow_forking
-    from skyfacet.formats.recordings import open_recording
 
+    own, share = parsing.shard(sender, "--sender"), parsing.shard(shard)
     allow_forking()
     began = time.monotonic()
-    source = open_recording(path, column, field, stokes)
+    files = open_files(paths, column, field, stokes, processes)
     with connect() as client, display.progress_bar("Ingesting") as update:
-        first = client.ingest(source, name, processes=processes, progress=update)
-        others = [client.observation(stokes_name(name, each)) for each in source.stokes[1:]]
+        first = client.ingest(
+            files, name, sender=own, shard=share, processes=processes, progress=update
+        )
+        others = [client.observation(stokes_name(name, each)) for each in files[0].stokes[1:]]
     for observation in (first, *others):
         _report(observation, time.monotonic() - began)
 
@@ -152,7 +172,7 @@ def _report(observation: ObservationInfo, seconds: float) -> None:
         f"{observation.name}: {accepted.visibilities:,} visibilities in {accepted.chunks:,} chunks"
     )
     if observation.state == "open":
-        print(f"This shard of {observation.name} is in; the last one to finish will seal it.")
+        print(f"This share of {observation.name} is in; the last sender to finish will seal it.")
     elif observation.streamed:
         print(f"{text}, to be generated as they stream.")
     else:

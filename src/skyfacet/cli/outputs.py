@@ -1,5 +1,6 @@
 """Where a run's results go. A place is checked before the run, and written after it."""
 
+import glob
 from pathlib import Path
 from typing import Annotated
 
@@ -16,7 +17,11 @@ PsfOutput = Annotated[
 ]
 Product = Annotated[str | None, typer.Option(help="Which of its images or gains, such as psf.")]
 ToMs = Annotated[
-    Path | None, typer.Option(help="Write MODEL_DATA in the Measurement Set that was ingested.")
+    list[Path] | None,
+    typer.Option(
+        help="Write MODEL_DATA in a Measurement Set that was ingested. For several, repeat this "
+        "or give a quoted pattern such as 'obs-*.ms'."
+    ),
 ]
 
 
@@ -32,11 +37,14 @@ def check_image_output(path: Path) -> None:
     check_destination(path, replace=image_format(path) != "zarr")
 
 
-def check_ms_output(client: Client, observation: str, path: Path) -> None:
+def check_ms_output(client: Client, observation: str, patterns: list[Path]) -> None:
+    from skyfacet.client.results import chunks_of_files
     from skyfacet.formats.ms import check_model_target
 
     client.require_stokes_i(observation)
-    check_model_target(path, [client.chunk(observation, 0).sampling])
+    count = client.observation(observation).accepted.chunks
+    for path, chunks in chunks_of_files(client, observation, _matching(patterns), count).items():
+        check_model_target(path, [client.chunk(observation, chunks.start).sampling])
 
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
@@ -56,7 +64,18 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
         print(f"Wrote {place}.")
 
 
-def write_ms(client: Client, run: str, path: Path) -> None:
+def write_ms(client: Client, run: str, patterns: list[Path]) -> None:
+    paths = _matching(patterns)
     with progress_bar("Writing MODEL_DATA") as update:
-        client.export_to_ms(run, path, update)
-    print(f"Wrote MODEL_DATA in {path}.")
+        client.export_to_ms(run, paths, update)
+    for path in paths:
+        print(f"Wrote MODEL_DATA in {path}.")
+
+
+def _matching(patterns: list[Path]) -> list[Path]:
+    """A pattern that matches nothing stays, to be reported as a missing file."""
+    matches = (
+        [each] if each.exists() else sorted(glob.glob(str(each))) or [each]  # noqa: PTH207
+        for each in patterns
+    )
+    return list(dict.fromkeys(Path(path) for paths in matches for path in paths))

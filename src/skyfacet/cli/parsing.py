@@ -12,8 +12,8 @@ def settings(assignments: list[str]) -> dict[str, float]:
         raise BadInputError("Write each --set as NAME=NUMBER, such as --set dumps=8.") from None
 
 
-def shard(text: str) -> tuple[int, int]:
+def shard(text: str, option: str = "--shard") -> tuple[int, int]:
     match = re.fullmatch(r"(\d+)/(\d+)", text)
     if not match or int(match[1]) >= int(match[2]):
-        raise BadInputError("Write --shard as I/N, with I from 0 to N - 1, such as 0/4.")
+        raise BadInputError(f"Write {option} as I/N, with I from 0 to N - 1, such as 0/4.")
     return int(match[1]), int(match[2])

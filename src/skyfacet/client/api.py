@@ -11,11 +11,14 @@ from pydantic import ConfigDict, TypeAdapter
 
 from skyfacet.api.schemas import (
     AbsentError,
+    DeliveryInfo,
     DrainInfo,
     GainsInfo,
     ImageInfo,
+    IngestProgress,
     ManifestInfo,
     ModelInfo,
+    NewDelivery,
     NewModel,
     NewObservation,
     NewRun,
@@ -93,6 +96,16 @@ class Api:
         """Begin or resume an ingest. If it has already ended, the answer says "sealed"."""
         answer = self._request("PUT", _observation(name), json=new.model_dump())
         return ObservationInfo(**answer.json())
+
+    def declare(self, observation: ObservationInfo, sender: int, new: NewDelivery) -> DeliveryInfo:
+        """Say what files one sender has, and learn how to number their chunks and windows."""
+        path = f"{_observation(observation.name)}/senders/{sender}?id={observation.id}"
+        return DeliveryInfo(**self._request("PUT", path, _PATIENT, json=new.model_dump()).json())
+
+    def ingest_progress(self, observation: ObservationInfo) -> IngestProgress:
+        """What all its senders have declared, and which chunks are durable."""
+        path = f"{_observation(observation.name)}/progress?id={observation.id}"
+        return IngestProgress(**self._request("GET", path, _PATIENT).json())
 
     def add_streamed(self, name: str, new: NewStreamedObservation) -> ObservationInfo:
         path = f"{_observation(name)}/streamed"

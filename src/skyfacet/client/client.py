@@ -5,10 +5,11 @@ from __future__ import annotations
 import getpass
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain, islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Any, Self
 
 import httpx
 
@@ -95,24 +96,45 @@ class Client(Jobs):
 
     def ingest(
         self,
-        source: str | Path | Recording,
+        sources: str | Path | Recording | Sequence[str | Path | Recording],
         name: str,
         *,
+        sender: tuple[int, int] = (0, 1),
+        shard: tuple[int, int] = (0, 1),
         processes: int | None = None,
         progress: Progress | None = None,
     ) -> ObservationInfo:
-        """Send a Measurement Set or an MSv4, or what is left of it after an interruption.
+        """Send files as one observation, or what is left of them after an interruption.
 
-        `skyfacet.formats.recordings.open_recording` chooses a column, a field and Stokes
-        parameters. Those other than I become NAME.Q, NAME.U and NAME.V; the first is returned.
+        Args:
+            sources: Measurement Sets or MSv4s, which may be sub-bands or stretches of time.
+                `skyfacet.client.ingest.open_files` chooses a column, a field and Stokes
+                parameters. Those other than I become NAME.Q, NAME.U and NAME.V.
+            name: of the observation.
+            sender: (i, n) if the observation's files are spread over n machines, and these are
+                the files of machine i, counted from 0.
+            shard: (i, n) to send only share i of these files, where n machines all see them.
+            processes: that read and send. By default, as many as suit the data and the machine.
+            progress: is told how much of the whole observation has arrived, from all senders.
+
+        Returns:
+            The observation of the first Stokes parameter. It is sealed unless other senders or
+            shards have yet to finish; the last of them seals it.
         """
-        from skyfacet.client.ingest import Source, ingest, observations_of, suitable_processes
-        from skyfacet.formats.recordings import open_recording
+        from skyfacet.client import ingest
 
-        recording = open_recording(source) if isinstance(source, str | Path) else source
-        wanted = observations_of(recording, name, self.owner)
-        processes = processes or suitable_processes(recording.visibilities * len(wanted))
-        return ingest(self, wanted, Source.from_recording(recording), processes, progress)[0]
+        own, share = ingest.Share(*sender), ingest.Share(*shard)
+        own.check("senders")
+        share.check("shards")
+        recordings = ingest.open_files(_listed(sources), processes=processes)
+        source, parameters = (
+            ingest.Source.from_recordings(recordings, own, share),
+            recordings[0].stokes,
+        )
+        wanted = ingest.observations_of(source, parameters, name, self.owner)
+        visibilities = sum(each.visibilities for each in recordings) * len(wanted) // share.of
+        processes = processes or ingest.suitable_processes(visibilities)
+        return ingest.ingest(self, wanted, source, processes, progress)[0]
 
     def simulate(
         self,
@@ -128,7 +150,7 @@ class Client(Jobs):
     ) -> ObservationInfo:
         """Ingest a simulated observation, or with `streamed` only the recipe for it.
 
-        Shard (i, n) sends every n-th chunk from chunk i on; the last shard to finish seals.
+        Shard (i, n) sends share i of n, counted from 0; the last shard to finish seals.
         """
         from skyfacet.client import ingest
 
@@ -138,9 +160,8 @@ class Client(Jobs):
         if streamed:
             ingest.require_unused(self, name)
             return self.add_streamed(name, NewStreamedObservation(owner=self.owner, recipe=recipe))
-        index, shards = shard
-        if not 0 <= index < shards:
-            raise BadInputError(f"Number {shards} shards from 0/{shards} to {shards - 1}/{shards}.")
+        share = ingest.Share(*shard)
+        share.check("shards")
         simulation = ingest.simulation_of(recipe)
         new = NewObservation(
             owner=self.owner,
@@ -149,8 +170,8 @@ class Client(Jobs):
             recipe=recipe,
             contents=simulation.contents,
         )
-        source = ingest.Source.from_recipe(recipe, index, shards)
-        processes = processes or ingest.suitable_processes(simulation.visibilities // shards)
+        source = ingest.Source.from_recipe(recipe, share)
+        processes = processes or ingest.suitable_processes(simulation.visibilities // share.of)
         return ingest.ingest(self, {name: new}, source, processes, progress)[0]
 
     def wait(
@@ -202,9 +223,9 @@ class Client(Jobs):
 
     def visibilities(self, run: str) -> Iterator[Chunk]:
         """Every chunk of a complete predict run, in order."""
-        from skyfacet.client.results import all_predicted
+        from skyfacet.client.results import all_predicted, require_visibilities
 
-        return all_predicted(self, run)
+        return all_predicted(self, run, range(require_visibilities(self, run)))
 
     def sources(self, run: str) -> QTable:
         """The catalogue of sources of a run that has cleaned, brightest first."""
@@ -241,16 +262,27 @@ class Client(Jobs):
         model = RemoteImage(self, run, "model")
         write_components(path, model.info.geometry, model.info.pointing, model.pieces())
 
-    def export_to_ms(self, run: str, path: str | Path, progress: Progress | None = None) -> None:
-        """Write a complete predict run to MODEL_DATA of the Measurement Set that was ingested."""
+    def export_to_ms(
+        self, run: str, paths: str | Path | Sequence[str | Path], progress: Progress | None = None
+    ) -> None:
+        """Write a complete predict run to MODEL_DATA of Measurement Sets that were ingested.
+
+        Give any of the observation's files, in any order: each takes only its own chunks.
+        """
         from skyfacet.client.parallel import reporting
+        from skyfacet.client.results import all_predicted, chunks_of_files, require_visibilities
         from skyfacet.formats.ms import write_model_column
 
-        status = self.status(run)
-        if status.kind == "predict":
-            self.require_stokes_i(status.observation)
-        chunks = reporting(self.visibilities(run), status.chunks, progress)
-        write_model_column(path, ((chunk.sampling, chunk.visibilities) for chunk in chunks))
+        chunk_count = require_visibilities(self, run)
+        name = self.status(run).observation
+        self.require_stokes_i(name)
+        targets = chunks_of_files(self, name, _listed(paths), chunk_count)
+        indices = chain.from_iterable(targets.values())
+        total = sum(map(len, targets.values()))
+        chunks = reporting(all_predicted(self, run, indices), total, progress)
+        for path, own in targets.items():
+            predicted = ((each.sampling, each.visibilities) for each in islice(chunks, len(own)))
+            write_model_column(path, predicted)
 
     def require_stokes_i(self, name: str) -> None:
         """Refuse an observation whose prediction cannot be written to a Measurement Set."""
@@ -259,6 +291,11 @@ class Client(Jobs):
                 f"{name} holds Stokes {stokes}, and only Stokes I can be written to MODEL_DATA: "
                 "predict without --to-ms, and read the visibilities with the Python client."
             )
+
+
+def _listed(given: Any) -> list[Any]:
+    is_many = isinstance(given, Sequence) and not isinstance(given, str)
+    return list(given) if is_many else [given]
 
 
 def _user_name() -> str:

@@ -3,18 +3,24 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+import sys
+import time
+from bisect import bisect_right
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
-from itertools import chain
-from typing import TYPE_CHECKING, Any
+from itertools import accumulate, chain
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import psutil
 from threadpoolctl import threadpool_limits
 
 from skyfacet.api.schemas import (
     MAX_CHUNKS_AT_ONCE,
+    IngestProgress,
+    NewDelivery,
     NewObservation,
     ObservationInfo,
     SimulationRecipe,
@@ -24,6 +30,7 @@ from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
 from skyfacet.client.parallel import Progress, in_pool, in_threads, one_ahead, process_pool
 from skyfacet.data.chunks import Chunk
+from skyfacet.data.merging import Description
 from skyfacet.data.sky import Stokes, stokes_name
 from skyfacet.errors import (
     BadInputError,
@@ -39,55 +46,132 @@ if TYPE_CHECKING:  # each sending process would pay for importing both
     from skyfacet.formats.sorting import Recording, Spread
     from skyfacet.simulate import Simulation
 
-UPLOADS_PER_PROCESS = 4
-MAX_PROCESSES = 16
+UPLOADS_PER_PROCESS = 2
+MAX_PROCESSES = 32
 PROCESS_BYTES = 2**30
 VISIBILITIES_PER_PROCESS = 10**7
 """Fewer are sent sooner than a new process starts."""
 
+REQUEST_SAMPLES = 2**21
+"""Chunks travel together up to this size, which is 17 to 25 MB, and are stored as one object."""
+
 _CHUNKS_PER_BATCH = 32
-_PARCEL_SAMPLES = 2**19  # a request of this many costs the service more in bytes than in overheads
+_MIN_FILES_FOR_POOL = 4
+_POLL_SECONDS = 5.0  # at least, between two questions about the other senders' progress
+_POLL_REST = 100  # times as long as the last such question took
+_PROGRESS_STEPS = 10**6
+
+
+class Share(NamedTuple):
+    """One of several senders, counted from 0."""
+
+    number: int = 0
+    of: int = 1
+
+    def check(self, word: str) -> None:
+        if not 0 <= self.number < self.of:
+            last = f"{self.of - 1}/{self.of}"
+            raise BadInputError(f"Number {self.of} {word} from 0/{self.of} to {last}.")
+
+    def take(self, count: int) -> range:
+        """Its run of so many chunks. Only runs let pages of the chunk table leave the catalog."""
+        return range(count * self.number // self.of, count * (self.number + 1) // self.of)
+
+
+@dataclass(frozen=True)
+class Numbering:
+    """How to renumber chunks and their spectral windows, from a file's own to a larger whole's."""
+
+    first_chunk: int = 0
+    windows: Mapping[int, int] = field(default_factory=dict)  # those not listed stay as they are
+
+    def apply(self, index: int, chunk: Chunk) -> tuple[int, Chunk]:
+        window = self.windows.get(chunk.sampling.window, chunk.sampling.window)
+        sampling = replace(chunk.sampling, window=window)
+        return self.first_chunk + index, replace(chunk, sampling=sampling)
 
 
 @dataclass(frozen=True)
 class Batch:
     """Some chunks that are read together. Picklable, so that any process may send them."""
 
-    indices: range
+    indices: Sequence[int]
     read: Callable[[], Iterable[tuple[int, Chunk]]]
     stokes: Stokes = "I"
 
+    def renumbered(self, numbering: Numbering) -> Batch:
+        indices = [numbering.first_chunk + index for index in self.indices]
+        return Batch(indices, partial(_read_renumbered, self.read, numbering), self.stokes)
 
-Job = tuple[ObservationInfo, Batch, set[int]]
-"""Where a batch goes, and which of its chunks are there already."""
+
+def _read_renumbered(
+    read: Callable[[], Iterable[tuple[int, Chunk]]], numbering: Numbering
+) -> Iterator[tuple[int, Chunk]]:
+    return (numbering.apply(*each) for each in read())
+
+
+class Job(NamedTuple):
+    """What a sending process does at a time."""
+
+    observation: ObservationInfo
+    batch: Batch
+    missing: set[int]  # the chunks to send
+    compared: set[int]  # those that are there already, and must be found unchanged
 
 
 @dataclass(frozen=True)
 class Source:
-    """Where chunks come from. `batches` prepares them in groups, using the `map` it is given."""
+    """Where chunks come from. `batches` prepares them in lots, using the `map` it is given.
 
-    chunk_count: int  # in the whole observation, or in each if there is one for each parameter
+    Its chunks are numbered from 0. If it is of files, the service says where they belong.
+    """
+
+    chunk_count: int  # in all of it, or in each observation if there is one for each parameter
     indices: range  # those that are ours to send
     batches: Callable[[Spread], Iterable[list[Batch]]]
-    on_disk: bool = False  # so it takes work to prepare, and may have been edited since a first try
+    files: NewDelivery | None = None  # which may have been edited since a first try
+    sender: Share = field(default_factory=Share)
 
     @classmethod
-    def from_recording(cls, recording: Recording) -> Source:
+    def from_recordings(
+        cls, recordings: Sequence[Recording], sender: Share, shard: Share
+    ) -> Source:
+        """Put files together, or raise `BadInputError` if they are not of one observation."""
+        whole, numberings = recordings[0].description, [Numbering()]
+        for recording in recordings[1:]:
+            first_chunk = whole.chunks
+            whole, windows = whole.merged(recording.description)
+            numberings.append(Numbering(first_chunk, windows))
+        ours = shard.take(whole.chunks)
+
         def batches(spread: Spread) -> Iterator[list[Batch]]:
-            for block in recording.stage(spread):
-                yield [Batch(b.indices, b.read, stokes) for stokes in block for b in block[stokes]]
+            for recording, numbering in zip(recordings, numberings, strict=True):
+                wanted = _shifted(ours, -numbering.first_chunk)
+                for lot in recording.stage(spread, wanted):
+                    yield [
+                        Batch(bundle.indices, bundle.read, stokes).renumbered(numbering)
+                        for stokes in lot
+                        for bundle in lot[stokes]
+                    ]
 
-        return cls(recording.chunk_count, range(recording.chunk_count), batches, on_disk=True)
+        digest = checksum(*(each.fingerprint.encode() for each in recordings))
+        files = NewDelivery(fingerprint=f"files-{digest}", description=whole)
+        return cls(whole.chunks, ours, batches, files, sender)
 
     @classmethod
-    def from_recipe(cls, recipe: SimulationRecipe, shard: int, shards: int) -> Source:
+    def from_recipe(cls, recipe: SimulationRecipe, shard: Share) -> Source:
         count = simulation_of(recipe).chunk_count
-        indices = range(shard, count, shards)
+        indices = shard.take(count)
         starts = range(0, len(indices), _CHUNKS_PER_BATCH)
         parts = [indices[start : start + _CHUNKS_PER_BATCH] for start in starts]
         return cls(
             count, indices, lambda _: ([Batch(p, partial(_generate, recipe, p))] for p in parts)
         )
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether nobody else has anything to send."""
+        return self.sender.of == 1 and len(self.indices) == self.chunk_count
 
 
 def _generate(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, Chunk]]:
@@ -118,17 +202,82 @@ def require_unused(api: Api, name: str) -> None:
         raise _reused(api.observation(name))
 
 
-def observations_of(recording: Recording, name: str, owner: str) -> dict[str, NewObservation]:
-    """One for each Stokes parameter, by name."""
+def open_files(
+    sources: Sequence[str | Path | Recording],
+    column: str = "DATA",
+    field: int | str | None = None,
+    stokes: str = "I",
+    processes: int | None = None,
+) -> list[Recording]:
+    """Check files and decide their chunks, several files at once if they are many.
+
+    Args:
+        sources: Measurement Sets or MSv4s. Any that is open already is left as it is.
+        column: that holds the visibilities.
+        field: its number or name; needed if a file has several.
+        stokes: the parameters to make, such as "IQUV".
+        processes: at most. By default, one for each core.
+    """
+    from skyfacet.formats.recordings import open_recording
+
+    if not sources:
+        raise BadInputError("Give at least one Measurement Set.")
+    paths = [each for each in sources if isinstance(each, str | Path)]
+    open_one = partial(open_recording, column=column, field=field, stokes=stokes)
+    if len(paths) < _MIN_FILES_FOR_POOL:
+        opened = iter(list(map(open_one, paths)))
+    else:
+        width = min(len(paths), processes or suitable_processes(sys.maxsize))
+        with process_pool(width) as pool:
+            opened = iter(list(pool.map(open_one, paths)))
+    recordings = [next(opened) if isinstance(each, str | Path) else each for each in sources]
+    if len({each.stokes for each in recordings}) > 1:
+        raise BadInputError("Open every file with the same Stokes parameters.")
+    return recordings
+
+
+def observations_of(
+    source: Source, parameters: Sequence[Stokes], name: str, owner: str
+) -> dict[str, NewObservation]:
+    """Make one observation of a source's files for each Stokes parameter, by name."""
+    assert source.files
+    senders = source.sender.of
     return {
         stokes_name(name, stokes): NewObservation(
             owner=owner,
-            pointing=replace(recording.pointing, stokes=stokes),
-            fingerprint=recording.fingerprint,
-            contents=recording.contents,
+            pointing=replace(source.files.description.pointing, stokes=stokes),
+            fingerprint=source.files.fingerprint if senders == 1 else "files-of-several-senders",
+            senders=senders,
         )
-        for stokes in recording.stokes
+        for stokes in parameters
     }
+
+
+@dataclass(frozen=True)
+class _Destination:
+    """An observation, where our chunks go in it, and what it had when we began."""
+
+    observation: ObservationInfo
+    numbering: Numbering
+    received: _Received
+
+
+class _Received:
+    """The indices of the chunks that are durable."""
+
+    def __init__(self, progress: IngestProgress) -> None:
+        self._runs = progress.received
+        self._before = list(accumulate((stop - start for start, stop in self._runs), initial=0))
+
+    def __contains__(self, index: int) -> bool:
+        return self.count(range(index, index + 1)) == 1
+
+    def count(self, indices: range) -> int:
+        return self._count_below(indices.stop) - self._count_below(indices.start)
+
+    def _count_below(self, index: int) -> int:
+        begun = bisect_right(self._runs, index, key=lambda run: run[0])
+        return self._before[begun] - max(0, self._runs[begun - 1][1] - index) if begun else 0
 
 
 def ingest(
@@ -141,20 +290,20 @@ def ingest(
     """Send the source's chunks, and seal the observations if they then have all.
 
     Whatever goes wrong, the chunks that were acknowledged stay, so that it can be resumed.
+    `progress` is of the whole observation, whoever is sending the rest of it.
     """
-    observations = _open_all(api, wanted)
+    observations = _open_all(api, wanted, source)
     api.nodes()
-    received = {each.name: set(api.received(each.name)) for each in observations}
-    there = chain.from_iterable(received.values())
-    done = 0 if source.on_disk else sum(index in source.indices for index in there)
     try:
-        with closing(_send_all(api, observations, source, received, processes)) as counts:
+        destinations = _declare_all(api, observations, source)
+        report = _Reporter(api, destinations, source, progress)
+        with closing(_send_all(api, destinations, source, processes)) as counts:
             for count in counts:
-                done += count
-                if progress:
-                    progress(done, len(source.indices) * len(wanted))
+                report.add(count)
     except BadInputError as error:
-        kept = [each.name for each in observations if not _freed_if_empty(api, each)]
+        # Another sender may be about to send its first chunk.
+        alone = source.sender.of == 1
+        kept = [each.name for each in observations if not (alone and _freed_if_empty(api, each))]
         if not kept:
             raise
         commands = " and ".join(f"`skyfacet abandon {name}`" for name in kept)
@@ -162,14 +311,61 @@ def ingest(
             f"{str(error).rstrip('.')}; the chunks already sent are kept, so repeat the command "
             f"to resume, or discard them with {commands}."
         ) from error
+    return [_seal_if_complete(api, each, source) for each in observations]
 
-    def seal(observation: ObservationInfo) -> ObservationInfo:
-        count = source.chunk_count
-        if len(source.indices) < count and len(api.received(observation.name)) < count:
-            return observation  # another shard will be the last
-        return api.seal(observation, count)
 
-    return list(map(seal, observations))
+def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) -> ObservationInfo:
+    """Whoever sends the last chunk finds that all are there."""
+    if source.is_whole:
+        return api.seal(observation, source.chunk_count)
+    found = api.ingest_progress(observation)
+    count = found.deliveries[-1].indices.stop if found.deliveries else source.chunk_count
+    if len(found.deliveries) < observation.senders or found.received != [(0, count)]:
+        return observation
+    return api.seal(observation, count)
+
+
+class _Reporter:
+    """Follows a whole ingest: our own chunks as they go, and the others' by asking now and then."""
+
+    def __init__(
+        self, api: Api, destinations: list[_Destination], source: Source, progress: Progress | None
+    ) -> None:
+        self._api, self._destinations, self._source = api, destinations, source
+        self._progress = progress
+        # Chunks of files count only once they have been compared.
+        there = (each.received.count(source.indices) for each in destinations)
+        self._ours = 0 if source.files else sum(there)
+        self._others = 0.0  # in units of one sender's whole delivery to one observation
+        self._next_poll = 0.0
+
+    def add(self, count: int) -> None:
+        self._ours += count
+        source, observations = self._source, len(self._destinations)
+        if not self._progress:
+            return None
+        if source.is_whole:
+            return self._progress(self._ours, source.chunk_count * observations)
+        if (began := time.monotonic()) >= self._next_poll:
+            with suppress(UnavailableError):
+                self._others = sum(map(self._sent_by_others, self._destinations))
+            took = time.monotonic() - began
+            self._next_poll = began + max(_POLL_SECONDS, _POLL_REST * took)
+        share = (self._ours / source.chunk_count + self._others) / source.sender.of / observations
+        return self._progress(round(share * _PROGRESS_STEPS), _PROGRESS_STEPS)
+
+    def _sent_by_others(self, destination: _Destination) -> float:
+        """Each sender weighs the same, since the size of one that has not begun is unknown."""
+        found, source = self._api.ingest_progress(destination.observation), self._source
+        received = _Received(found)
+        deliveries = [each.indices for each in found.deliveries] or [range(source.chunk_count)]
+        ours = received.count(_shifted(source.indices, destination.numbering.first_chunk))
+        everyone = sum(received.count(each) / len(each) for each in deliveries)
+        return everyone - ours / source.chunk_count
+
+
+def _shifted(indices: range, by: int) -> range:
+    return range(indices.start + by, indices.stop + by)
 
 
 def _freed_if_empty(api: Api, observation: ObservationInfo) -> bool:
@@ -182,65 +378,90 @@ def _freed_if_empty(api: Api, observation: ObservationInfo) -> bool:
     return False
 
 
-def _open_all(api: Api, wanted: Mapping[str, NewObservation]) -> list[ObservationInfo]:
-    """None is opened if the name of any is taken. An earlier try may have sealed some."""
+def _open_all(
+    api: Api, wanted: Mapping[str, NewObservation], source: Source
+) -> list[ObservationInfo]:
+    """None is opened if the name of any is taken. An earlier try may have sealed some.
+
+    One of several senders may find them all sealed: it was stopped after its last chunk.
+    """
     for name, new in list(wanted.items())[1:]:
         with suppress(NotFoundError):
             if (found := api.observation(name)).fingerprint != new.fingerprint:
                 raise _reused(found)
     observations = [api.open(name, new) for name, new in wanted.items()]
-    if all(each.state == "sealed" for each in observations):
+    if source.is_whole and all(each.state == "sealed" for each in observations):
         raise _reused(observations[0])
     return observations
 
 
+def _declare_all(
+    api: Api, observations: list[ObservationInfo], source: Source
+) -> list[_Destination]:
+    """Senders may reach the observations in different orders, so the first numbers all windows."""
+    destinations, windows = [], dict[int, int]()
+    for observation in observations:
+        numbering = Numbering()
+        if source.files:
+            description = _as_stokes(source.files.description, observation.pointing.stokes)
+            description = description.renumbered(windows) if windows else description
+            new = NewDelivery(fingerprint=source.files.fingerprint, description=description)
+            delivery = api.declare(observation, source.sender.number, new)
+            given = delivery.window_numbers
+            own = {number: given[asked] for number, asked in windows.items()} or given
+            numbering, windows = Numbering(delivery.first_chunk, own), windows or own
+        received = _Received(api.ingest_progress(observation))
+        destinations.append(_Destination(observation, numbering, received))
+    return destinations
+
+
+def _as_stokes(description: Description, stokes: Stokes) -> Description:
+    return replace(description, pointing=replace(description.pointing, stokes=stokes))
+
+
 def _send_all(
-    api: Api,
-    observations: list[ObservationInfo],
-    source: Source,
-    received: dict[str, set[int]],
-    processes: int,
+    api: Api, destinations: list[_Destination], source: Source, processes: int
 ) -> Generator[int, None, None]:
     """Yields how many more chunks have been dealt with."""
-    by_stokes = {each.pointing.stokes: each for each in observations}
+    by_stokes = {each.observation.pointing.stokes: each for each in destinations}
 
-    def jobs(groups: Iterable[list[Batch]]) -> Iterator[Job]:
-        for batch in chain.from_iterable(groups):
-            observation = by_stokes[batch.stokes]
-            there = received[observation.name].intersection(batch.indices)
-            if source.on_disk or len(there) < len(batch.indices):
-                yield observation, batch, there
+    def jobs(lots: Iterable[list[Batch]]) -> Iterator[Job]:
+        for batch in chain.from_iterable(lots):
+            to = by_stokes[batch.stokes]
+            ours = {to.numbering.first_chunk + i for i in batch.indices if i in source.indices}
+            missing = {index for index in ours if index not in to.received}
+            compared = ours - missing if source.files else set()
+            if missing or compared:
+                yield Job(to.observation, batch.renumbered(to.numbering), missing, compared)
 
     if processes == 1:
-        yield from map(partial(_send, api, source.on_disk), jobs(source.batches(map)))
+        yield from map(partial(_send, api), jobs(source.batches(map)))
         return
-    connection = api.connection
-    send = partial(_send_apart, connection.locate, connection.patience, source.on_disk)
+    send = partial(_send_apart, api.connection.locate, api.connection.patience)
     with process_pool(processes) as pool:
 
         def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
             return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
 
-        # Senders mostly wait, so they must leave processes to read what they will send next.
-        senders = processes if source.on_disk else 2 * processes
-        yield from in_pool(pool, send, jobs(one_ahead(source.batches(spread))), senders)
+        yield from in_pool(pool, send, jobs(one_ahead(source.batches(spread))), processes + 2)
 
 
-def _send(api: Api, compare: bool, job: Job) -> int:
-    observation, batch, there = job
+def _send(api: Api, job: Job) -> int:
+    observation = job.observation
 
     def deliver(parcel: dict[int, Chunk]) -> int:
-        for index in there.intersection(parcel):
+        for index in job.compared.intersection(parcel):
             if api.chunk_checksum(observation, index) != checksum(*encode_chunk(parcel[index])):
                 raise ConflictError(
                     f"The data have changed since the ingest of {observation.name} began: "
                     f"run `skyfacet abandon {observation.name}` and start again."
                 )
-        if new := {index: chunk for index, chunk in parcel.items() if index not in there}:
+        if new := {index: chunk for index, chunk in parcel.items() if index in job.missing}:
             api.put_chunks(observation, new)
         return len(parcel)
 
-    chunks = (each for each in batch.read() if compare or each[0] not in there)
+    wanted = job.missing | job.compared
+    chunks = (each for each in job.batch.read() if each[0] in wanted)
     return sum(in_threads(deliver, _parcels(chunks), UPLOADS_PER_PROCESS))
 
 
@@ -250,7 +471,7 @@ def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
     samples = 0
     for index, chunk in chunks:
         samples += chunk.visibilities.size
-        if parcel and (samples > _PARCEL_SAMPLES or len(parcel) == MAX_CHUNKS_AT_ONCE):
+        if parcel and (samples > REQUEST_SAMPLES or len(parcel) == MAX_CHUNKS_AT_ONCE):
             yield parcel
             parcel, samples = {}, chunk.visibilities.size
         parcel[index] = chunk
@@ -258,9 +479,9 @@ def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
         yield parcel
 
 
-def _send_apart(locate: Locator, patience: float, compare: bool, job: Job) -> int:
+def _send_apart(locate: Locator, patience: float, job: Job) -> int:
     with threadpool_limits(1):
-        return _send(_api_of_this_process(locate, patience), compare, job)
+        return _send(_api_of_this_process(locate, patience), job)
 
 
 @lru_cache(maxsize=1)

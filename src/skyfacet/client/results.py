@@ -2,10 +2,11 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict
 from functools import partial
 from itertools import product
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -143,12 +144,38 @@ def fetch_sources(api: Api, run: str) -> "QTable":
     return source_table(sources, info.geometry, info.pointing, info.beam)
 
 
-def all_predicted(api: Api, run: str) -> Iterator[Chunk]:
-    """Every chunk of a complete predict run, in order."""
+def require_visibilities(api: Api, run: str) -> int:
+    """Raise, unless it is a complete predict run. Returns the number of its chunks."""
     manifest = api.manifest(run)
     if manifest.image:
         raise BadInputError(f"Run {run} made an image, not visibilities: use -o IMAGE.fits.")
+    return manifest.accepted.chunks
 
+
+def chunks_of_files(
+    api: Api, name: str, paths: Sequence[str | Path], chunk_count: int
+) -> dict[Path, range]:
+    """Find which of an observation's chunks came from each of these Measurement Sets."""
+    from skyfacet.formats.ms import identify
+
+    observation, files = api.observation(name), {}
+    for delivery in api.ingest_progress(observation).deliveries if observation.senders else ():
+        first = delivery.first_chunk
+        for file in delivery.files:
+            files[file.identity] = range(first, first := first + file.chunks)
+    if len(files) < 2:  # writing will say how a wrong set differs
+        return {Path(path): range(chunk_count) for path in paths}
+    found = {Path(path): files.get(identify(path)) for path in paths}
+    if strangers := [path for path, chunks in found.items() if chunks is None]:
+        raise BadInputError(
+            f"{strangers[0]} is none of the {len(files)} files of {name}: "
+            "give Measurement Sets that it was ingested from."
+        )
+    return {path: chunks for path, chunks in found.items() if chunks}
+
+
+def all_predicted(api: Api, run: str, indices: Iterable[int]) -> Iterator[Chunk]:
+    """Fetch these chunks of a complete predict run, in order."""
     api.nodes()  # so that all share the work
 
     def fetch(index: int) -> Chunk:
@@ -157,4 +184,4 @@ def all_predicted(api: Api, run: str) -> Iterator[Chunk]:
             raise DamagedError(f"Run {run} is complete but lacks chunk {index}: predict again.")
         return chunk
 
-    return in_threads(fetch, range(manifest.accepted.chunks), _TRANSFERS_AT_ONCE)
+    return in_threads(fetch, indices, _TRANSFERS_AT_ONCE)

@@ -31,6 +31,13 @@ class Field(NamedTuple):
     diameters: tuple[float, ...]  # in metres, of as many as it gives
 
 
+class ScatteredReads(NamedTuple):
+    """The bytes that one row takes in a file that can be read in any order."""
+
+    row_bytes: int
+    contiguous_bytes: int  # the longest stretch of them on the disk
+
+
 class Archive(ABC):
     """One field and one data column of a file, as numbered rows. Each row has one of the setups.
 
@@ -61,13 +68,28 @@ class Archive(ABC):
 
     @abstractmethod
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
-        """The distinct ones, in seconds since MJD 0."""
+        """Each row's time, in seconds since MJD 0."""
 
     @abstractmethod
     def read(
         self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
     ) -> tuple[NDArray[np.void], list[Samples]]:
         """Each row's `LABEL`, and the samples of each parameter."""
+
+    def identity(self) -> str | None:
+        """A digest by which the file is known again when a prediction is written to it."""
+        return None
+
+    def scattered_reads(self, setup: int) -> ScatteredReads | None:
+        """How `read` fares with rows that lie far apart, or None if it is too slow for that."""
+        return None
+
+    def prefetch(self, setup: int, span: range) -> None:  # noqa: B027
+        """Have the operating system read these rows into its cache, in the order of the disk."""
+
+    def channels_read_together(self, setup: int) -> int:
+        """How many of a row's channels must be read from the disk to get any one of them."""
+        return self.setups[setup].cell_shape[0]
 
     def check_cells(self, setup: int, rows: Rows) -> None:  # noqa: B027 (need not be overridden)
         """Refuse rows that do not have their setup's shape, as far as that is quick to tell."""

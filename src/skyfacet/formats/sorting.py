@@ -1,4 +1,14 @@
-"""A file of visibilities as numbered chunks, sorted in uvw a block at a time."""
+"""A file of visibilities as numbered chunks, sorted in uvw a block of dumps at a time.
+
+`skyfacet.data.ordering` decides the chunks from the rows' times and uvw alone. This module fetches
+their samples, in memory and scratch space that do not grow with the size of a dump. It has two
+ways of doing so, which give the same chunks:
+
+- **Gathering.** Where the file can be read in any order, each process reads just the rows of the
+  chunks that it is about to send.
+- **Staging.** Otherwise the rows are read in order and set down in scratch files (see `staging`).
+  A block that is too large for that is read in several passes, each for some groups or bands.
+"""
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -8,30 +18,46 @@ from itertools import pairwise
 from typing import Any
 
 import numpy as np
+import psutil
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.contents import Window
-from skyfacet.data.ordering import channel_blocks, group_rows
+from skyfacet.data.merging import Description, SourceFile
+from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
 from skyfacet.data.sky import Stokes, stokes_in
 from skyfacet.formats.archive import Archive, Rows, split
-from skyfacet.formats.staging import HEAD, Bundle, ScratchFile, Section, Stretch, set_down
+from skyfacet.formats.staging import (
+    HEAD,
+    Bundle,
+    Loaded,
+    ScratchFile,
+    Section,
+    Stretch,
+    load_stretches,
+    set_down,
+)
 from skyfacet.formats.survey import Survey
 
-BLOCK_SAMPLES = 2**28
-"""What is in scratch files at once, at 8 bytes each, or 12 if weights vary along a row."""
+STAGED_SAMPLES = 2**29
+"""What one pass puts in scratch files, at 8 bytes each, or 12 if weights vary along a row."""
 
 PART_SAMPLES = 2**21
 """What one process reads at a time, and about what it sends at a time."""
 
-_BLOCK_ROWS = 2**20
-_MIN_ROWS = 2**16  # sorting fewer together costs each pass more than it saves the ingest
+BUNDLE_SAMPLES = 2**23
+"""A group of rows that has more than this in all its bands is taken a few bands at a time."""
+
+MAX_SORTED_ROWS = 2**24
+"""Twice a dump of 4,096 antennas. Only a set whose times are wrong has a larger dump."""
+
+_MAX_DUMPS_IN_SEGMENT = 2**15  # a set in baseline order has a new time in every row
+_EFFICIENT_READ_BYTES = 2**18  # reading so many at a random place does not waste a disk
+_CACHE_SHARE = 0.7  # of the available memory
 
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, perhaps over other processes."""
 
-Bands = tuple[slice, ...]
-"""Adjacent runs of channels. A chunk has one."""
+Bundles = dict[Stokes, list[Bundle]]
 
 _Part = tuple[NDArray[np.void], ScratchFile]
 """The heads of rows that one process reads at a time, and where it sets them down."""
@@ -39,13 +65,12 @@ _Part = tuple[NDArray[np.void], ScratchFile]
 
 @dataclass(frozen=True)
 class Block:
-    """Samples that are read together, and whose rows are sorted together."""
+    """Whole dumps of one setup, whose rows are sorted together."""
 
     indices: range  # of its chunks
     visibilities: int
     setup: int
     span: range  # of the file's rows; those of other setups and fields are passed over
-    bands: Bands
     sorting: str  # a checksum of the rows, their uvw and their groups
 
 
@@ -59,16 +84,22 @@ class Recording:
         self.path, self.stokes = archive.path, stokes_in(stokes)
         self._archive = archive
         self._blocks: list[Block] = []
+        self._first_heads: NDArray[np.void] | None = None
         survey = Survey(archive, self.stokes)
-        for setup, rows, runs in self._groups():
-            heads, lost = _grouped(archive, setup, rows)
-            survey.add(setup, rows, lost)
-            if len(heads):
-                self._add_blocks(setup, heads, runs)
+        for setup in archive.setups:
+            for span in _block_spans(archive, setup, survey):
+                if len(rows := _rows_within(archive, setup, span)):
+                    heads, lost = _grouped(archive, setup, rows)
+                    survey.add(setup, rows, lost)
+                    self._add_block(setup, heads)
         self.pointing, self.contents = survey.conclude()
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
         self.fingerprint = f"ms-{survey.digest.hexdigest()}"
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Leave the rows behind, or a sender of many files would hold a block of each."""
+        return vars(self) | {"_first_heads": None}
 
     @property
     def chunk_count(self) -> int:
@@ -79,59 +110,187 @@ class Recording:
         """Of each parameter."""
         return sum(block.visibilities for block in self._blocks)
 
-    def stage(self, spread: Spread = map) -> Iterator[dict[Stokes, list[Bundle]]]:
-        """Read one block after another into scratch files. Every call gives the same chunks."""
+    @property
+    def description(self) -> Description:
+        identity = self._archive.identity() or self.fingerprint
+        file = SourceFile(self.path.name, identity, self.chunk_count)
+        return Description(self.pointing, self.contents, (file,))
+
+    def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
+        """Get one lot of chunks after another ready to be read. Every call gives the same chunks.
+
+        Args:
+            spread: does the heavy work, perhaps in other processes.
+            wanted: the indices of the chunks that are needed. A few more may be given.
+        """
+        wanted = range(self.chunk_count) if wanted is None else wanted
         for block in self._blocks:
-            yield self._stage(block, spread)
+            first, stop = block.indices.start, block.indices.stop
+            if own := range(max(wanted.start, first) - first, min(wanted.stop, stop) - first):
+                reader = _BlockReader(self._archive, self.stokes, block, self._heads(block), spread)
+                yield from reader.bundles(own, blocks_in_cache=min(2, len(self._blocks)))
         self._archive.check_unchanged()
 
-    def _stage(self, block: Block, spread: Spread) -> dict[Stokes, list[Bundle]]:
-        archive, heads = self._archive, self._heads(block)
-        size = max(PART_SAMPLES, archive.least_read(block.setup))
-        count = min(len(heads), math.ceil(block.visibilities / size))
-        parts = [(part, ScratchFile()) for part in np.array_split(heads, count)]
-        channels = slice(block.bands[0].start, block.bands[-1].stop)
-        read = partial(_stage_part, archive, block.setup, self.stokes, channels)
-        sections = zip(*spread(read, parts), strict=True)
-        bundles = partial(_bundles, block, archive.setups[block.setup].window, parts)
-        return dict(zip(self.stokes, map(bundles, sections), strict=True))
-
     def _heads(self, block: Block) -> NDArray[np.void]:
-        if block.sorting == self._blocks[0].sorting:
+        if block is self._blocks[0] and self._first_heads is not None:
             return self._first_heads
-        rows = self._archive.rows(block.setup, block.span)
+        rows = _rows_within(self._archive, block.setup, block.span)
         heads, _ = _grouped(self._archive, block.setup, rows)
         if _checksum(heads) != block.sorting:
             raise self._archive.written_to()
         return heads
 
-    def _groups(self) -> Iterator[tuple[int, Rows, list[Bands]]]:
-        """Rows of one setup that are sorted together, and their blocks' channels."""
-        for key, setup in self._archive.setups.items():
-            runs = _runs_of_bands(np.array(setup.window.frequencies))
-            longest = max(run[-1].stop - run[0].start for run in runs)
-            most_rows = max(1, min(_BLOCK_ROWS, BLOCK_SAMPLES // longest))
-            for segment in self._archive.segments(key):
-                if len(rows := self._archive.rows(key, segment)):
-                    for group in np.array_split(rows, math.ceil(len(rows) / most_rows)):
-                        yield key, group, runs
-
-    def _add_blocks(self, setup: int, heads: NDArray[np.void], runs: list[Bands]) -> None:
+    def _add_block(self, setup: int, heads: NDArray[np.void]) -> None:
+        if not len(heads):
+            return
         if not self._blocks:
             self._first_heads = heads  # nothing can be sent while they are being found again
-        groups, sorting = int(heads["group"].max()) + 1, _checksum(heads)
+        frequencies = np.array(self._archive.setups[setup].window.frequencies)
+        chunks = (int(heads["group"].max()) + 1) * len(channel_blocks(frequencies))
+        indices = range(self.chunk_count, self.chunk_count + chunks)
         span = range(heads["row"][0], heads["row"][-1] + 1)
-        for run in runs:
-            indices = range(self.chunk_count, self.chunk_count + groups * len(run))
-            samples = len(heads) * (run[-1].stop - run[0].start)
-            self._blocks.append(Block(indices, samples, setup, span, run, sorting))
+        samples = len(heads) * len(frequencies)
+        self._blocks.append(Block(indices, samples, setup, span, _checksum(heads)))
 
 
-def _runs_of_bands(frequencies: NDArray[np.float64]) -> list[Bands]:
-    """Which of a window's bands are read together: all, unless that leaves too few rows to sort."""
-    bands = channel_blocks(frequencies)
-    runs = min(len(bands), math.ceil(len(frequencies) * _MIN_ROWS / BLOCK_SAMPLES))
-    return [tuple(bands[i] for i in run) for run in split(range(len(bands)), runs)]
+class _BlockReader:
+    """Makes the bundles of one block. Groups and bands are given as ranges of their numbers."""
+
+    def __init__(
+        self,
+        archive: Archive,
+        stokes: Sequence[Stokes],
+        block: Block,
+        heads: NDArray[np.void],
+        spread: Spread,
+    ) -> None:
+        self._archive, self._stokes, self._block = archive, stokes, block
+        self._heads, self._spread = heads, spread
+        self._window = archive.setups[block.setup].window
+        self._frequencies = np.array(self._window.frequencies)
+        self._bands = channel_blocks(self._frequencies)
+        self._rows_before = np.cumsum(np.bincount(heads["group"] + 1))  # [group + 1]
+
+    def bundles(self, chunks: range, blocks_in_cache: int) -> Iterator[Bundles]:
+        """Cover these chunks, which are counted from the block's first."""
+        count = len(self._bands)
+        groups, span = range(chunks[0] // count, chunks[-1] // count + 1), self._block.span
+        reads = self._archive.scattered_reads(self._block.setup)
+        room = _CACHE_SHARE * psutil.virtual_memory().available / blocks_in_cache
+        if reads and reads.row_bytes * len(span) <= room:
+            prefetch = partial(self._archive.prefetch, self._block.setup)
+            list(self._spread(prefetch, split(span, 8)))
+            yield self._gathered(groups)
+        elif reads and reads.contiguous_bytes >= _EFFICIENT_READ_BYTES:
+            yield self._gathered(groups)
+        else:
+            yield from (self._staged(*each) for each in self._passes(groups))
+
+    def _gathered(self, groups: range) -> Bundles:
+        by_group = self._heads.take(np.argsort(self._heads["group"], kind="stable"))
+        out: Bundles = {each: [] for each in self._stokes}
+        for run in self._runs(groups, PART_SAMPLES // len(self._frequencies)):
+            heads = by_group[self._rows_before[run.start] : self._rows_before[run.stop]]
+            for bands in self._band_runs(len(heads)):
+                for stokes, bundles in out.items():
+                    what = self._block.setup, heads, stokes, self._channels(bands)
+                    bundles.append(self._bundle(run, bands, partial(_gather, self._archive, *what)))
+        return out
+
+    def _passes(self, groups: range) -> Iterator[tuple[range, range]]:
+        """Cut the groups and bands into lots that fit in scratch space.
+
+        Whole rows of some groups are best where a row's channels lie together on the disk. Where
+        they do not, a tile holds a few channels of very many rows, and a pass over some groups
+        would read every tile. A pass then takes fewer bands, of as many groups as it can.
+        """
+        rows = int(self._rows_before[groups.stop] - self._rows_before[groups.start])
+        largest_group = int(np.diff(self._rows_before).max())
+        runs = len(self._band_runs(largest_group))
+        if self._archive.channels_read_together(self._block.setup) < len(self._frequencies):
+            runs = max(runs, math.ceil(rows * len(self._frequencies) / STAGED_SAMPLES))
+        band_runs = split(range(len(self._bands)), runs)
+        widest = max(len(self._frequencies[self._channels(bands)]) for bands in band_runs)
+        for run in self._runs(groups, STAGED_SAMPLES // widest):
+            yield from ((run, bands) for bands in band_runs)
+
+    def _staged(self, groups: range, bands: range) -> Bundles:
+        archive, setup, channels = self._archive, self._block.setup, self._channels(bands)
+        labels, width = self._heads["group"], channels.stop - channels.start
+        heads = self._heads[(groups.start <= labels) & (labels < groups.stop)]
+        size = max(PART_SAMPLES, archive.least_read(setup))
+        count = min(len(heads), math.ceil(len(heads) * width / size))
+        parts = [(part, ScratchFile()) for part in np.array_split(heads, count)]
+        read = partial(_stage_part, archive, setup, self._stokes, channels)
+        by_stokes = zip(*self._spread(read, parts), strict=True)
+        # [part, group]: how many of the part's rows come before the group.
+        counts = [np.bincount(own["group"] + 1, minlength=groups.stop + 1) for own, _ in parts]
+        starts = np.cumsum(counts, axis=1)
+
+        def bundle(sections: Sequence[Section], run: range) -> Bundle:
+            spans = zip(parts, sections, starts[:, [run.start, run.stop]].tolist(), strict=True)
+            stretches = [
+                Stretch(scratch, section, start, end - start)
+                for (_, scratch), section, (start, end) in spans
+                if end > start
+            ]
+            return self._bundle(run, bands, partial(load_stretches, stretches, width))
+
+        runs = self._runs(groups, size // width)
+        return {
+            stokes: [bundle(sections, run) for run in runs]
+            for stokes, sections in zip(self._stokes, by_stokes, strict=True)
+        }
+
+    def _runs(self, groups: range, max_rows: int) -> list[range]:
+        """Cut groups into runs of at most so many rows, unless one group alone has more."""
+        runs, start = [], groups.start
+        while start < groups.stop:
+            limit = self._rows_before[start] + max_rows
+            stop = int(self._rows_before.searchsorted(limit, side="right")) - 1
+            runs.append(range(start, start := min(max(stop, start + 1), groups.stop)))
+        return runs
+
+    def _band_runs(self, rows: int) -> list[range]:
+        count = math.ceil(rows * len(self._frequencies) / BUNDLE_SAMPLES)
+        return split(range(len(self._bands)), count)
+
+    def _channels(self, bands: range) -> slice:
+        return slice(self._bands[bands[0]].start, self._bands[bands[-1]].stop)
+
+    def _bundle(self, groups: range, bands: range, load: Callable[[], Loaded]) -> Bundle:
+        count = len(self._bands)
+        indices = [self._block.indices[group * count + band] for group in groups for band in bands]
+        channels = self._bands[bands.start : bands.stop]
+        return Bundle(indices, groups, channels, self._window.number, self._frequencies, load)
+
+
+def _block_spans(archive: Archive, setup: int, survey: Survey) -> Iterator[range]:
+    """Find the runs of the file's rows that are sorted together, and show the survey their times.
+
+    A dump is a run of the setup's rows that have the same time.
+    """
+    first_rows, rows_before, count, last_time, end = [], [], 0, math.nan, 0
+    for segment in archive.segments(setup):
+        if len(rows := archive.rows(setup, segment)):
+            times = archive.times(setup, rows)
+            starts = np.flatnonzero(np.diff(times, prepend=last_time) != 0)
+            survey.add_times(times[starts])
+            starts = starts[:: math.ceil(len(starts) / _MAX_DUMPS_IN_SEGMENT) or 1]
+            first_rows += rows[starts].tolist()
+            rows_before += (count + starts).tolist()
+            count, last_time, end = count + len(rows), times[-1], int(rows[-1]) + 1
+    edges, before = [*first_rows, end], [*rows_before, count]
+    for dumps in dump_blocks(np.diff(before), archive.setups[setup].cell_shape[0]):
+        pieces = math.ceil((before[dumps.stop] - before[dumps.start]) / MAX_SORTED_ROWS)
+        yield from split(range(edges[dumps.start], edges[dumps.stop]), pieces)
+
+
+def _rows_within(archive: Archive, setup: int, span: range) -> Rows:
+    """Find a setup's rows a segment at a time, since other setups may have many between them."""
+    ends = (each.stop for each in archive.segments(setup) if span.start < each.stop < span.stop)
+    pieces = pairwise([span.start, *ends, span.stop])
+    return np.concatenate([archive.rows(setup, range(*piece)) for piece in pieces])
 
 
 def _grouped(archive: Archive, setup: int, rows: Rows) -> tuple[NDArray[np.void], Rows]:
@@ -150,33 +309,16 @@ def _checksum(heads: NDArray[np.void]) -> str:
     return xxhash.xxh3_64_hexdigest(heads.data)
 
 
+def _gather(
+    archive: Archive, setup: int, heads: NDArray[np.void], stokes: Stokes, channels: slice
+) -> Loaded:
+    heads = heads.take(np.argsort(heads["row"]))
+    labels, [samples] = archive.read(setup, heads["row"].copy(), [stokes], channels)
+    return Loaded(heads, labels, *samples)
+
+
 def _stage_part(
     archive: Archive, setup: int, stokes: Sequence[Stokes], channels: slice, part: _Part
 ) -> list[Section]:
     heads, scratch = part
     return set_down(scratch, heads, *archive.read(setup, heads["row"].copy(), stokes, channels))
-
-
-def _bundles(
-    block: Block, window: Window, parts: list[_Part], sections: Sequence[Section]
-) -> list[Bundle]:
-    """Share out the block's groups in runs of about a part's size."""
-    bands, frequencies = len(block.bands), np.array(window.frequencies)
-    groups = len(block.indices) // bands
-    counts = [np.bincount(heads["group"] + 1, minlength=groups + 1) for heads, _ in parts]
-    starts = np.cumsum(counts, axis=1)  # [part, group]: how many rows come before the group
-    before = starts.sum(axis=0)
-    _, firsts = np.unique(before[:-1] * len(parts) // before[-1], return_index=True)
-    bundles = []
-    for first, stop in pairwise([*firsts.tolist(), groups]):
-        spans = zip(parts, sections, starts[:, [first, stop]].tolist(), strict=True)
-        stretches = [
-            Stretch(scratch, section, start, end - start)
-            for (_, scratch), section, (start, end) in spans
-            if end > start
-        ]
-        indices = block.indices[first * bands : stop * bands]
-        bundles.append(
-            Bundle(indices, range(first, stop), block.bands, window.number, frequencies, stretches)
-        )
-    return bundles

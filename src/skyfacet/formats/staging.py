@@ -1,6 +1,6 @@
 """Scratch files between the processes that read rows and those that send chunks.
 
-An archive is quick to read only in order, and chunks are compact only if very many rows are
+Many archives are quick to read only in order, and chunks are compact only if very many rows are
 sorted at once. So rows are first put in groups by their uvw. Each run of rows is then read once,
 reduced, and set down group by group, so that neighbouring groups are one stretch of each file.
 """
@@ -8,7 +8,7 @@ reduced, and set down group by group, so that neighbouring groups are one stretc
 import os
 import tempfile
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import product
@@ -51,7 +51,7 @@ class ScratchFile:
         except OSError as error:
             raise SkyfacetError(
                 f"Scratch space in {tempfile.gettempdir()} failed ({error.strerror or error}): "
-                "set TMPDIR to a folder with 10 GB free for each Stokes parameter, "
+                "set TMPDIR to a folder with 20 GB free for each Stokes parameter, "
                 "and run the command again to resume."
             ) from error
 
@@ -103,19 +103,47 @@ class Stretch(NamedTuple):
                 offset += self.section.rows * row_bytes
 
 
+class Loaded(NamedTuple):
+    """Rows of some groups. Those of any one group ascend."""
+
+    heads: NDArray[np.void]
+    labels: NDArray[np.void]
+    visibilities: NDArray[np.complex64]  # [row, channel]
+    weights: NDArray[np.float32]  # [row, channel] or [row, 1]
+
+
+def load_stretches(stretches: Sequence[Stretch], channels: int) -> Loaded:
+    """Read rows back from scratch files. The stretches are in row order, and none is empty."""
+    rows = sum(stretch.rows for stretch in stretches)
+    columns = max(stretch.section.weight_columns for stretch in stretches)
+    heads, labels = np.empty(rows, HEAD), np.empty(rows, LABEL)
+    visibilities = np.empty((rows, channels), np.complex64)
+    weights = np.empty((rows, columns), np.float32)
+    start = 0
+    for stretch in stretches:
+        here = slice(start, start := start + stretch.rows)
+        if stretch.section.weight_columns == columns:
+            stretch.read_into(heads[here], labels[here], visibilities[here], weights[here])
+        else:
+            narrow = np.empty((stretch.rows, 1), np.float32)
+            stretch.read_into(heads[here], labels[here], visibilities[here], narrow)
+            weights[here] = narrow
+    return Loaded(heads, labels, visibilities, weights)
+
+
 @dataclass(frozen=True)
 class Bundle:
-    """Neighbouring groups, waiting in scratch files. Any process on this machine may read them."""
+    """Neighbouring groups of rows in adjacent bands. Any process on this machine may read them."""
 
-    indices: range  # of its chunks: one for each group and band
+    indices: Sequence[int]  # of its chunks: one for each group and band
     groups: range
-    bands: Sequence[slice]  # adjacent, within the spectral window
+    bands: Sequence[slice]  # within the spectral window
     window: int
     frequencies: NDArray[np.float64]  # of the whole window
-    stretches: Sequence[Stretch]  # in row order, and none empty
+    load: Callable[[], Loaded]  # from the archive itself, or from scratch files
 
     def read(self) -> Iterator[tuple[int, Chunk]]:
-        heads, labels, visibilities, weights = self._load()
+        heads, labels, visibilities, weights = self.load()
         first = self.bands[0].start
         order = np.argsort(heads["group"], kind="stable")
         members = np.split(order, heads["group"].take(order).searchsorted(self.groups[1:]))
@@ -126,23 +154,6 @@ class Bundle:
             channels = slice(band.start - first, band.stop - first)
             own = weights[rows, channels] if weights.shape[1] > 1 else weights[rows]
             yield index, Chunk(sampling, visibilities[rows, channels], _narrow(own))
-
-    def _load(self) -> tuple[NDArray, ...]:
-        rows = sum(stretch.rows for stretch in self.stretches)
-        columns = max(stretch.section.weight_columns for stretch in self.stretches)
-        heads, labels = np.empty(rows, HEAD), np.empty(rows, LABEL)
-        visibilities = np.empty((rows, self.bands[-1].stop - self.bands[0].start), np.complex64)
-        weights = np.empty((rows, columns), np.float32)
-        start = 0
-        for stretch in self.stretches:
-            here = slice(start, start := start + stretch.rows)
-            if stretch.section.weight_columns == columns:
-                stretch.read_into(heads[here], labels[here], visibilities[here], weights[here])
-            else:
-                narrow = np.empty((stretch.rows, 1), np.float32)
-                stretch.read_into(heads[here], labels[here], visibilities[here], narrow)
-                weights[here] = narrow
-        return heads, labels, visibilities, weights
 
 
 def _narrow(weights: NDArray[np.float32]) -> NDArray[np.float32]:

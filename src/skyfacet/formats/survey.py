@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, band
 from skyfacet.data.sky import Pointing, Stokes
@@ -19,7 +20,7 @@ _LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
 class Survey:
-    """Is shown every row, a group at a time, and reads the samples of very few."""
+    """Is shown every row, a block at a time, and reads the samples of very few."""
 
     def __init__(self, archive: Archive, stokes: Sequence[Stokes]) -> None:
         self._archive, self._stokes = archive, stokes
@@ -39,10 +40,13 @@ class Survey:
                 f"{lost[0]}: flag them or recompute their coordinates."
             )
         self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
-        self._dumps = np.union1d(self._dumps, archive.times(setup, rows))
+        self._probe(setup, rows)
+
+    def add_times(self, times: NDArray[np.float64]) -> None:
+        """Note the times of some rows, in seconds since MJD 0."""
+        self._dumps = np.union1d(self._dumps, times)
         if len(self._dumps) > MAX_DUMPS:
             self._dumps, self._too_many_dumps = self._dumps[[0, -1]], True
-        self._probe(setup, rows)
 
     def conclude(self) -> tuple[Pointing, Contents]:
         """The pointing is that of the first Stokes parameter."""

@@ -28,7 +28,7 @@ REQUEST_SHARES = 8
 
 _SPARE_THREADS = 40  # for the cluster's own token, which takes no share
 _UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
-_OPENING_PATH = re.compile(r"/observations/[^/]+")
+_OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
 
 
 class _SlowReaderError(Exception):

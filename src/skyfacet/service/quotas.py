@@ -13,6 +13,7 @@ from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Ticket, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Store
 
@@ -81,7 +82,7 @@ class Holdings:
         for each in self._observations.all():
             if only in (None, each.owner):
                 size = self._observations.stored_bytes(each) if stored else 0
-                usage[each.owner] += Usage(size, record_bytes(each))
+                usage[each.owner] += Usage(size, record_bytes(each) + each.senders * RECORD_BYTES)
         models, uploads = self._models.all(), self._models.uploads()
         for model, claim in self._models.claims().items():
             if only in (None, claim.owner):

@@ -25,6 +25,7 @@ from numpy.typing import NDArray
 from skyfacet.catalog import ABSENT, Catalog, Entry, delete_all
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.data.contents import Contents
+from skyfacet.data.merging import Description
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
     BadInputError,
@@ -38,11 +39,10 @@ from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
 from skyfacet.state.records import Observation, Recipe, StoredPage, decode, encode, readable
+from skyfacet.state.senders import MAX_CHUNKS, Deliveries, Delivery, Senders
 from skyfacet.state.sources import simulation_of
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, read, write
-
-MAX_CHUNKS = 10**9
 
 _PROBED_ROWS = 16  # of a page, before all of it is read to see whether it is full
 
@@ -81,6 +81,7 @@ class Observations:
         # Dozens of short NumPy calls, each of which gives up the GIL, are quicker in turns.
         self._describing = threading.Lock()
         self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
+        self._senders = Senders(catalog, store)
         self._tables = lru_cache(4)(partial(ChunkTable, store))
 
     def get(self, name: str) -> Observation:
@@ -98,13 +99,47 @@ class Observations:
         fingerprint: str,
         recipe: Recipe | None = None,
         contents: Contents | None = None,
+        senders: int = 0,
     ) -> Observation:
-        """Begin an ingest, or find one of the same source, which may already be sealed."""
-        wanted = Observation(name, uuid.uuid4().hex, owner, pointing, fingerprint, recipe=recipe)
+        """Begin an ingest, or find one of the same source, which may already be sealed.
+
+        With `senders`, that many must `declare` their files, and those say what it holds.
+        """
+        if senders and contents:
+            raise BadInputError("Give either the contents or the number of senders.")
+        id = uuid.uuid4().hex
+        wanted = Observation(name, id, owner, pointing, fingerprint, recipe=recipe, senders=senders)
         if contents and self._catalog.get(_key(name)) is None:
             key = f"{folder(wanted.id)}contents"
             wanted = replace(wanted, contents=write(self._store, key, encode(contents)))
         return self._create(wanted)
+
+    def declare(
+        self,
+        name: str,
+        sender: int,
+        fingerprint: str,
+        description: Description,
+        observation_id: str | None = None,
+        by: User = CLUSTER,
+    ) -> Delivery:
+        """Give a sender's files their chunk indices. Declaring the same files again is harmless."""
+        while True:
+            observation, version = self.versioned(name, observation_id, by)
+            observation_id, expect = observation.id, {_key(name): version}
+            if description.pointing.stokes != observation.pointing.stokes:
+                raise BadInputError(
+                    f"{name} holds Stokes {observation.pointing.stokes}: send that."
+                )
+            found = self._senders.try_to_declare(
+                observation, expect, sender, fingerprint, description
+            )
+            if found:
+                return found
+
+    def deliveries(self, observation: Observation) -> Deliveries:
+        """What its senders have declared so far."""
+        return self._senders.deliveries(observation)
 
     def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
         """A sealed observation whose chunks are generated whenever they are wanted."""
@@ -179,15 +214,19 @@ class Observations:
 
     def received(self, name: str) -> list[int]:
         """The indices of the chunks accepted so far, in order."""
+        return [index for run in self.received_ranges(name) for index in run]
+
+    def received_ranges(self, name: str) -> list[range]:
+        """The same, as runs of consecutive indices that are as long as possible."""
         observation, version = self.versioned(name)
         if observation.streamed:  # and may have billions, which cost its owner nothing
             raise ConflictError(f"{name} is generated as it streams, so it has received no chunks.")
         if observation.state == "sealed":
-            return list(range(observation.accepted.chunks))
+            return [range(observation.accepted.chunks)]
         try:
-            return [index for page in self._pages(observation, version) for index in page.indices]
+            return _joined(page.indices for page in self._pages(observation, version))
         except _NoLongerOpenError:
-            return self.received(name)
+            return self.received_ranges(name)
 
     def stored_bytes(self, observation: Observation) -> int:
         """The size of its contents, and of the chunks that have been accepted so far."""
@@ -196,6 +235,7 @@ class Observations:
             with suppress(_NoLongerOpenError, ConflictError, NotFoundError):
                 pages = self._pages(*self.versioned(observation.name, observation.id))
                 size = sum(page.chunk_bytes for page in pages)
+        size += self._senders.stored_bytes(observation)
         return size + (observation.contents.size if observation.contents else 0)
 
     def seal(
@@ -266,6 +306,7 @@ class Observations:
             return
         if observation.contents:
             self._store.delete(observation.contents.key)
+        self._senders.delete(observation)
 
     def delete_objects(self, observation: Observation) -> None:
         """Delete what an observation in the trash names, each index after what it lists."""
@@ -287,6 +328,7 @@ class Observations:
                     self._store.delete(key)
         for ref in filter(None, (observation.table, observation.contents)):
             self._store.delete(ref.key)
+        self._senders.delete(observation)
 
     def _create(self, wanted: Observation) -> Observation:
         key, wanted = _key(wanted.name), replace(wanted, created=time.time())
@@ -296,6 +338,11 @@ class Observations:
         found = decode(Observation, entry.value)
         if (found.fingerprint, found.owner) != (wanted.fingerprint, wanted.owner):
             raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
+        if found.senders != wanted.senders:
+            raise ConflictError(
+                f"{found.name} was opened for {found.senders} senders, not {wanted.senders}: "
+                "give every sender that number, or choose a new name."
+            )
         return found
 
     def versioned(
@@ -314,6 +361,11 @@ class Observations:
     def _summaries(self, observation: Observation, chunks: dict[int, Bytes]) -> dict[int, np.void]:
         """Check and summarise encoded chunks."""
         contents = self._contents(observation.contents) if observation.contents else None
+        if observation.senders and not contents:
+            declared = self._senders.deliveries(observation, up_to_chunk=max(chunks))
+            if not (declared.whole and max(chunks) < declared.chunks):
+                raise BadInputError(f"No sender has declared chunk {max(chunks)}: do that first.")
+            contents = declared.whole.contents
         summaries = {}
         with self._describing:
             for index, data in chunks.items():
@@ -442,6 +494,8 @@ class Observations:
         name, latest_key = observation.name, _latest_key(observation.id)
         latest = self._catalog.get(latest_key)
         expect = {_key(name): version, latest_key: latest.version if latest else ABSENT}
+        if observation.senders:
+            observation = self._senders.completed(observation, chunk_count)
         accepted = _tally_exactly(name, self._pages(observation, version), chunk_count)
         if not accepted.weight_sum > 0:
             raise BadInputError(
@@ -492,6 +546,16 @@ def _full_page(number: int, entry: Entry) -> _Page:
         stored.chunk_bytes,
         stored.ref,
     )
+
+
+def _joined(pages: Iterable[Sequence[int]]) -> list[range]:
+    """Join ascending indices into runs. A full page is one run already."""
+    runs = list[range]()
+    for page in pages:
+        for run in [page] if isinstance(page, range) else (range(i, i + 1) for i in page):
+            start = runs.pop().start if runs and runs[-1].stop == run.start else run.start
+            runs.append(range(start, run.stop))
+    return runs
 
 
 def _tally_exactly(name: str, pages: Iterator[_Page], chunk_count: int) -> Tally:

@@ -133,6 +133,7 @@ class Observation:
     selection: Selection = EVERYTHING  # of a view, whose `table` says which chunks it touches
     created: float | None = field(default=None, compare=False)  # Unix time
     chunk_bytes: int = 0  # in the store, for a quota; set by sealing
+    senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
 
 
 @dataclass(frozen=True)

@@ -7,12 +7,12 @@ from typing import Self, TypeAlias, Unpack
 from skyfacet.api.schemas import ObservationInfo
 from skyfacet.client import Client, display, wording
 from skyfacet.client import cycles as cycling
+from skyfacet.client.ingest import open_files
 from skyfacet.client.models import Model, model_named
 from skyfacet.client.notebook import options
 from skyfacet.client.notebook.runs import Run
 from skyfacet.data.quantities import Written
 from skyfacet.formats.fits import Role
-from skyfacet.formats.recordings import open_recording
 from skyfacet.science.suggestion import Suggestion
 
 Sky: TypeAlias = Run | Model | Path | str
@@ -42,17 +42,17 @@ class Cluster:
 
     def ingest(
         self,
-        path: str | Path,
+        path: str | Path | Sequence[str | Path],
         name: str,
         *,
         column: str = "DATA",
         field: str | None = None,
         stokes: str = "I",
     ) -> ObservationInfo:
-        """Send a Measurement Set or an MSv4, and wait. After an interruption, call it again."""
-        recording = open_recording(path, column, field, stokes)
+        """Send one or more Measurement Sets or MSv4s, and wait. If interrupted, call it again."""
+        files = open_files([path] if isinstance(path, str | Path) else path, column, field, stokes)
         with display.progress_bar("Ingesting") as update:
-            return self.client.ingest(recording, name, progress=update)
+            return self.client.ingest(files, name, progress=update)
 
     def suggest(
         self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None

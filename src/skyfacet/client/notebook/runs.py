@@ -64,7 +64,7 @@ class Run:
         """One of the run's tables of gains, by default the last, as [time, frequency, antenna]."""
         return self.client.gains(self.id, product)
 
-    def to_ms(self, path: str | Path) -> None:
-        """Write a prediction to MODEL_DATA of the Measurement Set that was ingested."""
+    def to_ms(self, path: str | Path | list[str | Path]) -> None:
+        """Write a prediction to MODEL_DATA of one or more Measurement Sets that were ingested."""
         with display.progress_bar("Writing MODEL_DATA") as update:
             self.client.export_to_ms(self.id, path, update)

@@ -3,16 +3,19 @@
 from collections.abc import Iterable
 
 import numpy as np
+import xxhash
 
 from skyfacet.data.contents import Window
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import Setup
-from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments
+from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
 CORRELATIONS = dict(
     enumerate(["I", "Q", "U", "V", "RR", "RL", "LR", "LL", "XX", "XY", "YX", "YY"], start=1)
 )
 """By casacore's CORR_TYPE."""
+
+_IDENTIFYING_ROWS = 64
 
 
 def read_setup(main: Table, description: int) -> Setup:
@@ -28,6 +31,17 @@ def read_setup(main: Table, description: int) -> Setup:
     widths = np.resize(np.abs(widths), len(frequencies))
     window = Window(number, tuple(frequencies.tolist()), tuple(widths.tolist()))
     return Setup(window, tuple(CORRELATIONS.get(code, str(code)) for code in types))
+
+
+def identity(main: Table) -> str:
+    """Digest what a set's samples are of: its size, and the place and channels of a few rows."""
+    rows = np.unique(np.linspace(0, main.nrows() - 1, _IDENTIFYING_ROWS).astype(np.int64))
+    view, digest = select(main, rows), xxhash.xxh3_128(seed=main.nrows())
+    for name in ("TIME", "UVW", "ANTENNA1", "ANTENNA2"):
+        digest.update(view.getcol(name).tobytes())
+    for description in np.unique(view.getcol("DATA_DESC_ID")).tolist():
+        digest.update(np.array(read_setup(main, description).window.frequencies).tobytes())
+    return digest.hexdigest()
 
 
 def field_names(main: Table, numbers: Iterable[int]) -> dict[int, str]:

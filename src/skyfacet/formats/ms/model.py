@@ -19,7 +19,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import Setup
-from skyfacet.formats.ms.description import read_setup
+from skyfacet.formats.ms.description import identity, read_setup
 from skyfacet.formats.ms.swap import open_for_swap, swapping
 from skyfacet.formats.ms.tables import (
     Table,
@@ -52,6 +52,12 @@ class _Places(NamedTuple):
     def read(cls, main: Table, rows: Rows) -> "_Places":
         view = select(main, rows)
         return cls(*map(view.getcol, ("UVW", "FIELD_ID", "DATA_DESC_ID")))
+
+
+def identify(path: str | Path) -> str:
+    """Give the identity that a set had when it was ingested, to find its chunks again."""
+    with open_for_swap(Path(path)) as main:
+        return identity(main)
 
 
 def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> None:

@@ -10,10 +10,17 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.formats.archive import ALL_CHANNELS, Archive, Field, Rows, choose_field
+from skyfacet.formats.archive import (
+    ALL_CHANNELS,
+    Archive,
+    Field,
+    Rows,
+    ScatteredReads,
+    choose_field,
+)
 from skyfacet.formats.correlations import Samples
-from skyfacet.formats.ms.description import field_names, read_field, read_setup
-from skyfacet.formats.ms.stokes import excluded_rows, read_labels, read_stokes
+from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup
+from skyfacet.formats.ms.stokes import Cells, excluded_rows, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
     file_stamps,
@@ -24,6 +31,7 @@ from skyfacet.formats.ms.tables import (
     segments,
     select,
 )
+from skyfacet.formats.ms.tiles import TiledColumn, find_tiled_columns, is_empty
 from skyfacet.formats.sorting import Recording
 
 _SEARCH_ROWS = 2**14
@@ -59,7 +67,39 @@ class _MainTable(Archive):
             self._field = field = choose_field(path, names, wanted_field)
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
+            self._identity = identity(main)
+            self._tiles = find_tiled_columns(main, [column, "FLAG", "WEIGHT_SPECTRUM"])
+            self._has_spectra = "WEIGHT_SPECTRUM" in main.colnames() and not is_empty(
+                main, "WEIGHT_SPECTRUM"
+            )
         self._uniform = len(counts) == 1
+
+    def identity(self) -> str:
+        return self._identity
+
+    def scattered_reads(self, setup: int) -> ScatteredReads | None:
+        columns = self._quick_columns(setup)
+        if len(columns) < 2 + self._has_spectra or not {self.column, "FLAG"} <= set(columns):
+            return None
+        row_bytes = sum(each.row_bytes for each in columns.values())
+        return ScatteredReads(row_bytes, columns[self.column].contiguous_bytes)
+
+    def prefetch(self, setup: int, span: range) -> None:
+        for column in self._quick_columns(setup).values():
+            column.prefetch(span)
+
+    def channels_read_together(self, setup: int) -> int:
+        tiles = self._tiles.get(self.column)
+        return tiles.tile_channels if tiles else super().channels_read_together(setup)
+
+    def _quick_columns(self, setup: int) -> dict[str, TiledColumn]:
+        """The columns that are better read past casacore."""
+        shape = self.setups[setup].cell_shape
+        return {
+            name: column
+            for name, column in self._tiles.items()
+            if column.cell_shape == shape and column.is_quick
+        }
 
     def field(self) -> Field:
         with self._open() as main:
@@ -82,8 +122,7 @@ class _MainTable(Archive):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with self._open() as main:
-            times = read_rows(main, "TIME", rows)
-        return np.unique(times[np.diff(times, prepend=np.nan) != 0])
+            return read_rows(main, "TIME", rows)
 
     def read(
         self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
@@ -91,10 +130,8 @@ class _MainTable(Archive):
         with self._open() as main:
             labels = read_labels(main, rows)
             excluded = excluded_rows(main, rows, labels)
-            view = select(main, rows)
-            return labels, read_stokes(
-                view, self.column, self.setups[setup], stokes, excluded, channels
-            )
+            cells = Cells(main, rows, self.setups[setup], channels, self._quick_columns(setup))
+            return labels, read_stokes(cells, self.column, stokes, excluded)
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
         for start in range(0, len(rows), _SEARCH_ROWS):

@@ -1,6 +1,6 @@
 """A Measurement Set's cells reduced to Stokes parameters, a cache-sized piece at a time."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -8,29 +8,62 @@ from numpy.typing import DTypeLike, NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, Setup, empty_samples
-from skyfacet.formats.ms.tables import Table, filled, read_rows
+from skyfacet.formats.ms.tables import Table, filled, read_rows, select
+from skyfacet.formats.ms.tiles import TiledColumn
 
 _PIECE_SAMPLES = 2**16
 
 
+class Cells:
+    """Reads some channels of some rows, from any of a table's array columns."""
+
+    def __init__(
+        self,
+        main: Table,
+        rows: Rows,
+        setup: Setup,
+        channels: slice,
+        tiled: Mapping[str, TiledColumn],
+    ) -> None:
+        """The columns in `tiled` are read straight from their files, and the rest by casacore."""
+        self.view, self.setup = select(main, rows), setup
+        self.channels = range(setup.cell_shape[0])[channels]
+        self._rows, self._tiled = rows, tiled
+
+    def filled(self, column: str) -> NDArray[np.bool_]:
+        """Which rows have a value in an optional column."""
+        if column in self._tiled:
+            return np.ones(len(self._rows), bool)
+        return filled(self.view, column)
+
+    def read(self, column: str, piece: slice, dtype: DTypeLike) -> NDArray:
+        """Read a run of the rows, as [row, channel, correlation]."""
+        if column in self._tiled:
+            return self._tiled[column].read(self._rows[piece], self.channels)
+        channels, count = self.channels, piece.stop - piece.start
+        all_channels, correlations = self.setup.cell_shape
+        cells = np.empty((count, len(channels), correlations), dtype)
+        if len(channels) == all_channels:
+            self.view.getcolnp(column, cells, piece.start, count)
+        else:
+            corners = [channels[0], 0], [channels[-1], correlations - 1]
+            self.view.getcolslicenp(column, cells, *corners, [], piece.start, count)
+        return cells
+
+
 def read_stokes(
-    view: Table,
-    column: str,
-    setup: Setup,
-    stokes: Sequence[Stokes],
-    excluded: NDArray[np.bool_],
-    channels: slice,
+    cells: Cells, column: str, stokes: Sequence[Stokes], excluded: NDArray[np.bool_]
 ) -> list[Samples]:
-    """Of each parameter, in all the rows of a view."""
-    cells, all_hands = _Cells(view, setup, channels), [setup.hands(each) for each in stokes]
+    """Reduce a data column to each Stokes parameter. The `excluded` rows get no weight."""
+    all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
-    has_spectrum = filled(view, "WEIGHT_SPECTRUM")
+    has_spectrum = cells.filled("WEIGHT_SPECTRUM")
     for piece in _pieces(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
         data = cells.read(column, piece, np.complex64)
         if has_spectrum[piece.start]:
             given = cells.read("WEIGHT_SPECTRUM", piece, np.float32)
         else:
-            given = view.getcol("WEIGHT", piece.start, len(data))[:, None]
+            given = cells.view.getcol("WEIGHT", piece.start, len(data))[:, None]
         flags = cells.read("FLAG", piece, np.bool_)
         for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
             hands.reduce(data, given, flags, excluded[piece], (visibilities[piece], weights[piece]))
@@ -57,22 +90,3 @@ def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
         for first in range(start, stop, most_rows):
             yield slice(first, min(first + most_rows, stop))
         start = stop
-
-
-class _Cells:
-    """Reads some channels of a view's array columns."""
-
-    def __init__(self, view: Table, setup: Setup, channels: slice) -> None:
-        self._view, self._shape = view, setup.cell_shape
-        self.channels = range(self._shape[0])[channels]
-
-    def read(self, column: str, rows: slice, dtype: DTypeLike) -> NDArray:
-        channels, count = self.channels, rows.stop - rows.start
-        all_channels, correlations = self._shape
-        cells = np.empty((count, len(channels), correlations), dtype)
-        if len(channels) == all_channels:
-            self._view.getcolnp(column, cells, rows.start, count)
-        else:
-            corners = [channels[0], 0], [channels[-1], correlations - 1]
-            self._view.getcolslicenp(column, cells, *corners, [], rows.start, count)
-        return cells

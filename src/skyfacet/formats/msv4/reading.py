@@ -94,7 +94,7 @@ class ProcessingSet(Archive):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with plain_errors(self.path):
-            return self._partitions[setup].times()[np.unique(self._places(setup, rows)[0])]
+            return self._partitions[setup].times()[self._places(setup, rows)[0]]
 
     def read(
         self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
@@ -119,6 +119,10 @@ class ProcessingSet(Archive):
         with plain_errors(self.path):
             dumps, baselines, *_ = self._partitions[setup].array("correlated_data").chunks
         return min(dumps * baselines * self.setups[setup].cell_shape[0], _MAX_SAMPLES)
+
+    def channels_read_together(self, setup: int) -> int:
+        with plain_errors(self.path):
+            return self._partitions[setup].array("correlated_data").chunks[2]
 
     def check_unchanged(self) -> None:
         if self._file_stamp() != self._stamp:

@@ -11,8 +11,11 @@ from fastapi.concurrency import run_in_threadpool
 from skyfacet.api.schemas import (
     MAX_CHUNKS_AT_ONCE,
     Checksum,
+    DeliveryInfo,
     Identifier,
     Index,
+    IngestProgress,
+    NewDelivery,
     NewObservation,
     NewStreamedObservation,
     ObservationInfo,
@@ -35,6 +38,7 @@ from skyfacet.service.transfers import (
 from skyfacet.service.views import observation_info
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.records import Observation, Recipe, encode
+from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.sources import require_cheap_to_add
 from skyfacet.state.users import User
 from skyfacet.store import Bytes
@@ -67,12 +71,39 @@ def open_observation(
     recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
     _require_own_family(context, name, caller.owner(new.owner))
     record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
+    record += new.senders * RECORD_BYTES
     _require_room_if_new(context, caller, name, Usage(len(encode(new.contents)), record))
-    opened = context.observations.open(
-        name, caller.owner(new.owner), new.pointing, new.fingerprint, recipe, new.contents
-    )
+    source = new.pointing, new.fingerprint, recipe, new.contents, new.senders
+    opened = context.observations.open(name, caller.owner(new.owner), *source)
     _remember_writer(context, caller, name)
     return observation_info(opened)
+
+
+@router.put("/{name}/senders/{sender}")
+def declare_files(
+    context: Shared,
+    caller: Caller,
+    name: str,
+    sender: Index,
+    new: NewDelivery,
+    id: ObservationId = None,
+) -> DeliveryInfo:
+    """Say what one sender has, and learn how to number its chunks. It is safe to repeat."""
+    context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
+    declared = context.observations.declare(
+        name, sender, new.fingerprint, new.description, id, caller
+    )
+    return DeliveryInfo.model_validate(declared)
+
+
+@router.get("/{name}/progress")
+def get_ingest_progress(context: Shared, name: str, id: ObservationId = None) -> IngestProgress:
+    """What all senders have declared, and which chunks have arrived. Short at any size."""
+    observations = context.observations
+    observation, _ = observations.versioned(name, id)
+    received = [(run.start, run.stop) for run in observations.received_ranges(name)]
+    deliveries = map(DeliveryInfo.model_validate, observations.deliveries(observation).each)
+    return IngestProgress(deliveries=list(deliveries), received=received)
 
 
 def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> None:

@@ -1,0 +1,104 @@
+"""How the files of one observation are put together: sub-bands, stretches of time, or both."""
+
+import math
+from dataclasses import dataclass, replace
+
+from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band
+from skyfacet.data.sky import Pointing
+from skyfacet.errors import BadInputError
+
+_SAME_DIRECTION = 1e-12  # radians: a millionth of the smallest pixel that is likely
+
+
+@dataclass(frozen=True)
+class SourceFile:
+    """A file that was ingested. Its chunks are consecutive, and keep the file's own row numbers."""
+
+    name: str  # for messages only
+    identity: str  # a digest of its rows and channels, which new flags or columns do not change
+    chunks: int
+
+
+@dataclass(frozen=True)
+class Description:
+    """What some files hold between them."""
+
+    pointing: Pointing
+    contents: Contents
+    files: tuple[SourceFile, ...]  # in the order of their chunks
+
+    @property
+    def chunks(self) -> int:
+        return sum(file.chunks for file in self.files)
+
+    def merged(self, other: "Description") -> tuple["Description", dict[int, int]]:
+        """Add more files to these, or raise `BadInputError` if they are of another observation.
+
+        Returns:
+            The description of all, and the new number of each of the other's spectral windows.
+            A window that is already known takes that one's number. A new window keeps its own
+            number if that is free.
+        """
+        self._require_compatible(other)
+        ours, theirs = self.contents, other.contents
+        numbers = _window_numbers(ours.windows, theirs.windows)
+        windows = {each.number: each for each in other.renumbered(numbers).contents.windows}
+        windows |= {each.number: each for each in ours.windows}
+        dumps = sorted({*ours.dumps, *theirs.dumps}) if ours.dumps and theirs.dumps else []
+        contents = replace(
+            ours,
+            windows=tuple(windows[number] for number in sorted(windows)),
+            times=(min(ours.times[0], theirs.times[0]), max(ours.times[1], theirs.times[1])),
+            dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
+            dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
+        )
+        middle, width = band(channel for each in contents.windows for channel in each.channels)
+        pointing = replace(
+            self.pointing, frequency=middle, bandwidth=width, start=contents.times[0]
+        )
+        return Description(pointing, contents, self.files + other.files), numbers
+
+    def renumbered(self, numbers: dict[int, int]) -> "Description":
+        """Give the spectral windows new numbers."""
+        windows = (replace(each, number=numbers[each.number]) for each in self.contents.windows)
+        return replace(self, contents=replace(self.contents, windows=tuple(windows)))
+
+    def _require_compatible(self, other: "Description") -> None:
+        ours, theirs = self.pointing, other.pointing
+        names = f"{other.files[0].name} and {self.files[0].name}"
+        advice = "ingest them under different names"
+        east = math.remainder(ours.right_ascension - theirs.right_ascension, math.tau)
+        if math.hypot(east, ours.declination - theirs.declination) > _SAME_DIRECTION:
+            raise BadInputError(f"{names} have different phase centres: {advice}.")
+        if ours.stokes != theirs.stokes:
+            raise BadInputError(f"{names} give different Stokes parameters: {advice}.")
+        if self.contents.antennas != other.contents.antennas:
+            raise BadInputError(
+                f"{names} list different antennas: {advice}, and give `skyfacet invert` both."
+            )
+        known = {file.identity: file for file in self.files}
+        for file in other.files:
+            if twin := known.get(file.identity):
+                raise BadInputError(
+                    f"{file.name} has the same rows and channels as {twin.name}, so they would "
+                    "be counted twice: give each file to one sender only, and only once."
+                )
+
+
+def _window_numbers(known: tuple[Window, ...], new: tuple[Window, ...]) -> dict[int, int]:
+    by_channels = {(each.frequencies, each.widths): each.number for each in reversed(known)}
+    by_number = {each.number: each for each in known}
+    unused = 1 + max(each.number for each in known + new)
+    numbers = {each.number: each.number for each in new if by_number.get(each.number) == each}
+    taken = set(numbers)
+    for window in new:
+        if window.number in numbers:
+            continue
+        number = by_channels.get((window.frequencies, window.widths))
+        if number is None or number in taken:  # a file may have two windows that are alike
+            number = window.number
+            if number in by_number:
+                number, unused = unused, unused + 1
+        numbers[window.number] = number
+        taken.add(number)
+    return numbers
