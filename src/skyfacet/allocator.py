@@ -12,7 +12,7 @@ environment, because Ray starts its threads before any of our code runs."""
 
 PAGE = mmap.PAGESIZE
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
 
 def reuse_buffers(most: int = 64 << 20) -> None:
@@ -21,6 +21,13 @@ def reuse_buffers(most: int = 64 << 20) -> None:
         mallopt = ctypes.CDLL(None).mallopt
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
         mallopt(_M_TRIM_THRESHOLD, most)
+
+
+def keep_large_buffers(most: int = 512 << 20) -> None:
+    """The same for buffers of any size, which glibc would map afresh each time from 32 MB up."""
+    reuse_buffers(most)
+    with suppress(AttributeError):
+        ctypes.CDLL(None).mallopt(_M_MMAP_MAX, 0)
 
 
 def return_memory() -> None:

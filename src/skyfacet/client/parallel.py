@@ -123,7 +123,7 @@ def _hold_on(far_end: Connection, lifeline: Connection) -> None:
         os._exit(1)
 
     lifeline.close()
-    allocator.reuse_buffers()
+    allocator.keep_large_buffers()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a fork inherits the handler
     threading.Thread(target=exit_when_cut, daemon=True).start()

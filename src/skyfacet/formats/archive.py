@@ -15,7 +15,8 @@ from skyfacet.formats.correlations import Samples, Setup
 Rows = NDArray[np.int64]
 """Row numbers, ascending."""
 
-LABEL = np.dtype([("time", np.float64), ("antennas", np.int32, 2)])
+LABEL = np.dtype([("time", np.float64), ("antennas", np.int32, 2), ("excluded", np.bool_)])
+"""A row is excluded if it is flagged as a whole, or is an autocorrelation."""
 
 ALL_CHANNELS = slice(None)
 
@@ -71,17 +72,33 @@ class Archive(ABC):
         """Each row's time, in seconds since MJD 0."""
 
     @abstractmethod
+    def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
+        """Each row's `LABEL`."""
+
+    @abstractmethod
+    def samples(
+        self,
+        setup: int,
+        rows: Rows,
+        excluded: NDArray[np.bool_],
+        stokes: Sequence[Stokes],
+        channels: slice,
+    ) -> list[Samples]:
+        """The samples of each parameter. The `excluded` rows get no weight."""
+
     def read(
         self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
     ) -> tuple[NDArray[np.void], list[Samples]]:
-        """Each row's `LABEL`, and the samples of each parameter."""
+        """Both the `labels` and the `samples`."""
+        labels = self.labels(setup, rows)
+        return labels, self.samples(setup, rows, labels["excluded"], stokes, channels)
 
     def identity(self) -> str | None:
         """A digest by which the file is known again when a prediction is written to it."""
         return None
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
-        """How `read` fares with rows that lie far apart, or None if it is too slow for that."""
+        """How `samples` fares with rows that lie far apart, or None if it is too slow for that."""
         return None
 
     def prefetch(self, setup: int, span: range) -> None:  # noqa: B027

@@ -52,6 +52,7 @@ MAX_SORTED_ROWS = 2**24
 
 _MAX_DUMPS_IN_SEGMENT = 2**15  # a set in baseline order has a new time in every row
 _EFFICIENT_READ_BYTES = 2**18  # reading so many at a random place does not waste a disk
+_LABELLED_ROWS = 2**15  # by one process at a time
 _CACHE_SHARE = 0.7  # of the available memory
 
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -178,22 +179,28 @@ class _BlockReader:
         reads = self._archive.scattered_reads(self._block.setup)
         room = _CACHE_SHARE * psutil.virtual_memory().available / blocks_in_cache
         if reads and reads.row_bytes * len(span) <= room:
-            prefetch = partial(self._archive.prefetch, self._block.setup)
-            list(self._spread(prefetch, split(span, 8)))
-            yield self._gathered(groups)
+            yield self._gathered(groups, prefetch=True)
         elif reads and reads.contiguous_bytes >= _EFFICIENT_READ_BYTES:
-            yield self._gathered(groups)
+            yield self._gathered(groups, prefetch=False)
         else:
             yield from (self._staged(*each) for each in self._passes(groups))
 
-    def _gathered(self, groups: range) -> Bundles:
-        by_group = self._heads.take(np.argsort(self._heads["group"], kind="stable"))
+    def _gathered(self, groups: range, prefetch: bool) -> Bundles:
+        """The labels are read here, in order, because their columns are slow to gather from."""
+        rows, read = (
+            self._heads["row"],
+            partial(_labels, self._archive, self._block.setup, prefetch),
+        )
+        parts = np.array_split(rows, math.ceil(len(rows) / _LABELLED_ROWS))
+        labels = np.concatenate(list(self._spread(read, parts)))
+        order = np.argsort(self._heads["group"], kind="stable")
         out: Bundles = {each: [] for each in self._stokes}
         for run in self._runs(groups, PART_SAMPLES // len(self._frequencies)):
-            heads = by_group[self._rows_before[run.start] : self._rows_before[run.stop]]
-            for bands in self._band_runs(len(heads)):
+            own = np.sort(order[self._rows_before[run.start] : self._rows_before[run.stop]])
+            known = self._heads.take(own), labels.take(own)
+            for bands in self._band_runs(len(own)):
                 for stokes, bundles in out.items():
-                    what = self._block.setup, heads, stokes, self._channels(bands)
+                    what = self._block.setup, *known, stokes, self._channels(bands)
                     bundles.append(self._bundle(run, bands, partial(_gather, self._archive, *what)))
         return out
 
@@ -309,11 +316,21 @@ def _checksum(heads: NDArray[np.void]) -> str:
     return xxhash.xxh3_64_hexdigest(heads.data)
 
 
+def _labels(archive: Archive, setup: int, prefetch: bool, rows: Rows) -> NDArray[np.void]:
+    if prefetch:
+        archive.prefetch(setup, range(rows[0], rows[-1] + 1))
+    return archive.labels(setup, rows)
+
+
 def _gather(
-    archive: Archive, setup: int, heads: NDArray[np.void], stokes: Stokes, channels: slice
+    archive: Archive,
+    setup: int,
+    heads: NDArray[np.void],
+    labels: NDArray[np.void],
+    stokes: Stokes,
+    channels: slice,
 ) -> Loaded:
-    heads = heads.take(np.argsort(heads["row"]))
-    labels, [samples] = archive.read(setup, heads["row"].copy(), [stokes], channels)
+    [samples] = archive.samples(setup, heads["row"].copy(), labels["excluded"], [stokes], channels)
     return Loaded(heads, labels, *samples)
 
 

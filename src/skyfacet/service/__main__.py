@@ -30,7 +30,7 @@ def main() -> None:
         parser.error("set SKYFACET_TOKEN to the token that clients must show")
     log_to_stderr("INFO", "api")
     reset_shared_counts()
-    allocator.reuse_buffers()
+    allocator.keep_large_buffers(Limits().upload_bytes)
 
     def make_app() -> FastAPI:
         catalog = open_catalog(arguments.catalog)

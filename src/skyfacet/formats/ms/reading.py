@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import (
-    ALL_CHANNELS,
     Archive,
     Field,
     Rows,
@@ -20,7 +19,7 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup
-from skyfacet.formats.ms.stokes import Cells, excluded_rows, read_labels, read_stokes
+from skyfacet.formats.ms.stokes import Cells, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
     file_stamps,
@@ -124,21 +123,26 @@ class _MainTable(Archive):
         with self._open() as main:
             return read_rows(main, "TIME", rows)
 
-    def read(
-        self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
-    ) -> tuple[NDArray[np.void], list[Samples]]:
+    def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         with self._open() as main:
-            labels = read_labels(main, rows)
-            excluded = excluded_rows(main, rows, labels)
+            return read_labels(main, rows)
+
+    def samples(
+        self,
+        setup: int,
+        rows: Rows,
+        excluded: NDArray[np.bool_],
+        stokes: Sequence[Stokes],
+        channels: slice,
+    ) -> list[Samples]:
+        with self._open() as main:
             cells = Cells(main, rows, self.setups[setup], channels, self._quick_columns(setup))
-            return labels, read_stokes(cells, self.column, stokes, excluded)
+            return read_stokes(cells, self.column, stokes, excluded)
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
         for start in range(0, len(rows), _SEARCH_ROWS):
             near = rows[start : start + _SEARCH_ROWS]
-            with self._open() as main:
-                excluded = excluded_rows(main, near, read_labels(main, near))
-            yield near[~excluded]
+            yield near[~self.labels(setup, near)["excluded"]]
 
     def check_cells(self, setup: int, rows: Rows) -> None:
         shape = self.setups[setup].cell_shape

@@ -1,6 +1,7 @@
 """A Measurement Set's cells reduced to Stokes parameters, a cache-sized piece at a time."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -26,9 +27,13 @@ class Cells:
         tiled: Mapping[str, TiledColumn],
     ) -> None:
         """The columns in `tiled` are read straight from their files, and the rest by casacore."""
-        self.view, self.setup = select(main, rows), setup
+        self.setup = setup
         self.channels = range(setup.cell_shape[0])[channels]
-        self._rows, self._tiled = rows, tiled
+        self._main, self._rows, self._tiled = main, rows, tiled
+
+    @cached_property
+    def view(self) -> Table:
+        return select(self._main, self._rows)
 
     def filled(self, column: str) -> NDArray[np.bool_]:
         """Which rows have a value in an optional column."""
@@ -75,12 +80,8 @@ def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
     labels["time"] = read_rows(main, "TIME", rows)
     for end, name in enumerate(("ANTENNA1", "ANTENNA2")):
         labels["antennas"][:, end] = read_rows(main, name, rows)
+    labels["excluded"] = read_rows(main, "FLAG_ROW", rows) | np.equal(*labels["antennas"].T)
     return labels
-
-
-def excluded_rows(main: Table, rows: Rows, labels: NDArray[np.void]) -> NDArray[np.bool_]:
-    """Flagged rows and autocorrelations."""
-    return read_rows(main, "FLAG_ROW", rows) | np.equal(*labels["antennas"].T)
 
 
 def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:

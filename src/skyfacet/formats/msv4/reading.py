@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.formats.archive import ALL_CHANNELS, LABEL, Archive, Field, Rows, choose_field, split
+from skyfacet.formats.archive import LABEL, Archive, Field, Rows, choose_field, split
 from skyfacet.formats.correlations import Samples, Setup, empty_samples
 from skyfacet.formats.msv4.partitions import Partition, chunk_bytes, numbered, plain_errors
 
@@ -96,12 +96,15 @@ class ProcessingSet(Archive):
         with plain_errors(self.path):
             return self._partitions[setup].times()[self._places(setup, rows)[0]]
 
-    def read(
-        self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
-    ) -> tuple[NDArray[np.void], list[Samples]]:
+    def samples(
+        self,
+        setup: int,
+        rows: Rows,
+        excluded: NDArray[np.bool_],
+        stokes: Sequence[Stokes],
+        channels: slice,
+    ) -> list[Samples]:
         all_hands = [self.setups[setup].hands(each) for each in stokes]
-        labels = self._labels(setup, rows)
-        excluded = np.equal(*labels["antennas"].T)
         (data, places), (given, _), (flags, _) = (
             self._read(setup, role, rows, channels)
             for role in ("correlated_data", "weight", "flag")
@@ -113,7 +116,7 @@ class ProcessingSet(Archive):
             cells = data[own], given[own], flags[own].astype(bool, copy=False), excluded[piece]
             for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
                 hands.reduce(*cells, (visibilities[piece], weights[piece]))
-        return labels, out
+        return out
 
     def least_read(self, setup: int) -> int:
         with plain_errors(self.path):
@@ -147,7 +150,7 @@ class ProcessingSet(Archive):
         """Each row's dump and baseline."""
         return np.divmod(rows - self._grids[setup].first_row, self._grids[setup].baselines)
 
-    def _labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
+    def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         partition, (dumps, baselines) = self._partitions[setup], self._places(setup, rows)
         labels = np.empty(len(rows), LABEL)
         with plain_errors(self.path):
@@ -155,6 +158,7 @@ class ProcessingSet(Archive):
             ends = (partition.values(f"baseline_antenna{end}_name")[baselines] for end in (1, 2))
             for end, names in enumerate(ends):
                 labels["antennas"][:, end] = _numbers(names, self._antennas)
+        labels["excluded"] = np.equal(*labels["antennas"].T)
         return labels
 
     def _read(self, setup: int, role: str, rows: Rows, *rest: slice) -> tuple[NDArray[Any], Rows]:
