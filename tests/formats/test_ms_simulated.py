@@ -38,7 +38,7 @@ def test_a_simulation_reads_back_as_itself(tmp_path, flagged):
 
 def test_a_set_appears_whole_and_replaces_nothing(tmp_path):
     class Interrupted(Simulation):
-        def dumps(self):
+        def dumps(self, _):
             yield next(super().dumps())
             assert not (tmp_path / "a.ms").exists()
             raise KeyboardInterrupt

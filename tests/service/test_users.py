@@ -5,10 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet.api.schemas import BusyError, NewInvert, NewModel
+from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
+from skyfacet.data.merging import Description, SourceFile
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError
 from skyfacet.service import callers
 from skyfacet.service.app import create_app
@@ -19,6 +20,10 @@ from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 IMAGE = SIMULATION.image
+DELIVERY = NewDelivery(
+    fingerprint="f",
+    description=Description(SIMULATION.pointing, SIMULATION.contents, (SourceFile("a", "a", 1),)),
+)
 HARMLESS = {"/plans", "/runs/{id}/verify"}
 
 
@@ -61,6 +66,7 @@ def test_nobody_but_an_admin_changes_what_is_anothers(service):
             opened, 1, SIMULATION.chunk(1)
         ),
         "PUT /observations/{name}/chunks": lambda: bob.put_chunks(opened, {1: SIMULATION.chunk(1)}),
+        "PUT /observations/{name}/senders/{sender}": lambda: bob.declare(opened, 0, DELIVERY),
         "POST /observations/{name}/seal": lambda: bob.seal(opened, 1),
         "DELETE /observations/{name}": lambda: bob.abandon("open"),
         "DELETE /observations/{name}/sealed": lambda: bob.delete_observation(sealed),

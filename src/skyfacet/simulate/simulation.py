@@ -189,10 +189,12 @@ class Simulation:
         """The true gains, as [dump, channel, antenna]."""
         return self._gains.at(self._times, self.frequencies)
 
-    def dumps(self) -> Iterator[Dump]:
-        """The same data as the chunks, in time order."""
+    def dumps(self, chosen: slice | None = None) -> Iterator[Dump]:
+        """The same data as the chunks, in time order: of all the dumps, or of some."""
         count, step = self.tracks.rows_per_dump, _DUMP_VISIBILITIES // len(self.frequencies)
-        for dump, start in product(range(self.tracks.dumps), range(0, count, step)):
+        for dump, start in product(
+            range(self.tracks.dumps)[chosen or slice(None)], range(0, count, step)
+        ):
             rows = dump * count + np.arange(start, min(start + step, count))
             _, baselines = self.tracks.locate(rows)
             parts = [self.observe(self._sample(rows, band)) for band in self._bands]

@@ -21,23 +21,40 @@ _CORRELATIONS = {9: (0, 0), 10: (0, 1), 11: (1, 0), 12: (1, 1)}  # XX, XY, YX, Y
 _CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
 _BYTES_PER_SAMPLE = 49  # four correlations of data, weight and flag
 _PIECE_SAMPLES = 2**17
+_ALL = slice(None)
 _TOPOCENTRIC = 5
 _DISH_METRES = 13.5
 
 
-def write_simulation(simulation: Simulation, path: str | Path, tiled: bool = True) -> None:
-    """Write an unpolarised sky in linear correlations. The set appears only when whole."""
+def write_simulation(
+    simulation: Simulation,
+    path: str | Path,
+    tiled: bool = True,
+    dumps: slice = _ALL,
+    channels: slice = _ALL,
+) -> None:
+    """Write an unpolarised sky in linear correlations. The set appears only when whole.
+
+    Args:
+        simulation: the observation.
+        path: of the new Measurement Set.
+        tiled: whether to store cells in tiles of whole rows, or in casacore's StandardStMan.
+        dumps: the stretch of time to write.
+        channels: the sub-band to write.
+    """
+    width = len(simulation.frequencies[channels])
+    rows = len(range(simulation.tracks.dumps)[dumps]) * simulation.tracks.rows_per_dump
     with (
         atomic_output(path, replace=False) as draft,
-        closing(_create(draft, len(simulation.frequencies), tiled)) as main,
+        closing(_create(draft, width, tiled)) as main,
     ):
-        needed, free = simulation.visibilities * _BYTES_PER_SAMPLE, shutil.disk_usage(draft).free
+        needed, free = rows * width * _BYTES_PER_SAMPLE, shutil.disk_usage(draft).free
         if needed > free:
             raise BadInputError(
                 f"{path} would take {needed / 1e9:,.1f} GB and {free / 1e9:,.1f} GB are free: "
                 "simulate fewer dumps, or write to a larger disk."
             )
-        for dump in simulation.dumps():
+        for dump in simulation.dumps(dumps):
             start = main.nrows()
             _append(
                 main,
@@ -50,8 +67,9 @@ def write_simulation(simulation: Simulation, path: str | Path, tiled: bool = Tru
                 EXPOSURE=np.full(len(dump.time), simulation.interval),
                 STATE_ID=np.full(len(dump.time), -1, np.int32),
             )
-            _put_samples(main, start, dump.visibilities, dump.weights)
-        _describe(main, simulation)
+            weights = np.broadcast_to(dump.weights, dump.visibilities.shape)
+            _put_samples(main, start, dump.visibilities[:, channels], weights[:, channels])
+        _describe(main, simulation, channels)
 
 
 def _create(path: Path, channels: int, tiled: bool) -> Table:
@@ -78,7 +96,6 @@ def _append(table: Table, **columns: object) -> None:
 
 
 def _put_samples(main: Table, start: int, visibilities: np.ndarray, weights: np.ndarray) -> None:
-    weights = np.broadcast_to(weights, visibilities.shape)
     step = max(1, _PIECE_SAMPLES // visibilities.shape[1])
     for first in range(0, len(visibilities), step):
         rows = slice(first, first + step)
@@ -96,13 +113,13 @@ def _put_samples(main: Table, start: int, visibilities: np.ndarray, weights: np.
             main.putcol(name, values, start + first, len(values))
 
 
-def _describe(main: Table, simulation: Simulation) -> None:
+def _describe(main: Table, simulation: Simulation, channels: slice) -> None:
     """Fill the subtables."""
-    pointing, frequencies = simulation.pointing, simulation.frequencies
+    pointing, frequencies = simulation.pointing, simulation.frequencies[channels]
     antennas = len(simulation.antenna_positions)
     times = [main.getcell("TIME", row) for row in (0, main.nrows() - 1)]
     direction = [[[pointing.right_ascension, pointing.declination]]]
-    widths = np.full((1, len(frequencies)), pointing.bandwidth / len(frequencies))
+    widths = np.full((1, len(frequencies)), pointing.bandwidth / len(simulation.frequencies))
     subtables: dict[str, dict[str, object]] = {
         "ANTENNA": {
             "NAME": simulation.contents.antennas,
@@ -134,8 +151,8 @@ def _describe(main: Table, simulation: Simulation) -> None:
             "CHAN_WIDTH": widths,
             "EFFECTIVE_BW": widths,
             "RESOLUTION": widths,
-            "REF_FREQUENCY": [pointing.frequency],
-            "TOTAL_BANDWIDTH": [pointing.bandwidth],
+            "REF_FREQUENCY": [frequencies.mean()],
+            "TOTAL_BANDWIDTH": [widths.sum()],
             "MEAS_FREQ_REF": [_TOPOCENTRIC],
         },
         "FIELD": {
