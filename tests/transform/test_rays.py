@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from hypothesis import given
 
+from skyfacet import reference
+from skyfacet.data.chunks import Chunk
 from skyfacet.planning import Options
 from skyfacet.transform import Unit, _native
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
@@ -112,3 +114,30 @@ def test_a_unit_with_little_memory_gives_the_same_in_several_batches(method):
     assert len(tight._merge_batches if method == "lattices" else tight._tower_batches) > 1
     for image, other in zip(images, wanted, strict=True):
         assert np.abs(image - other).max() <= 1e-11 * np.abs(other).max()
+
+
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("descending", [False, True])
+def test_neighbouring_sub_bands_are_gridded_as_one_and_counted_apart(method, descending):
+    samples = replace(CASES["leaving the grid"], frequencies=band(60)[:: -1 if descending else 1])
+    layout, whole = samples.plan().layout, samples.chunk()
+    whole = replace(whole, weights=np.abs(noise(*samples.shape)).astype(np.float32))
+    cuts = [slice(0, 20), slice(20, 45), slice(45, 60)]
+    parts = [
+        Chunk(
+            replace(whole.sampling, frequencies=samples.frequencies[cut]),
+            whole.visibilities[:, cut],
+            whole.weights[:, cut],
+        )
+        for cut in cuts
+    ]
+    with forced(method):
+        (one, wanted), (joined, images) = inverted(layout, [whole]), inverted(layout, parts)
+        (predicted,) = Unit(layout, [whole.sampling], "predict").predict(wanted)
+        pieces = list(Unit(layout, [each.sampling for each in parts], "predict").predict(wanted))
+    assert len(joined._sets) == 1
+    assert (joined.tally.chunks, joined.tally.off_grid) == (3, one.tally.off_grid)
+    assert joined.tally.gridded_weight == pytest.approx(one.tally.gridded_weight, rel=1e-14)
+    for image, other in zip(images, wanted, strict=True):
+        assert np.abs(image - other).max() <= 1e-12 * np.abs(other).max()
+    assert reference.error(np.hstack(pieces), predicted) <= 1e-7

@@ -23,6 +23,7 @@ def use_instruction_set(name: str) -> None: ...
 def phasors(turns: NDArray[np.floating], scale: float = 1.0) -> NDArray[np.complex128]:
     """exp(2 pi i scale turns)."""
 
+def all_finite(values: NDArray[np.float32]) -> bool: ...
 def widen(
     visibilities: NDArray[np.complex64],
     weights: NDArray[np.float32],
@@ -145,22 +146,25 @@ class RowResampler:
     ) -> None: ...
     def to_rays(
         self,
-        visibilities: NDArray[np.complex64],
-        weights: NDArray[np.float32],
+        sub_bands: Sequence[tuple[NDArray[np.complex64], NDArray[np.float32]]],
         waves: NDArray[np.float64],
         rays: NDArray[np.void],
         store: NDArray[np.float64],
     ) -> None:
-        """Set each ray's values in the store from its row's weighted visibilities."""
+        """Set each ray's values in the store from its row's weighted visibilities.
+
+        `sub_bands` are (visibilities, weights), whose channels together are those of `waves`.
+        """
 
     def from_rays(
         self,
         store: NDArray[np.float64],
         rays: NDArray[np.void],
         waves: NDArray[np.float64],
+        first_channel: int,
         out: NDArray[np.complex64],
     ) -> None:
-        """The adjoint of `to_rays`: set the channels of `out` that the rays stand for."""
+        """The adjoint of `to_rays` for one sub-band: set the samples that the rays stand for."""
 
 class LatticeValues:
     """values[block, up, across, 16] of the rays at the slopes origin + (across, up) * spacing."""

@@ -118,8 +118,9 @@ def choose_lattices(
     candidates = []
     for kind in np.flatnonzero(np.bincount(kinds)):
         own = np.flatnonzero(kinds == kind)
-        for members in _dense_shells(layout, rays[own]):
-            candidates.append((RayLattice(layout, rays[own[members]]), own[members]))
+        alike = rays.take(own)
+        for members in _dense_shells(layout, alike):
+            candidates.append((RayLattice(layout, alike.take(members)), own[members]))
     chosen = []
     for lattice, members in sorted(candidates, key=lambda each: -each[0].saving / each[0].size):
         if lattice.size <= max_size:

@@ -1,39 +1,37 @@
-"""Where the rows of one chunk lie on the grid, and which of their channels are to be gridded."""
+"""Where the rows of a unit's chunks lie on the grid, and which of their channels are gridded."""
+
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Sampling, fold_signs
+from skyfacet.data.chunks import LARGEST_CHUNK, Sampling, fold_signs
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform.layout import Layout
 
+MAX_JOINED_SAMPLES = LARGEST_CHUNK
+"""Of chunks that are gridded together. An invert holds them all until the last has come."""
 
-class ChunkRows:
-    """The geometry of a chunk. Channel c of a row lies at `rates[row] * waves[c]`.
+_MAX_GAP = 0.25  # between joined sub-bands, as a share of the width of the later one
+
+
+class SubBand:
+    """The channels of one chunk.
 
     Attributes:
         waves: [channel], wavelengths for each metre, in ascending order.
-        rates: [row, 3], cells of u and v and slabs of w for each of `waves`, after mirroring.
-        signs: [row], -1 where a row was mirrored through the origin, and otherwise 1.
-        counts: [row], how many of the ascending channels are gridded. The rest are off the grid.
-            It is 0 for a row that is skipped because it has no weight.
+        channels: Where they lie among those of the `RowSet` that they belong to.
     """
 
-    def __init__(self, layout: Layout, sampling: Sampling, skip_unweighted: bool) -> None:
-        self.shape = sampling.shape
-        ascending = bool(np.all(np.diff(sampling.frequencies) >= 0))
-        self._order = None if ascending else np.argsort(sampling.frequencies)
-        self.waves = np.sort(sampling.frequencies) / SPEED_OF_LIGHT
-        self.signs = fold_signs(sampling.uvw)
-        self.rates = sampling.uvw * layout.cells_per_wavelength
-        self.rates *= self.signs[:, None]
+    def __init__(self, frequencies: NDArray[np.float64]) -> None:
+        ascending = bool((frequencies[1:] >= frequencies[:-1]).all())
+        self._order = None if ascending else np.argsort(frequencies)
+        self.waves = (frequencies if ascending else frequencies[self._order]) / SPEED_OF_LIGHT
+        self.channels = range(len(frequencies))
 
-        self._on_grid = self.counts = _channels_on_grid(sampling.uvw, self.waves, layout.image)
-        self.off_grid = self.shape[0] * self.shape[1] - int(self._on_grid.sum())
-        self._skipped = np.empty(0, np.intp)
-        if skip_unweighted and sampling.weighted_rows is not None:
-            self._skipped = np.flatnonzero(~sampling.weighted_rows)
-            self.counts = self._on_grid * sampling.weighted_rows
+    def count(self, counts: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return how many of each row's first `counts` channels are in this sub-band."""
+        return np.clip(counts - self.channels.start, 0, len(self.channels))
 
     def in_ascending_order(self, array: np.ndarray) -> np.ndarray:
         """Return a [row, channel] or [row, 1] array with its channels in the order of `waves`."""
@@ -41,29 +39,108 @@ class ChunkRows:
             return array.take(self._order, axis=1)
         return array if array.strides[1] == array.itemsize else np.ascontiguousarray(array)
 
+    def room_in_ascending_order(self, out: NDArray[np.complex64]) -> NDArray[np.complex64]:
+        """Return the array to degrid into: `out` itself, unless its channels need reordering."""
+        return out if self._order is None else np.empty_like(out)
+
+    def restore_order(self, ascending: NDArray[np.complex64], out: NDArray[np.complex64]) -> None:
+        if self._order is not None:
+            ascending.take(np.argsort(self._order), axis=1, out=out, mode="clip")
+
+
+class RowSet:
+    """The same rows in one or more neighbouring sub-bands, each of which is a chunk.
+
+    Every ray costs some steps at its ends, so a row's sub-bands are gridded as one where they can
+    be. Channel c of a row lies at `rates[row] * waves[c]`.
+
+    Attributes:
+        sub_bands: In the order of their chunks.
+        waves: [channel], wavelengths for each metre of all the sub-bands, in ascending order.
+        rates: [row, 3], cells of u and v and slabs of w for each of `waves`, after mirroring.
+        signs: [row], -1 where a row was mirrored through the origin, and otherwise 1.
+        counts: [row], how many of the ascending channels are gridded. The rest are off the grid.
+            It is 0 for a row that is skipped because it has no weight.
+    """
+
+    def __init__(
+        self, layout: Layout, sampling: Sampling, sub_bands: Sequence[SubBand], skip: bool
+    ) -> None:
+        self.sub_bands = sub_bands
+        ascending, first = sorted(sub_bands, key=lambda band: band.waves[0]), 0
+        for band in ascending:
+            band.channels = range(first, first := first + len(band.waves))
+        self.waves = np.concatenate([band.waves for band in ascending])
+        self.shape = len(sampling.uvw), len(self.waves)
+        self.signs = fold_signs(sampling.uvw)
+        self.rates = sampling.uvw * layout.cells_per_wavelength
+        self.rates *= self.signs[:, None]
+
+        self._on_grid = self.counts = _channels_on_grid(sampling.uvw, self.waves, layout.image)
+        self.off_grid = self.shape[0] * self.shape[1] - int(self._on_grid.sum())
+        self._skipped = np.empty(0, np.intp)
+        if skip and sampling.weighted_rows is not None:
+            self._skipped = np.flatnonzero(~sampling.weighted_rows)
+            self.counts = self._on_grid * sampling.weighted_rows
+
     def check_skipped(self, weights: NDArray[np.float32]) -> None:
         """Refuse to leave out a row that has weight after all, since it would still be counted."""
         if weights[self._skipped].any():
             raise ValueError("a row that the coordinates call unweighted has weight")
 
-    def weight_on_grid(self, weights: NDArray[np.float32]) -> float:
-        """Sum the weights of the samples on the grid. Their channels must be in ascending order."""
+    def off_grid_in(self, band: SubBand) -> int:
+        """Count the samples of one sub-band that are off the grid."""
+        samples = self.shape[0] * len(band.channels)
+        return self.off_grid and samples - int(band.count(self._on_grid).sum())
+
+    def weight_on_grid(self, band: SubBand, weights: NDArray[np.float32]) -> float:
+        """Sum a sub-band's weights on the grid. Their channels must be in ascending order."""
+        counts = band.count(self._on_grid)
         if weights.shape[1] == 1:
-            return float((weights[:, 0] * self._on_grid).sum())
-        inside = np.arange(self.shape[1]) < self._on_grid[:, None]
+            return float((weights[:, 0] * counts).sum())
+        inside = np.arange(len(band.channels)) < counts[:, None]
         return float(weights.sum(dtype=np.float64, where=inside))
 
-    def room_in_ascending_order(self, out: NDArray[np.complex64]) -> NDArray[np.complex64]:
-        """Return the array to degrid into: `out` itself, unless its channels need reordering."""
-        return out if self._order is None else np.empty_like(out)
+    def clear_ungridded(self, band: SubBand, visibilities: NDArray[np.complex64]) -> None:
+        """Set to 0 the samples of a sub-band, in ascending order, that were not degridded."""
+        if len(partial := np.flatnonzero(self.counts < band.channels.stop)):
+            inside = np.array(band.channels) < self.counts[partial, None]
+            visibilities[partial] = np.where(inside, visibilities[partial], 0)
 
-    def finish(self, degridded: NDArray[np.complex64], out: NDArray[np.complex64]) -> None:
-        """Set the samples that were not degridded to 0, and put the rest in the chunk's order."""
-        partial = np.flatnonzero(self.counts < self.shape[1])
-        inside = np.arange(self.shape[1]) < self.counts[partial, None]
-        degridded[partial] = np.where(inside, degridded[partial], 0)
-        if self._order is not None:
-            degridded.take(np.argsort(self._order), axis=1, out=out, mode="clip")
+
+def row_sets(layout: Layout, samplings: Iterable[Sampling], skip: bool) -> Iterator[RowSet]:
+    """Join consecutive chunks that hold the same rows in neighbouring sub-bands.
+
+    Args:
+        layout: The grid.
+        samplings: The chunks' coordinates.
+        skip: Whether to leave out rows that are known to have no weight.
+    """
+    first: Sampling | None = None
+    bands: list[SubBand] = []
+    for sampling in samplings:
+        band = SubBand(sampling.frequencies)
+        if first is not None and not _continues(first, bands, sampling, band):
+            yield RowSet(layout, first, bands, skip)
+            first = None
+        if first is None:
+            first, bands = sampling, []
+        bands.append(band)
+    if first is not None:
+        yield RowSet(layout, first, bands, skip)
+
+
+def _continues(first: Sampling, bands: list[SubBand], sampling: Sampling, band: SubBand) -> bool:
+    """Say whether a chunk has the rows of `first`, and channels just beyond those of `bands`."""
+    channels = sum(len(each.waves) for each in (*bands, band))
+    low, high = min(each.waves[0] for each in bands), max(each.waves[-1] for each in bands)
+    gap = max(band.waves[0] - high, low - band.waves[-1])
+    return (
+        len(sampling.uvw) * channels <= MAX_JOINED_SAMPLES
+        and 0 < gap <= _MAX_GAP * (band.waves[-1] - band.waves[0])
+        and np.array_equal(first.uvw, sampling.uvw)
+        and np.array_equal(first.weighted_rows, sampling.weighted_rows)  # type: ignore[arg-type]
+    )
 
 
 def _channels_on_grid(
@@ -72,6 +149,7 @@ def _channels_on_grid(
     """Count, for each row, the ascending channels that have max(|u|, |v|) * pixel < 1/2."""
     reach = np.maximum(np.abs(uvw[:, 0]), np.abs(uvw[:, 1]))
     counts = np.full(len(uvw), len(waves))
-    leaving = np.flatnonzero(reach * waves[-1] * image.pixel >= 0.5)
-    counts[leaving] = np.count_nonzero(np.outer(reach[leaving], waves) * image.pixel < 0.5, axis=1)
+    if len(leaving := np.flatnonzero(reach * waves[-1] * image.pixel >= 0.5)):
+        inside = np.outer(reach[leaving], waves) * image.pixel < 0.5
+        counts[leaving] = np.count_nonzero(inside, axis=1)
     return counts

@@ -12,6 +12,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
+from itertools import islice
 from typing import Literal
 
 import numpy as np
@@ -25,7 +26,7 @@ from skyfacet.transform.lattices import RayLattice, choose_lattices
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.methods import choose_methods
 from skyfacet.transform.rays import row_resampler, stored_sizes
-from skyfacet.transform.rows import ChunkRows
+from skyfacet.transform.rows import RowSet, SubBand, row_sets
 from skyfacet.transform.towers import (
     Contents,
     Image,
@@ -75,7 +76,7 @@ class Unit:
             rows that are known to have no weight are skipped.
         workspace: Memory to reuse from earlier units.
         memory: The most bytes to hold in lattices and waiting samples. Less costs only time. One
-            chunk's samples are held even if they take more.
+            chunk's samples, or those of a few small ones, are held even if they take more.
         check: Called between long steps. It may raise, to give the unit up.
 
     Attributes:
@@ -94,14 +95,14 @@ class Unit:
     ) -> None:
         layout.check_edition()
         self._workspace, self._check = workspace or Workspace(), check
-        self._chunks = [ChunkRows(layout, each, direction != "predict") for each in samplings]
+        self._sets = list(row_sets(layout, samplings, skip=direction != "predict"))
         self.tally = Tally(
-            len(self._chunks),
-            sum(math.prod(chunk.shape) for chunk in self._chunks),
-            off_grid=sum(chunk.off_grid for chunk in self._chunks),
+            sum(len(rows.sub_bands) for rows in self._sets),
+            sum(math.prod(rows.shape) for rows in self._sets),
+            off_grid=sum(rows.off_grid for rows in self._sets),
         )
-        planes = _planes_reached(layout, self._chunks)
-        self._methods = methods = choose_methods(layout, self._chunks)
+        planes = _planes_reached(layout, self._sets)
+        self._methods = methods = choose_methods(layout, self._sets)
         self._resampler = row_resampler(layout)
 
         copies = 2 if direction == "both" else 1
@@ -116,7 +117,7 @@ class Unit:
         self._model_offset = (copies - 1) * lattice_size
         self._lay_out_store(copies * lattice_size, memory // 8)
 
-        everything = range(len(self._chunks))
+        everything = range(len(self._sets))
         sides = {swapped: self._contents(swapped, everything, 0) for swapped in (False, True)}
         self._towers = [
             Towers(layout, contents, planes, swapped)
@@ -136,13 +137,14 @@ class Unit:
         lattices, tally = self._cleared_lattices(0), Tally()
         merge_ends = {batch[-1]: batch for batch in self._merge_batches}
         tower_ends = {batch[-1]: batch for batch in self._tower_batches}
-        for index, (_, chunk) in enumerate(zip(self._chunks, chunks, strict=True)):
-            tally += self._load(index, chunk)
+        arriving = iter(chunks)
+        for index in range(len(self._sets)):
+            tally += self._load(index, arriving)
             if index in merge_ends:
                 for values, merging in zip(lattices, self._mergings, strict=True):
                     values.add(self._members(merging, merge_ends[index]), self._store)
             if index in tower_ends:
-                is_last = index == len(self._chunks) - 1
+                is_last = index == len(self._sets) - 1
                 for values in lattices if is_last else ():
                     values.filter()
                 for place, batch, tower in self._sort(tower_ends[index], 0 if is_last else None):
@@ -151,6 +153,8 @@ class Unit:
                         images[place] += batch.grid(tower)
                     else:
                         images[place] = batch.grid(tower)
+        if next(arriving, None) is not None:
+            raise ValueError("there are more chunks than samplings")
         self.tally = tally
         return [images[place] for place in range(len(self.subgrids))]
 
@@ -172,7 +176,7 @@ class Unit:
         lattices = self._cleared_lattices(self._model_offset)
         merge_starts = {batch[0]: batch for batch in self._merge_batches}
         tower_starts = {batch[0]: batch for batch in self._tower_batches}
-        for index, chunk in enumerate(self._chunks):
+        for index, rows in enumerate(self._sets):
             if index in tower_starts:
                 offset = self._model_offset if index == 0 else None
                 for place, batch, tower in self._sort(tower_starts[index], offset):
@@ -183,10 +187,11 @@ class Unit:
             if index in merge_starts:
                 for values, merging in zip(lattices, self._mergings, strict=True):
                     values.take(self._members(merging, merge_starts[index]), self._store)
-            yield self._unload(index, allocate(chunk.shape))
+            for band in rows.sub_bands:
+                yield self._unload(index, band, allocate((rows.shape[0], len(band.waves))))
 
     def _lay_out_store(self, lattice_size: int, max_size: int) -> None:
-        """Cut the chunks into batches that fit, and give every sample its place in the store.
+        """Cut the sets of rows into batches that fit, and give every sample its place in the store.
 
         The lattices come first, then the rays that wait to be merged, then what waits for towers.
         """
@@ -225,45 +230,45 @@ class Unit:
             size = max(size, end)
         self._store = self._workspace.store(8 * size)[: 8 * size].view(np.float64)
 
-    def _rays_of(self, chunks: range) -> slice:
-        return slice(self._methods.edges[chunks.start], self._methods.edges[chunks.stop])
+    def _rays_of(self, sets: range) -> slice:
+        return slice(self._methods.edges[sets.start], self._methods.edges[sets.stop])
 
-    def _members(self, merging: _Merging, chunks: range) -> NDArray[np.void]:
-        own = self._rays_of(chunks)
+    def _members(self, merging: _Merging, sets: range) -> NDArray[np.void]:
+        own = self._rays_of(sets)
         first, stop = merging.members.searchsorted([own.start, own.stop])
         return self._methods.rays.take(merging.members[first:stop])
 
     def _cleared_lattices(self, offset: int) -> list[_native.LatticeValues]:
         return [each.lattice.cleared(self._store, offset + each.offset) for each in self._mergings]
 
-    def _contents(self, swapped: bool, chunks: range, lattice_offset: int | None) -> Contents:
-        """Collect what these chunks give the towers along one radial axis.
+    def _contents(self, swapped: bool, sets: range, lattice_offset: int | None) -> Contents:
+        """Collect what these sets of rows give the towers along one radial axis.
 
         The lattices are included if there is an offset to say which copy of them is meant.
         """
-        methods, own = self._methods, self._rays_of(chunks)
+        methods, own = self._methods, self._rays_of(sets)
         points = [
-            rows for index in chunks for rows in methods.points[index] if rows.swapped == swapped
+            rows for index in sets for rows in methods.points[index] if rows.swapped == swapped
         ]
-        rays = [methods.rays[own][(methods.swapped[own] == swapped) & ~self._merged[own]]]
+        rays = [methods.rays[own].compress((methods.swapped[own] == swapped) & ~self._merged[own])]
         for each in self._mergings:
             if lattice_offset is not None and each.swapped == swapped:
                 rays.append(each.lattice.rays(lattice_offset + each.offset))
-        return Contents(points, np.concatenate(rays))
+        return Contents(points, np.concatenate(rays) if len(rays) > 1 else rays[0])
 
     def _sort(
-        self, chunks: range, lattice_offset: int | None
+        self, sets: range, lattice_offset: int | None
     ) -> list[tuple[int, SortedBatch, Tower]]:
         """List a batch's towers, each with the index of its subgrid and the sorted samples.
 
         The last answer is kept, since gridding a residual asks for what degridding just did.
         """
-        key = chunks, lattice_offset if self._mergings else None
+        key = sets, lattice_offset if self._mergings else None
         if self._sorted[0] != key:
             self._sorted = None, []  # so that two batches are never held at once
             found, first = [], 0
             for towers in self._towers:
-                contents = self._contents(towers.swapped, chunks, lattice_offset)
+                contents = self._contents(towers.swapped, sets, lattice_offset)
                 batch = SortedBatch(towers, contents, self._store, self._workspace)
                 own = towers.whole if len(self._tower_batches) == 1 else towers.around(contents)
                 found += [(first + tower.index, batch, tower) for tower in own]
@@ -271,45 +276,54 @@ class Unit:
             self._sorted = key, found
         return self._sorted[1]
 
-    def _load(self, index: int, chunk: Chunk) -> Tally:
-        """Put a chunk's weighted samples in the store, and return what it counts as."""
-        rows = self._chunks[index]
-        if chunk.visibilities.shape != rows.shape:
-            raise ValueError("a chunk does not match its sampling")
-        visibilities = rows.in_ascending_order(np.asarray(chunk.visibilities, np.complex64))
-        weights = rows.in_ascending_order(np.asarray(chunk.weights, np.float32))
-        rows.check_skipped(weights)
+    def _load(self, index: int, arriving: Iterator[Chunk]) -> Tally:
+        """Put a set's weighted samples in the store, and return what its chunks count as."""
+        rows, tally, held = self._sets[index], Tally(), {}
+        for band, chunk in zip(rows.sub_bands, islice(arriving, len(rows.sub_bands)), strict=True):
+            if chunk.visibilities.shape != (rows.shape[0], len(band.waves)):
+                raise ValueError("a chunk does not match its sampling")
+            visibilities = band.in_ascending_order(np.asarray(chunk.visibilities, np.complex64))
+            weights = band.in_ascending_order(np.asarray(chunk.weights, np.float32))
+            rows.check_skipped(weights)
+            for points in self._methods.points[index]:
+                points.load(band, visibilities, weights, self._store)
+            held[band.channels.start] = visibilities, weights
+            off_grid = rows.off_grid_in(band)
+            gridded = rows.weight_on_grid(band, weights) if off_grid else chunk.weight_sum
+            tally += replace(chunk.tally, off_grid=off_grid, gridded_weight=Fraction(gridded))
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
-            self._resampler.to_rays(visibilities, weights, rows.waves, rays, self._store)
-        for points in self._methods.points[index]:
-            points.load(visibilities, weights, self._store)
-        gridded = rows.weight_on_grid(weights) if rows.off_grid else chunk.weight_sum
-        return replace(chunk.tally, off_grid=rows.off_grid, gridded_weight=Fraction(gridded))
+            ascending = [held[first] for first in sorted(held)]
+            self._resampler.to_rays(ascending, rows.waves, rays, self._store)
+        return tally
 
-    def _unload(self, index: int, out: NDArray[np.complex64]) -> NDArray[np.complex64]:
-        """Fill `out` with a chunk's degridded samples: the adjoint of `_load`."""
-        rows = self._chunks[index]
-        visibilities = rows.room_in_ascending_order(out)
+    def _unload(
+        self, index: int, band: SubBand, out: NDArray[np.complex64]
+    ) -> NDArray[np.complex64]:
+        """Fill `out` with one chunk's degridded samples: the adjoint of `_load`."""
+        rows = self._sets[index]
+        visibilities = band.room_in_ascending_order(out)
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
-            self._resampler.from_rays(self._store, rays, rows.waves, visibilities)
+            first = band.channels.start
+            self._resampler.from_rays(self._store, rays, rows.waves, first, visibilities)
         for points in self._methods.points[index]:
-            points.unload(self._store, visibilities)
-        rows.finish(visibilities, out)
+            points.unload(band, self._store, visibilities)
+        rows.clear_ungridded(band, visibilities)
+        band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.
-        if not np.isfinite(out.view(np.float32)).all():
+        if not _native.all_finite(out.view(np.float32)):
             raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
         return out
 
 
-def _planes_reached(layout: Layout, chunks: Sequence[ChunkRows]) -> range:
+def _planes_reached(layout: Layout, sets: Sequence[RowSet]) -> range:
     """Find the w-planes from the lowest sample to the highest.
 
     Samples outside the layout are refused: facets keep only the bins that the plan foresaw, and
     would silently drop any others.
     """
     survey = whole_survey()
-    for chunk in chunks:
-        survey.add_tracks(chunk.rates, chunk.counts, chunk.waves)
+    for rows in sets:
+        survey.add_tracks(rows.rates, rows.counts, rows.waves)
     for _, low, high in survey.boxes():
         scale = np.array([TILE, TILE, 1])
         if (low < layout.low // scale).any() or (high > layout.high // scale).any():
@@ -320,7 +334,7 @@ def _planes_reached(layout: Layout, chunks: Sequence[ChunkRows]) -> range:
 
 
 def _batches(needs: NDArray[np.int64], room: float) -> list[range]:
-    """Cut consecutive chunks into as few batches as fit in `room`. Each has at least one chunk."""
+    """Cut consecutive sets of rows into as few batches as fit in `room`, none of them empty."""
     starts: list[int] = []
     used = 0
     for index, need in enumerate(needs.tolist()):

@@ -69,6 +69,7 @@ constexpr int BLOCK = 8;            // steps of a ray that are stored and spread
 constexpr int MAX_DENSITY = 8;      // blocks of a ray in one tile
 constexpr int PIECES = 32;          // of a cell, in each of which a tap of the row's kernel is a cubic
 constexpr int PHASE_TAPS = 32;      // of the filter along a ray, for its even and its odd inputs each
+constexpr int END_STEPS = PHASE_TAPS / 2 + 2;  // by which a ray extends beyond its channels
 constexpr int LATTICE_REACH = 10;   // of the filter across a lattice, to either side
 
 inline int block_at(int step) { return step >> 3; }
@@ -110,6 +111,12 @@ struct Samples {
   char* start;
   ptrdiff_t stride, rows, channels;
   float* operator[](int row) const { return reinterpret_cast<float*>(start + row * stride); }
+};
+
+// One chunk of the rows that are being resampled.
+struct SubBand {
+  Samples visibilities, weights;
+  int first_channel;  // among those of all the sub-bands
 };
 
 // Rays at evenly spaced slopes, whose values are [block][up][across][step].
@@ -240,13 +247,14 @@ struct Loops {
   size_t (*cut)(const Track*, size_t count, const uint64_t* const keys[3], const int low[3], Run*);
   void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
   void (*narrow)(const double* values, int count, float* out);
-  void (*to_rays)(const RowKernel&, const Ray*, size_t count, const double* waves, Samples visibilities,
-                  Samples weights, double* store);
+  void (*to_rays)(const RowKernel&, const Ray*, size_t count, const double* waves,
+                  const std::vector<SubBand>&, double* store);
   void (*from_rays)(const RowKernel&, const Ray*, size_t count, const double* waves, double* store,
-                    Samples visibilities);
+                    const SubBand&);
   void (*to_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
   void (*from_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
   void (*filter_lattice)(const RayLattice&);
+  bool (*all_finite)(const float* values, size_t count);
   void (*phasors)(const double* turns, double scale, size_t count, double* out);
   void (*to_image)(const Pruned&, Lines grid, Lines image, bool add, const Screen*);
   void (*to_grid)(const Pruned&, Lines image, Lines grid, const Screen*);

@@ -56,6 +56,12 @@ void narrow(const double* __restrict values, int count, float* __restrict out) {
     out[2 * c] = float(values[c]), out[2 * c + 1] = float(values[count + c]);
 }
 
-const Loops LOOPS{NAME,     build<true>, build<false>, cut,          widen,          narrow,
-                  to_rays,  from_rays,   merge<true>,  merge<false>, filter_lattice, phasors,
-                  to_image, to_grid,     evaluate};
+bool all_finite(const float* values, size_t count) {
+  uint32_t greatest = 0;  // of the exponents, whose bits are all set only in infinities and NaNs
+  for (size_t i = 0; i < count; ++i) greatest = std::max(greatest, ((const uint32_t*)values)[i] << 1);
+  return greatest < 0xFF000000;
+}
+
+const Loops LOOPS{NAME,    build<true>, build<false>, cut,          widen,          narrow,
+                  to_rays, from_rays,   merge<true>,  merge<false>, filter_lattice, all_finite,
+                  phasors, to_image,    to_grid,      evaluate};

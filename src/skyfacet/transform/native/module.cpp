@@ -289,25 +289,34 @@ class RowResampler {
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
-  void to_rays(Strided<std::complex<float>> visibilities, Strided<float> weights, Packed<double> waves,
-               const py::array& table, Packed<double> store) const {
-    const Samples samples = plain(Rows(visibilities)), weight = plain(Rows(weights));
-    require(weight.rows == samples.rows && (weight.channels == 1 || weight.channels == samples.channels),
-            "weights do not match");
-    const Rays rays = checked(table, store, waves, samples);
+  void to_rays(std::vector<std::pair<Strided<std::complex<float>>, Strided<float>>> given,
+               Packed<double> waves, const py::array& table, Packed<double> store) const {
+    std::vector<SubBand> bands;
+    int channels = 0;
+    for (const auto& [visibilities, weights] : given) {
+      const SubBand band{plain(Rows(visibilities)), plain(Rows(weights)), channels};
+      const Samples &samples = band.visibilities, &weight = band.weights;
+      require(weight.rows == samples.rows && (weight.channels == 1 || weight.channels == samples.channels),
+              "weights do not match");
+      require(bands.empty() || samples.rows == bands[0].visibilities.rows, "the sub-bands' rows differ");
+      bands.push_back(band), channels += samples.channels;
+    }
+    require(channels && channels == waves.size(), "one wavenumber for each channel");
+    const Rays rays = checked(table, store, waves, bands[0].visibilities.rows);
     double* const values = store.mutable_data();
     py::gil_scoped_release release;
-    loops->to_rays(kernel, rays.first, rays.count, waves.data(), samples, weight, values);
+    loops->to_rays(kernel, rays.first, rays.count, waves.data(), bands, values);
   }
 
-  void from_rays(Packed<double> store, const py::array& table, Packed<double> waves,
+  void from_rays(Packed<double> store, const py::array& table, Packed<double> waves, int first_channel,
                  Strided<std::complex<float>> out) const {
     require(out.writeable(), "the output is read-only");
-    const Samples samples = plain(Rows(out));
-    const Rays rays = checked(table, store, waves, samples);
+    const SubBand band{plain(Rows(out)), {}, first_channel};
+    require(0 <= first_channel && first_channel + band.visibilities.channels <= waves.size(), "no such channels");
+    const Rays rays = checked(table, store, waves, band.visibilities.rows);
     double* const values = store.mutable_data();
     py::gil_scoped_release release;
-    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, samples);
+    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, band);
   }
 
  private:
@@ -315,16 +324,15 @@ class RowResampler {
   static Samples plain(const Rows<T>& rows) { return {rows.start, rows.stride, rows.count, rows.channels}; }
 
   static Rays checked(const py::array& table, const Packed<double>& store, const Packed<double>& waves,
-                      const Samples& samples) {
+                      ptrdiff_t rows) {
     const Rays rays(table, store, true);
     const double* const wave = waves.data();
-    require(waves.size() == samples.channels, "one wavenumber for each channel");
     for (py::ssize_t k = 1; k < waves.size(); ++k) require(wave[k - 1] <= wave[k], "wavenumbers must ascend");
     for (const Ray& ray : rays) {
-      require(0 <= ray.row && ray.row < samples.rows && 0 < ray.channels && ray.channels <= samples.channels,
+      require(0 <= ray.row && ray.row < rows && 0 < ray.channels && ray.channels <= waves.size(),
               "no such samples");
       for (const double step : {ray.steps_per_wave * wave[0], ray.steps_per_wave * wave[ray.channels - 1]})
-        require(ray.first + PHASE_TAPS / 2 + 1 <= step && step < ray.stop - PHASE_TAPS / 2 - 2,
+        require(ray.first + END_STEPS - 1 <= step && step < ray.stop - END_STEPS,
                 "a ray is too short for its row");
     }
     return rays;
@@ -392,6 +400,11 @@ void trade_bins(Strided<Complex> spectrum, int period, std::vector<Packed<Comple
 }
 
 #include "cells.hpp"
+
+bool all_finite(Packed<float> values) {
+  py::gil_scoped_release release;
+  return loops->all_finite(values.data(), values.size());
+}
 
 Packed<Complex> phasors(Packed<double> turns, double scale) {
   Packed<Complex> out(std::vector<py::ssize_t>(turns.shape(), turns.shape() + turns.ndim()));
@@ -489,6 +502,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("use_instruction_set", use_instruction_set);
   module.def("scratch_bytes", scratch_bytes);
   module.def("phasors", phasors, "turns"_a, "scale"_a = 1.0);
+  module.def("all_finite", all_finite);
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
@@ -509,8 +523,9 @@ PYBIND11_MODULE(_native, module) {
   module.def("copy_bins", trade_bins<false>, "spectrum"_a, "period"_a, "contributions"_a.noconvert(), "firsts"_a);
   py::class_<RowResampler>(module, "RowResampler")
       .def(py::init<Packed<double>, Packed<double>, Triple>())
-      .def("to_rays", &RowResampler::to_rays, "visibilities"_a, "weights"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
-      .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "out"_a.noconvert());
+      .def("to_rays", &RowResampler::to_rays, "sub_bands"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
+      .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "first_channel"_a,
+           "out"_a.noconvert());
   py::class_<LatticeValues>(module, "LatticeValues")
       .def(py::init<Packed<double>, Packed<double>, std::array<double, 2>, std::array<double, 2>, int, Packed<double>>(),
            "terms"_a, "filter"_a, "origin"_a, "spacing"_a, "first_block"_a, "values"_a.noconvert())

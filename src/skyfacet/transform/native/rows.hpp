@@ -60,23 +60,26 @@ class RowGridder {
       std::reverse_copy(kernel.filter[phase], kernel.filter[phase] + PHASE_TAPS, reversed[phase]);
   }
 
-  // `next` points to the row that follows, which is fetched meanwhile.
-  void grid(const Ray& ray, const float* samples, const float* weights, bool one_weight,
-            const float* const (&next)[2], double* store) {
-    begin(ray);
+  // The row that follows is fetched meanwhile.
+  void grid(const Ray& ray, const std::vector<SubBand>& bands, int next_row, double* store) {
+    begin(ray.first, ray.stop);
     for (size_t i = 0; i < 2 * length; i += WIDTH) lanes(halves, i) = Vector{};
-    for (int first = 0; first < ray.channels; first += CHANNELS) {
-      const int count = std::min(CHANNELS, ray.channels - first), each = count / WAYS;
-      locate(ray, first, count);
-      weigh(samples + 2 * first, weights + first * !one_weight, one_weight, count);
-      // Taken in order, each channel would wait for the store of the one before.
-      for (int k = 0; k < each; ++k) {
-        __builtin_prefetch(next[0] + 2 * (first + k * WAYS), 0, 2);
-        __builtin_prefetch(next[1] + (first + k * WAYS) * !one_weight, 0, 2);
+    for (const SubBand& band : bands) {
+      const int channels = channels_in(band, ray);
+      const bool by_channel = band.weights.channels > 1;
+      for (int first = 0; first < channels; first += CHANNELS) {
+        const int count = std::min(CHANNELS, channels - first), each = count / WAYS;
+        locate(ray, band.first_channel + first, count);
+        weigh(band.visibilities[ray.row] + 2 * first, band.weights[ray.row] + first * by_channel, by_channel, count);
+        const float* const next[2] = {band.visibilities[next_row] + 2 * first, band.weights[next_row] + first * by_channel};
+        // Taken in order, each channel would wait for the store of the one before.
+        for (int k = 0; k < each; ++k) {
+          __builtin_prefetch(next[0] + 2 * k * WAYS, 0, 2), __builtin_prefetch(next[1] + k * WAYS * by_channel, 0, 2);
 #pragma GCC unroll 8
-        for (int way = 0; way < WAYS; ++way) spread(way * each + k);
+          for (int way = 0; way < WAYS; ++way) spread(way * each + k);
+        }
+        for (int k = each * WAYS; k < count; ++k) spread(k);
       }
-      for (int k = each * WAYS; k < count; ++k) spread(k);
     }
 
     Turning turning(kernel, ray, origin + PAD);
@@ -91,22 +94,27 @@ class RowGridder {
     }
   }
 
-  // The adjoint of `grid`. Degridding works on complex conjugates, until here.
-  void degrid(const Ray& ray, const double* store, const double* next, float* samples) {
-    begin(ray);
+  // The adjoint of `grid`, for one sub-band. Degridding works on complex conjugates, until here.
+  void degrid(const Ray& ray, const SubBand& band, const Ray& next, double* store) {
+    const int channels = channels_in(band, ray);
+    if (channels <= 0) return;
+    const auto [first_step, stop_step] = steps_under(band, ray);
+    begin(first_step, stop_step);
     double* const steps = halves + 2 * length;
+    const double* const in = ray.block(store, block_at(first_step));
+    const double* const later = channels_in(band, next) > 0 ? next.block(store, block_at(steps_under(band, next)[0])) : in;
     Turning turning(kernel, ray, origin + PAD);
     const Vector conjugation = alternating(1, -ray.sign);
     for (int at = 0; at < doubles; at += WIDTH) {
-      __builtin_prefetch(next + at, 0, 2);
-      lanes(steps, 2 * PAD + at) = turning.next(lanes(store + ray.offset, at)) * conjugation;
+      __builtin_prefetch(later + at, 0, 2);
+      lanes(steps, 2 * PAD + at) = turning.next(lanes(in, at)) * conjugation;
     }
-    // The ends of the first and last blocks were never set.
-    std::fill(steps, steps + 2 * (ray.first - origin), 0.0);
-    std::fill(steps + 2 * (ray.stop - origin), steps + length, 0.0);
+    // The ends of a ray's first and last blocks were never set.
+    std::fill(steps, steps + 2 * (first_step - origin), 0.0);
+    std::fill(steps + 2 * (stop_step - origin), steps + length, 0.0);
     // Only the half steps that channels reach, which stop a filter's reach short of either end.
-    const int start = 2 * (ray.first - origin + PHASE_TAPS / 2 - 2) / WIDTH * WIDTH;
-    for (int at = start; at < 2 * (ray.stop - origin - PHASE_TAPS / 2 + 2); at += COUNT * WIDTH) {
+    const int start = 2 * (first_step - origin + PHASE_TAPS / 2 - 2) / WIDTH * WIDTH;
+    for (int at = start; at < 2 * (stop_step - origin - PHASE_TAPS / 2 + 2); at += COUNT * WIDTH) {
       const double* const from = steps + at - (PHASE_TAPS - 2);
       Vector sums[2][COUNT];
       filter_phases({from, from}, reversed, sums);
@@ -115,10 +123,10 @@ class RowGridder {
     }
 
     typedef float Narrow __attribute__((vector_size(4 * WIDTH), aligned(4)));
-    for (int first = 0; first < ray.channels; first += CHANNELS) {
-      const int count = std::min(CHANNELS, ray.channels - first);
-      locate(ray, first, count);
-      float* const out = samples + 2 * first;
+    for (int first = 0; first < channels; first += CHANNELS) {
+      const int count = std::min(CHANNELS, channels - first);
+      locate(ray, band.first_channel + first, count);
+      float* const out = band.visibilities[ray.row] + 2 * first;
       int k = 0;
       for (; k + PAIRS <= count; k += PAIRS) {
         __builtin_prefetch(out + 2 * k + 256, 1);
@@ -135,9 +143,20 @@ class RowGridder {
   }
 
  private:
-  void begin(const Ray& ray) {
-    origin = BLOCK * block_at(ray.first) - PAD;
-    doubles = 2 * BLOCK * (block_at(ray.stop - 1) - block_at(ray.first) + 1);
+  static int channels_in(const SubBand& band, const Ray& ray) {
+    return std::min<int>(band.visibilities.channels, ray.channels - band.first_channel);
+  }
+
+  // The first and the stop of the steps that a sub-band's channels are made from.
+  std::array<int, 2> steps_under(const SubBand& band, const Ray& ray) const {
+    const double* const own = waves + band.first_channel;
+    const int a = cell_at(ray.steps_per_wave * own[0]), b = cell_at(ray.steps_per_wave * own[channels_in(band, ray) - 1]);
+    return {std::min(a, b) + 1 - END_STEPS, std::max(a, b) + 1 + END_STEPS};
+  }
+
+  void begin(int first_step, int stop_step) {
+    origin = BLOCK * block_at(first_step) - PAD;
+    doubles = 2 * BLOCK * (block_at(stop_step - 1) - block_at(first_step) + 1);
     length = doubles + 2 * (2 * PAD + BLOCK);
     halves = (double*)scratch.at_least(3 * length / WIDTH);
   }
@@ -157,15 +176,15 @@ class RowGridder {
   }
 
   // A sample without weight becomes 0 whatever it held, since flagged samples need not be finite.
-  void weigh(const float* __restrict samples, const float* __restrict weights, bool one_weight, int count) {
+  void weigh(const float* __restrict samples, const float* __restrict weights, bool by_channel, int count) {
     const auto one = [&](int k, double weight) {
       const double real = samples[2 * k] * weight, imaginary = samples[2 * k + 1] * weight;
       values[2 * k] = weight > 0 ? real : 0, values[2 * k + 1] = weight > 0 ? imaginary : 0;
     };
-    if (one_weight)
-      for (int k = 0; k < count; ++k) one(k, weights[0]);
-    else
+    if (by_channel)
       for (int k = 0; k < count; ++k) one(k, weights[k]);
+    else
+      for (int k = 0; k < count; ++k) one(k, weights[0]);
   }
 
   // Calls `visit` with each vector of half steps that the channel reaches, and its taps for them.
@@ -222,19 +241,14 @@ class RowGridder {
 };
 
 void to_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves,
-             Samples visibilities, Samples weights, double* store) {
+             const std::vector<SubBand>& bands, double* store) {
   RowGridder gridder(kernel, waves);
-  for (size_t i = 0; i < count; ++i) {
-    const int row = rays[i].row, next = rays[std::min(i + 1, count - 1)].row;
-    gridder.grid(rays[i], visibilities[row], weights[row], weights.channels == 1,
-                 {visibilities[next], weights[next]}, store);
-  }
+  for (size_t i = 0; i < count; ++i) gridder.grid(rays[i], bands, rays[std::min(i + 1, count - 1)].row, store);
   finish_streaming();
 }
 
 void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves, double* store,
-               Samples visibilities) {
+               const SubBand& band) {
   RowGridder gridder(kernel, waves);
-  for (size_t i = 0; i < count; ++i)
-    gridder.degrid(rays[i], store, store + rays[std::min(i + 1, count - 1)].offset, visibilities[rays[i].row]);
+  for (size_t i = 0; i < count; ++i) gridder.degrid(rays[i], band, rays[std::min(i + 1, count - 1)], store);
 }

@@ -13,7 +13,7 @@ struct Segment {
   double across, up;
   double* values;  // of block 0, if it had that
   int64_t stride;
-  int first, stop, first_strip, last_strip, density;
+  int first, stop, density;
 
   // Of those of its steps that lie from `from` to `to`.
   Reach reach(const Tower& tower, int from, int to) const {
@@ -27,7 +27,13 @@ struct Segment {
   }
 };
 
-using Segments = std::vector<std::vector<Segment>>;  // for each group, in the order of the rays
+// Those of one group, in the order of the rays.
+struct GroupSegments {
+  std::vector<Segment> segments;
+  std::vector<std::array<int16_t, 2>> strips;  // the first and last of each, apart so as to be scanned quickly
+};
+
+using Segments = std::vector<GroupSegments>;
 
 Segments segments_in(const Tower& tower) {
   Segments groups(tower.groups());
@@ -46,9 +52,9 @@ Segments segments_in(const Tower& tower) {
     for (int end; first < stop; first = end) {
       const int group = slab(first) / GROUP;
       end = end_of(first, stop, [&](int j) { return slab(j) / GROUP == group; });
-      groups[group].push_back({ray->across, ray->up, ray->block(tower.store, 0), ray->stride, first, end,
-                               ray->tile_at(first) - tower.u.first_tile, ray->tile_at(end - 1) - tower.u.first_tile,
-                               ray->density});
+      const auto strip = [&](int step) { return int16_t(ray->tile_at(step) - tower.u.first_tile); };
+      groups[group].strips.push_back({strip(first), strip(end - 1)});
+      groups[group].segments.push_back({ray->across, ray->up, ray->block(tower.store, 0), ray->stride, first, end, ray->density});
     }
   }
   return groups;
@@ -58,26 +64,30 @@ template <bool Grid, int Support>
 class StepSpreader {
   static constexpr int SHEETS = 2 * GROUP_SHEETS;
   static constexpr int RING = 32;  // cells of v that the planes hold, as the rays sweep along v
-  static constexpr int MAX_COLUMNS = BLOCK + Support - 1;
+  static constexpr int BAND_SEGMENTS = 256, BAND_CELLS = 128;
 
  public:
   StepSpreader(const Kernel& kernel, const Tower& tower) : kernel(kernel), tower(tower) {}
 
-  void over(const Strip& where, int strip_index, int group, const std::vector<Segment>& segments) {
+  void over(const Strip& where, int strip_index, int group, const GroupSegments& all) {
     strip = where, first_slab = group * GROUP;
-    present.resize(segments.size());
+    present.resize(std::max(present.size(), all.strips.size()));
     size_t found = 0;
-    for (const Segment& segment : segments)
-      present[found] = &segment, found += (segment.first_strip <= strip_index) & (strip_index <= segment.last_strip);
+    for (size_t i = 0; i < all.strips.size(); ++i)
+      present[found] = &all.segments[i], found += (all.strips[i][0] <= strip_index) & (strip_index <= all.strips[i][1]);
     // Segments are in order of their slope, which is their order along v, or its reverse.
     const int tile = tower.u.first_tile + strip_index;
     if (tile < 0) std::reverse(present.begin(), present.begin() + found);
     for (size_t first = 0, stop; first < found; first = stop) {
       const int density = present[first]->density;
-      for (stop = first; stop < found && present[stop]->density == density;) ++stop;
+      // A band of neighbours goes through all the strip's blocks while its values and cells are in cache.
+      const double steps = std::abs((tile + 0.5) * density * BLOCK), across = present[first]->across;
+      stop = end_of(first + 1, std::min(found, first + BAND_SEGMENTS), [&](int i) {
+        return present[i]->density == density && std::abs(present[i]->across - across) * steps < BAND_CELLS;
+      });
       for (int block = 0; block < density; ++block) {
-        weigh_columns(density, block);
-        sweep(&present[first], stop - first, tile * density + block);
+        columns = &column_taps(density, block);
+        sweep(&present[first], stop - first, found - first, tile * density + block, block);
       }
     }
   }
@@ -94,27 +104,36 @@ class StepSpreader {
   };
 
   // The taps along u, from the planes of one block of a strip to the columns that they reach.
-  void weigh_columns(int density, int block) {
+  struct Columns {
+    double taps[BLOCK + Support - 1][BLOCK];
+    int first, count;
+  };
+
+  const Columns& column_taps(int density, int block) {
+    Columns& out = all_columns[density - 1][block];
+    if (out.count) return out;
     alignas(64) double taps[Support][BLOCK], whole[BLOCK];
     for (int step = 0; step < BLOCK; step += WIDTH) {
       const Vector position = (lane_numbers() + (block * BLOCK + step)) * 2 / density;
       lanes(whole, step) = below(position);
       taps_across<Support>(kernel, 2 * (position - lanes(whole, step)) - 1, &taps[0][step], BLOCK);
     }
-    first_column = whole[0], columns = int(whole[BLOCK - 1]) - first_column + Support;
-    std::fill_n(along_u[0], MAX_COLUMNS * BLOCK, 0.0);
+    out.first = whole[0], out.count = int(whole[BLOCK - 1]) - out.first + Support;
     for (int step = 0; step < BLOCK; ++step)
-      for (int tap = 0; tap < Support; ++tap) along_u[int(whole[step]) - first_column + tap][step] = taps[tap][step];
+      for (int tap = 0; tap < Support; ++tap) out.taps[int(whole[step]) - out.first + tap][step] = taps[tap][step];
+    return out;
   }
 
   // Taps are found a segment ahead of their use, so that reading them back does not wait.
-  __attribute__((noinline)) void sweep(const Segment* const* segments, size_t count, int block) {
-    constexpr size_t AHEAD = 6;
+  __attribute__((noinline)) void sweep(const Segment* const* segments, size_t count, size_t left, int block, int in_strip) {
     int ready = 0;
     for (size_t i = 0; i < count; ++i) {
-      const Segment& later = *segments[std::min(i + AHEAD, count - 1)];
-      for (int line = 0; line < 2; ++line) __builtin_prefetch(later.values + block * later.stride + 8 * line, !Grid);
-      __builtin_prefetch(segments[std::min(i + 2 * AHEAD, count - 1)]);
+      // Fetch this segment's next block, or after the last, the first of a segment of the next band.
+      const bool is_last = in_strip + 1 == segments[i]->density;
+      const Segment& later = *segments[is_last ? std::min(i + count, left - 1) : i];
+      const double* const values = later.values + (is_last ? block - in_strip : block + 1) * later.stride;
+      __builtin_prefetch(values, 0, 2), __builtin_prefetch(values + BLOCK, 0, 2);
+      if (!in_strip) __builtin_prefetch(segments[std::min(i + count, left - 1)], 0, 2);
       if (segments[i]->first >= (block + 1) * BLOCK || segments[i]->stop <= block * BLOCK) continue;
       weigh(*segments[i], block, pending[ready & 1]);
       if (ready++) visit(pending[ready & 1]);
@@ -201,10 +220,11 @@ class StepSpreader {
   // Taps that pass the end of the ring go to a second copy of its first few places.
   __attribute__((noinline)) void cross_planes(int sheet, uint32_t cells) {
     const size_t length = strip.length;
-    const int count = columns;
+    const int count = columns->count;
+    const auto& along_u = columns->taps;
     for (; cells; cells &= cells - 1) {
       const int cell = base + __builtin_ctz(cells), place = cell & (RING - 1);
-      Vector *column = strip.sheets[sheet] + first_column * length + cell, values[BLOCK];
+      Vector *column = strip.sheets[sheet] + columns->first * length + cell, values[BLOCK];
 #pragma GCC unroll 8
       for (int step = 0; step < BLOCK; ++step) values[step] = Grid ? std::exchange(planes[step][sheet][place], Vector{}) : Vector{};
       if (Grid && place < Support - 1)
@@ -229,12 +249,13 @@ class StepSpreader {
   const Kernel kernel;
   const Tower tower;
   Strip strip{};
-  int first_slab = 0, first_column = 0, columns = 0;
+  int first_slab = 0;
   std::vector<const Segment*> present;
 
   int base = INT_MAX / 2;     // the first cell of v that the ring has room for
   uint32_t held[SHEETS] = {};  // a bit for each cell from there on that is in the planes
-  alignas(64) double along_u[MAX_COLUMNS][BLOCK];
+  Columns all_columns[MAX_DENSITY][MAX_DENSITY] = {};  // [density - 1][block], found when first needed
+  const Columns* columns = nullptr;
   Taps pending[2] = {};
   Vector planes[BLOCK][SHEETS][RING + Support - 1] = {};
 };

@@ -77,9 +77,10 @@ class Occupancy {
   void mark_rays(const Segments& segments, int support) {
     const int parts = tower.groups() * GROUP_PARTS;
     std::vector<uint64_t> by_strip(size_t(parts) * tower.u.tiles);
-    for (const auto& group : segments)
-      for (const Segment& segment : group)
-        for (int strip = segment.first_strip; strip <= segment.last_strip; ++strip) {
+    for (const GroupSegments& group : segments)
+      for (size_t i = 0; i < group.strips.size(); ++i)
+        for (int strip = group.strips[i][0]; strip <= group.strips[i][1]; ++strip) {
+          const Segment& segment = group.segments[i];
           const int steps = BLOCK * segment.density, first = (tower.u.first_tile + strip) * steps;
           const Reach reach = segment.reach(tower, first, first + steps);
           for (int part = reach.slabs[0] / WIDTH; part <= (reach.slabs[1] + GROUP - 1) / WIDTH; ++part)
