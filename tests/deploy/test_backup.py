@@ -94,8 +94,9 @@ def test_the_catalog_is_rebuilt_from_the_one_disk_that_is_left(tmp_path):
         assert all(load.acknowledged.keys() <= found for found in receipts(cluster))
 
 
-def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path):
-    with RunningSite(tmp_path) as site, site.client() as client:
+@pytest.mark.parametrize("store", ["ceph", "seaweed"])
+def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path, store):
+    with RunningSite(tmp_path, store) as site, site.client() as client:
         shell = site.shell
         shell.run(f"{SIMULATE} early")
         kept, deleted = (shell.run(f"invert early {IMAGE} --detach").strip() for _ in range(2))
@@ -110,10 +111,11 @@ def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path):
         shell.run(f"{SIMULATE} late")
         catalog = open_catalog(site.site.catalog)
         wait_until(lambda: not catalog.scan("trash/") and not catalog.scan("sweep/"))
-        time.sleep(5)  # SeaweedFS drops a name at once, and its bytes a little later
-        masters = ",".join(f"{host}:5300" for host in site.hosts)
-        vacuum = "lock", "volume.vacuum -garbageThreshold=0.000001", "unlock"
-        seaweed._shell(masters, site.keys.folder, *vacuum)  # until then the bytes can be read
+        if store == "seaweed":
+            time.sleep(5)  # it drops a name at once, and its bytes a little later
+            masters = ",".join(f"{host}:5300" for host in site.hosts)
+            vacuum = "lock", "volume.vacuum -garbageThreshold=0.000001", "unlock"
+            seaweed._shell(masters, site.keys.folder, *vacuum)  # until then the bytes can be read
         site.__exit__()
         for machine in site.machines:
             shutil.rmtree(machine.directory / "etcd")

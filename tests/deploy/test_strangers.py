@@ -18,6 +18,7 @@ import pytest
 from skyfacet.certificates import Authority, Keys
 from skyfacet.node.health_checks import GRPC_GREETING
 from skyfacet.state.backends import open_store
+from tests.support.ceph_stranger import AUTH_REFUSED, answers_without_a_key
 from tests.support.clusters import ROLES, listening, local_cluster, tree
 from tests.support.commands import Shell
 from tests.support.site import RunningSite
@@ -126,8 +127,9 @@ def forged(tmp_path) -> Keys:
     return Authority.from_secret(bytes(32)).issue(tmp_path / "forged", ["127.0.0.1"])
 
 
-def test_a_site_that_is_started_as_documented(tmp_path, forged, monkeypatch):
-    with RunningSite(tmp_path) as site, site.client() as client:
+@pytest.mark.parametrize("kind", ["ceph", "seaweed"])
+def test_a_site_that_is_started_as_documented(tmp_path, forged, monkeypatch, kind):
+    with RunningSite(tmp_path, kind) as site, site.client() as client:
         site.shell.run(SIMULATE)
         run = site.shell.run(f"{INVERT} --detach").strip()
         site.shell.run(f"wait {run}")
@@ -139,16 +141,22 @@ def test_a_site_that_is_started_as_documented(tmp_path, forged, monkeypatch):
 
         processes = site.processes()
         ports = ports_of(processes)
-        assert len(ports) >= 3 * (3 + 8) + 2 * 5 + 2  # storage machines, nodes and the leader
+        of_ceph = ports_of([each for each in processes if each.name().startswith("ceph-")])
+        of_store = 3 * (1 + 4) + 1 if site.site.ceph else 3 * 8
+        assert len(ports) >= 3 * 3 + of_store + 2 * 5 + 2  # storage machines, nodes and the leader
         for host, number in ports:
             if (url := f"https://{host}:{number}") in site.urls:
                 assert_api_demands_token(url, site.secrets["SKYFACET_TOKEN"])
-            elif number == site.site.seaweed.port + 3:
+            elif (host, number) in of_ceph:
+                assert answers_without_a_key((host, number)) == {AUTH_REFUSED}, (host, number)
+            elif site.site.seaweed and number == site.site.seaweed.port + 3:
                 assert_s3_demands_signature((host, number), accepted)
             else:
                 assert_demands_certificate((host, number), ours, forged)
 
-        assert_no_secret_is_shown(processes, site.secrets.values())
+        keyrings = "".join(path.read_text() for path in site.keys.folder.glob("*.keyring"))
+        ceph_keys = re.findall(r"key = (\S+)", keyrings)
+        assert_no_secret_is_shown(processes, [*site.secrets.values(), *ceph_keys])
         disks = [server.directory for server in site.machines + site.nodes]
         assert list(open_files([site.keys.folder, *disks])) == []
         assert store.get(accepted) and client.verify(run) == []
