@@ -31,6 +31,7 @@ from skyfacet.service.limits import Limits
 from skyfacet.state.commits import DeposedError
 from skyfacet.state.identity import IdentifiedStore, identity_key
 from skyfacet.state.runs import Runs
+from skyfacet.store.hedged import HedgedStore
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.faults.inside.hooks import plan_many_units
 
@@ -132,7 +133,7 @@ class Cluster:
             process.on_exit.remove(on_exit)
 
     def _open_store(self) -> IdentifiedStore:
-        return IdentifiedStore(self.store, lambda: STORE_IDENTITY)
+        return IdentifiedStore(HedgedStore(self.store, self.store), lambda: STORE_IDENTITY)
 
     def _supervise(self, node: Node) -> None:
         nowhere = Path("/nonexistent")

@@ -28,7 +28,10 @@ LogFormat = Annotated[
     Literal["text", "json"],
     typer.Option(envvar="SKYFACET_LOG_FORMAT", help="Of every process's log."),
 ]
-_STORE_HELP = "A folder that every node sees, or s3://BUCKET[/PREFIX][?endpoint=URL[&ca=PEM]]."
+_STORE_HELP = (
+    "A folder that every node sees, ceph://HOST:PORT[,HOST:PORT...]/POOL?keyring=FILE, "
+    "or s3://BUCKET[/PREFIX][?endpoint=URL[&ca=PEM]]."
+)
 _CATALOG_HELP = (
     "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE][?ca=PEM&cert=PEM&key=PEM], "
     "or sqlite:///PATH on one machine."
