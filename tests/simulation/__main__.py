@@ -2,12 +2,17 @@
 
 import argparse
 import hashlib
+import importlib
 import multiprocessing
 import os
 import sys
+import time
 from collections import Counter
 
 FAULTS_PER_EPISODE = 250
+PROGRESS_SECONDS = 60
+SLOW_IMPORTS = "radler", "astropy.io.fits", "scipy.optimize", "scipy.signal", "scipy.ndimage"
+"""The product imports these when it first needs them, which would be once in every episode."""
 
 
 def main() -> int:
@@ -19,6 +24,7 @@ def main() -> int:
     parser.add_argument("--faults", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=1, help="cores; the digest is the same for any")
     parser.add_argument("--nodes", type=int, help="in each episode; by default from 2 to 5")
+    parser.add_argument("--cores", type=int, help="gridders on each node; by default 1 or 2")
     parser.add_argument("--bug", choices=BUGS, help="plant this bug, which must be caught")
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
@@ -27,26 +33,44 @@ def main() -> int:
     starts = range(0, flags.faults, FAULTS_PER_EPISODE)
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
     episodes = [
-        Episode(flags.seed, number, size, flags.nodes, flags.bug, flags.trace)
+        Episode(flags.seed, number, size, flags.nodes, flags.cores, flags.bug, flags.trace)
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)
     ]
+    for module in SLOW_IMPORTS:
+        importlib.import_module(module)
     history, counts, failures = hashlib.sha256(), Counter[str](), 0
+    started = reported = time.monotonic()
     with multiprocessing.get_context("fork").Pool(flags.jobs, maxtasksperchild=1) as pool:
         for episode, outcome in zip(episodes, pool.imap(play, episodes), strict=True):
             history.update(outcome.digest.encode())
             counts.update(outcome.counts)
+            counts["episodes"] += 1
+            if time.monotonic() > reported + PROGRESS_SECONDS:
+                reported = time.monotonic()
+                print(f"{counts['faults']:,} faults in {reported - started:.0f} s", file=sys.stderr)
             if outcome.failure:
                 failures += 1
                 print(outcome.failure)
                 print(f"To replay it, add --episode {episode.number} --trace", flush=True)
                 if not flags.keep_going:
                     break
-    for name, number in sorted(counts.items()):
-        print(f"{number:>12,} {name}")
+    print(summary(counts))
+    print(f"{time.monotonic() - started:>12,.0f} real seconds, with {flags.jobs} jobs")
     print(f"{failures:>12,} violations")
     print(history.hexdigest())
     return 1 if failures else 0
+
+
+def summary(counts: Counter[str]) -> str:
+    """Return a line for each count, and one for each step of a commit, even if it was never hit."""
+    from tests.faults.inside.hooks import STEPS
+
+    lines = []
+    for step in STEPS:
+        before, after = (counts.pop(f"commit step: {step}, {m}", 0) for m in ("before", "after"))
+        lines.append(f"{before:>12,} faults just before {step}, and {after:,} just after")
+    return "\n".join(lines + [f"{number:>12,} {name}" for name, number in sorted(counts.items())])
 
 
 if __name__ == "__main__":

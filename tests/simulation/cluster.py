@@ -57,15 +57,17 @@ class Cluster:
 
     def __init__(self, world: World, nodes: int, cores: int, chunk_seconds: float) -> None:
         """Reading a chunk takes `chunk_seconds`, which stands in for the time of gridding."""
-        self.world, self.network = world, Network(world)
+        self.world, self.network, self.chunk_seconds = world, Network(world), chunk_seconds
         self.catalog = SimulatedCatalog(self.network)
         self.store = SimulatedStore(
-            self.network, lambda key: chunk_seconds if key.startswith("observations/") else 0.03
+            self.network, lambda key: self.chunk_seconds if "/chunks/" in key else 0.03
         )
         for objects in (self.store.contents, self.store.synced):
             objects.put(identity_key(STORE_IDENTITY), b"")
         self.runtime = SimulatedRuntime(self.network, self._open_store)
         self.nodes = {f"node{index}": _node(f"node{index}", cores) for index in range(nodes)}
+        self.fences: dict[Process, int] = {}
+        """For each coordinator, the version of `leader` that it was started with."""
         self._heads: dict[int, Head] = {}  # by epoch
 
     @contextmanager
@@ -76,6 +78,7 @@ class Cluster:
             patch.dict(os.environ, {API_TOKEN: "simulated"}),
             patch.object(supervisor, "ManagedProcess", self._keeper_class()),
             patch.object(supervisor, "kill_strays", _nothing),
+            patch.object(engine, "raylet_command", lambda *_: []),  # slow, and never run
             patch.object(supervisor.MemoryCaps, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
             patch.object(FacetWorker, "probe", runtime.served_by("control")(_named_probe())),
@@ -174,6 +177,7 @@ class Cluster:
         elif name == "raylet":
             process.spawn(self._be_raylet, term)
         else:
+            self.fences[process] = term
             beats: list[None] = []
             process.spawn(self._coordinate, node, term, lambda: beats.append(None))
             return process, lambda: bool(beats) and not beats.clear()

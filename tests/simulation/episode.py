@@ -1,6 +1,7 @@
 """One episode: a new cluster is used while faults strike, and must then finish all its work."""
 
 import faulthandler
+import gc
 import logging
 import os
 import sys
@@ -31,6 +32,7 @@ class Episode:
     number: int
     faults: int
     nodes: int | None = None  # by default from 2 to 5
+    cores: int | None = None  # of each node; by default 1 or 2
     bug: str | None = None  # one of `BUGS`, to show that the simulation catches it
     trace: bool = False
 
@@ -44,7 +46,8 @@ class Outcome:
 
 def play(episode: Episode) -> Outcome:
     """Play an episode. Call this in a process of its own, since it leaves threads behind."""
-    faulthandler.dump_traceback_later(REAL_SECONDS, exit=True)
+    gc.set_threshold(100_000)
+    faulthandler.dump_traceback_later(REAL_SECONDS * (episode.nodes or 1), exit=True)
     warnings.filterwarnings("ignore", "coroutine .* was never awaited")
     world = World(f"{episode.seed}/{episode.number}", print if episode.trace else None)
     logging.basicConfig(handlers=[LogToTrace(world)], level="INFO", format="%(message)s")
@@ -55,7 +58,8 @@ def play(episode: Episode) -> Outcome:
         BUGS[episode.bug](SimulatedStore)
     random, counts, failure = world.random, Counter[str](), None
     nodes = episode.nodes or random.randint(2, 5)
-    cluster = Cluster(world, nodes, random.randint(1, 2), random.choice([0.1, 0.5, 1.5]))
+    cores = episode.cores or random.randint(1, 2)
+    cluster = Cluster(world, nodes, cores, random.choice([0.1, 0.5, 1.5]))
     with cluster.running():
         try:
             _use(cluster, episode.faults, counts)
@@ -84,6 +88,7 @@ def _use(cluster: Cluster, wanted: int, counts: Counter[str]) -> None:
     while cluster.catalog.contents.scan("trash/"):
         require(world.now < deadline, 0, "What was deleted is never collected.")
         world.run(1.0)
+    judge.require_space_freed()
     left_behind = [key for key in cluster.store.contents.objects if "identity/" not in key]
     world.record(f"Objects left behind: {sorted(left_behind)}")
-    counts["objects left behind"] = len(left_behind)
+    counts["objects left by late writes and undone deletes"] = len(left_behind)

@@ -20,13 +20,13 @@ LONGEST_FAULT = 45.0
 
 
 class Faults:
-    """Two streams of faults: disruptive ones with time to recover between them, and small ones."""
+    """Three streams: disruptive faults with time to recover, small ones, and ones at commits."""
 
     def __init__(self, cluster: Cluster, judge: Judge, counts: Counter[str], wanted: int) -> None:
         self.left = wanted
         self._cluster, self._judge, self._counts = cluster, judge, counts
         self._world, self._random = cluster.world, cluster.world.random
-        self._trap: tuple[str, str] | None = None  # a moment and a step of a commit
+        self._traps: dict[str, list[str]] = {"before": [], "after": []}  # steps of commits
         self._doubts = self._losses = 0  # writes and calls that are to go wrong
         disruptive = [
             self.kill_process,
@@ -36,13 +36,11 @@ class Faults:
             self.isolate_node,
             self.cut_link,
             self.cut_off_backend,
-            self.strike_at_commit_step,
-            self.strike_at_commit_step,
-            self.lose_message,
         ]
         rare = [self.cut_all_power] if self._random.random() < 0.2 else []
         small = [
             self.lose_answer_to_write,
+            self.lose_message,
             self.cut_store_power,
             self.jump_clock,
             self.slow_machine,
@@ -51,6 +49,7 @@ class Faults:
         ]
         for kinds, gap in ((disruptive + rare, self._random.uniform(2, 12)), (small, 1.0)):
             self._strike_now_and_then(self._random.sample(kinds, len(kinds) * 2 // 3), gap)
+        self._strike_now_and_then([self.strike_at_commit_step], self._random.uniform(2, 20))
         cluster.runtime.loss_of = self._loss_of
         for server in (cluster.store, cluster.catalog):
             server.on_send.append(self._before_write)
@@ -60,17 +59,17 @@ class Faults:
 
     def kill_process(self) -> None:
         if process := self._any_process():
-            self._count(f"kill {process.name}")
+            self._count("process crash", process.name)
             process.kill()
 
     def kill_node(self) -> None:
         node = self._random.choice(list(self._cluster.nodes.values()))
         if node.supervisor.alive:
-            self._count(f"kill node {node.machine.name}")
+            self._count("node crash", node.machine.name)
             node.supervisor.kill()
 
     def cut_all_power(self) -> None:
-        self._count("cut all power")
+        self._count("power cut of everything")
         self._cluster.store.cut_power()
         for node in self._cluster.nodes.values():
             node.supervisor.kill()
@@ -78,7 +77,7 @@ class Faults:
     def pause_process(self, longest: float = LONGEST_FAULT) -> None:
         if process := self._any_process():
             seconds = self._duration(longest)
-            self._count(f"pause {process.name} for {seconds:.1f} s")
+            self._count(f"{_length(seconds)} pause", f"{process.name} for {seconds:.1f} s")
             process.pause(seconds)
 
     def stall_process(self) -> None:
@@ -109,7 +108,7 @@ class Faults:
     def slow_machine(self) -> None:
         backends = [self._cluster.store.machine, self._cluster.catalog.machine]
         machine, delay = self._random.choice(self._machines() + backends), self._duration(0.5)
-        self._count(f"slow {machine.name} by {delay:.2f} s")
+        self._count("slow messages", f"{machine.name} by {delay:.2f} s")
         self._cluster.network.slow(machine, delay, self._duration(4))
 
     def lose_message(self) -> None:
@@ -121,17 +120,17 @@ class Faults:
         self._doubts += 1
 
     def cut_store_power(self) -> None:
-        self._count("cut the store's power")
+        self._count("power cut of the store")
         self._cluster.store.cut_power()
 
     def strike_at_commit_step(self) -> None:
-        """Kill, pause or depose whoever next reaches some step of a commit."""
-        self._trap = self._random.choice(["before", "after"]), self._random.choice(list(STEPS))
+        """Set a trap for whoever next reaches some step of a commit. It waits until then."""
+        self._traps[self._random.choice(["before", "after"])].append(self._random.choice([*STEPS]))
 
     def jump_clock(self) -> None:
         """A wall clock may go either way. A monotonic one goes only forwards, as after a sleep."""
         machine = self._any_machine()
-        self._count(f"jump the clocks of {machine.name}")
+        self._count("clock jump", machine.name)
         machine.wall_offset = self._random.choice([0, 60, 3600, 1e6]) * self._random.uniform(-1, 1)
         machine.monotonic_offset += self._random.choice([0, 0, 0, 0, 2, 60]) * self._random.random()
 
@@ -153,7 +152,7 @@ class Faults:
             return None
         self._losses -= 1
         [loss] = self._random.choices(["request", "reply", "silence"], [10, 10, 1])
-        self._count(f"lose a message: the {loss} of {method}")
+        self._count("lost message", f"the {loss} of {method}")
         return loss
 
     def _before_write(self, write: Write) -> None:
@@ -161,41 +160,49 @@ class Faults:
         chance = 0.02 if write.put and routine else 0.5 if write.put else 0.1
         if self._doubts and self._may_strike and self._random.random() < chance:
             self._doubts -= 1
-            write.fate = self._random.choice(["unanswered", "late", "lost"])
-            self._count(f"leave a {write.verb} in doubt: {write.fate}")
+            self._leave_in_doubt(write)
         self._spring("before", write)
 
     def _spring(self, moment: str, write: Write) -> None:
-        if not (self._trap and self._trap[0] == moment and self._may_strike):
+        traps = self._traps[moment]
+        if not (traps and self._may_strike):
             return
-        step, line = self._trap[1], f"{write.verb} {write.key}"
+        line = f"{write.verb} {write.key}"
         if write.verb == "commit":
             line = describe_commit({}, write.put, write.delete)
-        if re.match(STEPS[step], line):
-            self._trap = None
-            self._counts[f"commit step {moment} {step}"] += 1
-            if self._random.random() < 0.5:
-                self._count(f"kill {write.sender.name} {moment} {step}")
-                write.sender.kill()
-            else:
-                self._pause_node(write.sender.machine)
+        if not (step := next((each for each in traps if re.match(STEPS[each], line)), None)):
+            return
+        traps.remove(step)
+        self._counts[f"commit step: {step}, {moment}"] += 1
+        chance = self._random.random()
+        if chance < 0.3 and moment == "before":
+            self._leave_in_doubt(write)
+        elif chance < 0.65:
+            self._count("process crash", f"{write.sender.name} {moment} {step}")
+            write.sender.kill()
+        else:
+            self._pause_node(write.sender.machine)
+
+    def _leave_in_doubt(self, write: Write) -> None:
+        write.fate = self._random.choice(["unanswered", "late", "lost"])
+        self._count("write with an unknown outcome", f"a {write.verb} is {write.fate}")
 
     def _pause_node(self, machine: Machine) -> None:
         seconds = self._duration(LONGEST_FAULT)
-        self._count(f"pause node {machine.name} for {seconds:.1f} s")
+        self._count(f"{_length(seconds)} pause", f"all of {machine.name} for {seconds:.1f} s")
         for process in self._cluster.nodes[machine.name].supervisor.family():
             process.pause(seconds)
 
     def _cut(self, side: list[Machine], other_side: list[Machine], longest: float) -> None:
         seconds, names = self._duration(longest), ", ".join(each.name for each in other_side)
-        self._count(f"cut {side[0].name} from {names} for {seconds:.1f} s")
+        self._count(f"{_length(seconds)} partition", f"{side[0].name} from {names}, {seconds:.1f} s")
         self._cluster.network.cut(side, other_side, seconds)
 
-    def _count(self, description: str) -> None:
+    def _count(self, kind: str, details: str = "") -> None:
         self.left -= 1
         self._counts["faults"] += 1
-        self._counts[f"faults: {description.split()[0]}"] += 1
-        self._world.record(f"FAULT {description}")
+        self._counts[f"faults: {kind}"] += 1
+        self._world.record(f"FAULT {kind}: {details}")
 
     def _duration(self, longest: float) -> float:
         return longest * self._random.random() ** 2
@@ -209,3 +216,8 @@ class Faults:
     def _any_process(self) -> Process | None:
         processes = self._cluster.processes()
         return self._random.choice(processes) if processes else None
+
+
+def _length(seconds: float) -> str:
+    """A long fault outlasts the shortest of the cluster's timeouts."""
+    return "long" if seconds > 5 else "short"

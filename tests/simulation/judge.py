@@ -11,6 +11,8 @@ import numpy as np
 
 from skyfacet.errors import DamagedError
 from skyfacet.runtime.simulated.backends import Write
+from skyfacet.runtime.simulated.world import Process
+from skyfacet.service.views import run_status
 from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -21,7 +23,7 @@ ROUNDING = 1e-9
 
 
 class ViolationError(Exception):
-    """A promise was broken. 0 stands for the promise that every run ends."""
+    """A promise was broken. 0 stands for the promise that all work ends."""
 
     def __init__(self, promise: int, evidence: str) -> None:
         super().__init__(f"Promise {promise} is broken. {evidence}")
@@ -40,7 +42,10 @@ class Judge:
         self._saved: dict[str, float] = {}  # the progress that each run's objects have justified
         self._named: dict[str, dict[Ref, int]] = {}  # by run: objects, with the promise at stake
         self._ledgers: dict[Ref, float] = {}  # the share of the pass in each checkpoint
-        self._counts = counts
+        self._savers: dict[str, Process] = {}  # by run: who named a checkpoint of this step first
+        self._undeleted: set[str] = set()  # objects that have been put, and never deleted
+        self._due: set[str] = set()  # those that were there when their owner was deleted
+        self._cluster, self._counts = cluster, counts
         cluster.catalog.on_effect.append(self._after_commit)
         cluster.store.on_effect.append(self._after_store_write)
 
@@ -64,7 +69,17 @@ class Judge:
         saved = self._saved[id]
         require(progress <= saved + ROUNDING, 5, f"Run {id} shows {progress}, with {saved} saved.")
 
+    def require_space_freed(self) -> None:
+        """Check that deleted things have lost their objects, once the trash has been emptied.
+
+        A power cut may undo a delete, and a late write may follow the sweep. Those only waste space.
+        """
+        left = self._due & self._undeleted & self._cluster.store.contents.objects.keys()
+        require(not left, 0, f"These objects were never collected: {sorted(left)}.")
+
     def _after_store_write(self, write: Write) -> None:
+        (self._undeleted.add if write.verb == "put" else self._undeleted.discard)(write.key)
+        self._due.discard(write.key)
         for id, named in self._named.items() if write.verb == "delete" else ():
             for ref, promise in named.items():
                 require(ref.key != write.key, promise, f"{ref.key} was deleted, but {id} needs it.")
@@ -77,7 +92,26 @@ class Judge:
                 del self._named[id]
         for key in write.put:
             if key.startswith("runs/"):
-                self._check(self.runs.get(key.removeprefix("runs/")))
+                run = self.runs.get(key.removeprefix("runs/"))
+                self._check_coordinator(run, write.sender)
+                self._check(run)
+            elif key.startswith("trash/"):
+                self._due.update(self.runs.store.keys(key.removeprefix("trash/")))
+
+    def _check_coordinator(self, run: Run, sender: Process) -> None:
+        """Only the leader may change a run, and it must build on its predecessor's checkpoints."""
+        if sender not in self._cluster.fences:
+            return
+        leader = self._cluster.catalog.contents.get("leader")
+        leads = leader and leader.version == self._cluster.fences[sender]
+        require(leads, 2, f"A deposed coordinator changed run {run.id}.")
+        step = self.latest[run.id].steps_done
+        if run.steps_done > step and self._savers.pop(run.id, sender) is not sender:
+            restored = run_status(run).steps[step].statistics["facets_restored"]
+            require(restored, 2, f"Run {run.id} had checkpoints, but started again from nothing.")
+            self._counts["steps resumed by another coordinator"] += 1
+        elif run.checkpoints:
+            self._savers.setdefault(run.id, sender)
 
     def _check(self, run: Run) -> None:
         id, before = run.id, self.latest.get(run.id)

@@ -14,6 +14,8 @@ PROMISE_BROKEN_BY = {
     "non-atomic-chunk": 3,
     "acknowledge-before-durable": 4,
     "progress-from-memory": 5,
+    "delete-before-commit": 5,
+    "no-fence": 2,
 }
 
 

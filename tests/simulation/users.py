@@ -10,32 +10,48 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
 from itertools import count
 from typing import TypeVar
 
 import numpy as np
 
 from skyfacet import reference
-from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, RunOptions, RunStatus
+from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal, NewSolve, RunOptions, RunStatus
 from skyfacet.errors import ConflictError, UnavailableError
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration.selfcal import Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service import admission, views
 from skyfacet.service.context import Context
 from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.gains import gains_of, read_gain_tile
 from skyfacet.state.images import read_region
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import checksum
-from tests.faults.data import POINTING, Shape, observe
+from tests.faults.data import POINTING
 from tests.simulation.cluster import Cluster
+from tests.simulation.data import ANTENNAS, CONTENTS, DUMPS, SHAPE, Observation
 from tests.simulation.judge import Judge, require
 
 T = TypeVar("T")
 
-SHAPE = Shape(pixels=64, chunks=16, rows=6, facets=(1, 4, 4, 9), subgrids=4)
 TOLERANCE = 1e-6
 WHOLE = slice(None)
-KINDS = ("invert", "invert", "predict", "predict", "briggs", "residual", "clean")
+KINDS = {
+    "invert": 4,
+    "predict": 5,
+    "briggs": 2,
+    "sub-bands": 1,
+    "residual": 2,
+    "solve": 2,
+    "clean": 2,
+    "selfcal": 1,
+}
+"""The kinds of run, and how often each is asked for. The later ones have many more steps."""
+
+CLEANING = Cleaning(niter=200, nmiter=2, mgain=0.2)
 
 
 class User:
@@ -53,18 +69,14 @@ class User:
         self.gone = True
 
     def _use_an_observation(self) -> None:
-        arrays = np.random.default_rng(self._random.getrandbits(32))
-        self._chunks = observe(SHAPE, arrays)
-        self._blocks = [
-            (each.sampling.uvw, each.sampling.frequencies, each.visibilities, each.weights)
-            for each in self._chunks
-        ]
-        self._pixels = arrays.normal(size=(SHAPE.pixels,) * 2).astype(np.float32) / 100
+        self._data = Observation(self._random.getrandbits(32))
+        self._chunks = self._data.chunks
         self._observation, self._model = self._new_id("observation"), self._new_id("model")
         id = self._ingest()
         self._upload_model()
         for _ in range(self._random.randint(1, 4)):
-            kinds = self._random.choices(KINDS, k=0 if self.leaving else self._random.randint(1, 2))
+            at_once = 0 if self.leaving else self._random.randint(1, 2)
+            kinds = self._random.choices(list(KINDS), list(KINDS.values()), k=at_once)
             with ThreadPoolExecutor(2) as threads:
                 runs = [threads.submit(self._run, kind, self._new_id(kind)) for kind in kinds]
                 for each in runs:
@@ -89,16 +101,25 @@ class User:
     # Promise 4
 
     def _ingest(self) -> str:
-        name = self._observation
-        id = self._ask(lambda api: api.observations.open(name, self._name, POINTING, name)).id
+        """Send the chunks in requests of several sizes. Some chunks are in two of them."""
+        name, size = self._observation, self._random.choice([1, 1, 3, 8])
+        opening = name, self._name, POINTING, name, None, CONTENTS
+        id = self._ask(lambda api: api.observations.open(*opening)).id
+        order = self._random.sample(range(len(self._chunks)), len(self._chunks))
+        requests = [
+            order[start : start + size + (self._random.random() < 0.2)]
+            for start in range(0, len(order), size)
+        ]
 
-        def send(index: int) -> None:
-            data = b"".join(encode_chunk(self._chunks[index]))
-            self._ask(lambda api: api.observations.accept(name, index, data, id))
-            self._judge.require_stored(data)
+        def send(indices: list[int]) -> None:
+            bodies = [b"".join(encode_chunk(self._chunks[index])) for index in indices]
+            self._ask(lambda api: api.observations.accept_several(name, indices, b"".join(bodies), id))
+            for body in bodies:
+                self._judge.require_stored(body)
+            self._counts["chunks acknowledged"] += len(bodies)
 
         with ThreadPoolExecutor(8) as threads:
-            list(threads.map(send, range(len(self._chunks))))
+            list(threads.map(send, requests))
         self._ask(lambda api: api.observations.seal(name, len(self._chunks), id))
         return id
 
@@ -113,7 +134,7 @@ class User:
         require(intact, 4, f"A chunk of {self._observation} has changed.")
 
     def _upload_model(self) -> None:
-        id, data, side = self._model, self._pixels.tobytes(), SHAPE.pixels
+        id, data, side = self._model, self._data.model.tobytes(), SHAPE.pixels
         self._ask(lambda api: api.models.accept(id, side, "float32", data))
         parts = SHAPE.image, POINTING, side, "float32", [checksum(data)]
         self._ask(lambda api: api.models.commit(id, *parts))
@@ -129,12 +150,25 @@ class User:
         common = {"owner": self._name, "observation": self._observation, "options": options}
         if kind == "predict":
             return NewPredict(model=self._model, **common)
+        if kind == "solve":
+            return NewSolve(model=self._model, calibration=Calibration(min_snr=0), **common)
+        if kind == "selfcal":
+            return NewSelfcal(image=SHAPE.image, cycles=self._cycles(), cleaning=CLEANING, **common)
         extras = {
+            "sub-bands": {"channels_out": 2},
             "briggs": {"weighting": Weighting("briggs"), "psf": True},
             "residual": {"subtract": self._model},
-            "clean": {"cleaning": Cleaning(niter=200, nmiter=2, mgain=0.2)},
+            "clean": {"cleaning": CLEANING},
         }
         return NewInvert(image=SHAPE.image, **common, **extras.get(kind, {}))
+
+    def _cycles(self) -> list[Cycle]:
+        """Return short cycles, either with the default safeguards or without any."""
+        if self._random.random() < 0.5:
+            short = {"niter": 100, "nmiter": 1}
+            return [replace(c, cleaning=replace(c.cleaning, **short)) for c in default_cycles(2)]
+        calibration = Calibration(self._random.choice(["phase", "amplitude"]), min_snr=0)
+        return [Cycle(Cleaning(niter=100, nmiter=2), calibration, self._random.random() < 0.5)]
 
     def _run(self, kind: str, id: str) -> None:
         request, seen = self._request(kind), dict[int, bytes]()
@@ -160,8 +194,9 @@ class User:
             whole = len(seen) == len(self._chunks) or status.state != "complete"
             require(whole, 3, f"Run {id} is complete, but lacks some chunks.")
         elif status.state == "complete":
-            self._check_images(id, kind)
+            (self._check_gains if kind == "solve" else self._check_image)(status, kind)
         if status.state == "complete":
+            self._counts[f"runs checked: {kind}"] += 1
             problems = self._ask(lambda api: api.runs.verify(api.runs.get(id)))
             require(not problems, 2, f"Run {id} does not verify: {problems}")
         time.sleep(self._random.choice([0, 0, 12]))  # sometimes long enough for it to be swept
@@ -174,24 +209,43 @@ class User:
 
     # Promises 1 and 3
 
-    def _check_images(self, id: str, kind: str) -> None:
-        def image(product: str) -> np.ndarray:
-            def read(api: Context) -> np.ndarray:
-                stored = api.runs.manifest(api.runs.get(id), product).image
-                return read_region(api.store, stored, WHOLE, WHOLE)
+    def _check_image(self, run: RunStatus, kind: str) -> None:
+        """A run that cleans is judged by its last residual, given its own model and gains."""
+        cleans = kind in ("clean", "selfcal")
+        model = self._data.model if kind == "residual" else None
+        model = self._read_image(run.id, "model") if cleans else model
+        gains = self._read_gains(run.id) if run.chief_gains else None
+        found = self._read_image(run.id, "residual" if cleans else "image")
+        right = self._data.dirty_image(kind == "briggs", model, gains)
+        # A residual's error is relative to itself or to its model's image, whichever is larger.
+        subtracted = right if model is None else self._data.dirty_image(gains=gains) - right
+        scale = max(right, subtracted, key=np.linalg.norm)
+        error = reference.error(scale + (found - right), scale)
+        require(error <= TOLERANCE, 1, f"The image of run {run.id} is wrong by {error:.1e}.")
+        self._counts["images checked with gains"] += gains is not None
 
-            return self._ask(read)
+    def _check_gains(self, run: RunStatus, _: str) -> None:
+        error = reference.error(self._read_gains(run.id), self._data.phases)
+        require(error <= TOLERANCE, 1, f"The gains of run {run.id} are wrong by {error:.1e}.")
 
-        size, pixel, blocks = SHAPE.pixels, SHAPE.image.pixel, self._blocks
-        if kind == "briggs":
-            blocks = reference.weighted(blocks, size, pixel, "briggs")
-        elif kind in ("residual", "clean"):
-            model = self._pixels if kind == "residual" else image("model")
-            blocks = reference.minus_model(blocks, model, pixel)
-        found = image("residual" if kind == "clean" else "image")
-        error = reference.error(found, reference.invert_blocks(blocks, size, pixel))
-        require(error <= TOLERANCE, 1, f"The image of run {id} is wrong by {error:.1e}.")
-        self._counts["images checked"] += 1
+    def _read_image(self, id: str, product: str) -> np.ndarray:
+        def read(api: Context) -> np.ndarray:
+            stored = api.runs.manifest(api.runs.get(id), product).image
+            return read_region(api.store, stored, WHOLE, WHOLE)
+
+        return self._ask(read)
+
+    def _read_gains(self, id: str) -> np.ndarray:
+        """Return [dump, antenna] gains, which are NaN where flagged."""
+
+        def read(api: Context) -> np.ndarray:
+            _, stored = gains_of(api.runs, api.runs.get(id))
+            tiles = (read_gain_tile(api.store, stored, i) for i in range(len(stored.tiles)))
+            return np.concatenate(list(tiles))
+
+        solutions = self._ask(read)
+        gains = np.where(solutions["flag"], np.nan, solutions["gain"]).astype(complex)
+        return np.broadcast_to(gains, (len(DUMPS), ANTENNAS))  # the dumps may have been joined
 
     def _read_predicted(self, id: str, index: int, seen: dict[int, bytes]) -> None:
         data = self._ask(lambda api: api.runs.predicted_chunk(api.runs.get(id), index))
@@ -199,17 +253,8 @@ class User:
             require(data and data == seen[index], 3, f"Chunk {index} of run {id} has changed.")
         elif data:
             seen[index] = bytes(data)
-            expected = self._predictions()
+            expected = self._data.predicted
             miss = np.abs(np.frombuffer(data, "<c8") - expected[index].ravel()).max()
             error = miss / max(np.abs(each).max() for each in expected)
             require(error <= TOLERANCE, 3, f"Chunk {index} of run {id} is wrong by {error:.1e}.")
             self._counts["predicted chunks checked"] += 1
-
-    def _predictions(self) -> list[np.ndarray]:
-        if getattr(self, "_predicted_for", None) != self._model:
-            samplings = (block[:2] for block in self._blocks)
-            self._predicted = list(
-                reference.predict_blocks(samplings, self._pixels, SHAPE.image.pixel)
-            )
-            self._predicted_for = self._model
-        return self._predicted

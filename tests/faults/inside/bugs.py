@@ -1,4 +1,4 @@
-"""One bug for each promise, to show that the checker can fail. Each is given the store's class."""
+"""Bugs against each promise, to show that the checks can fail. Each is given the store's class."""
 
 import threading
 from dataclasses import replace
@@ -9,6 +9,7 @@ import numpy as np
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.service import views
 from skyfacet.state import runs
+from skyfacet.state.commits import FencedRun
 from skyfacet.store import Bytes
 from skyfacet.workers.resident import ResidentFacet
 
@@ -63,6 +64,29 @@ def progress_from_memory(_: Any) -> None:
     views.run_status = hopeful
 
 
+def delete_before_commit(_: Any) -> None:
+    """A facet's old checkpoint is deleted before the new one is named."""
+    name_checkpoint = FencedRun.name_checkpoint
+
+    def hasty(self: FencedRun, facet: int, checkpoint: Any, *rest: Any) -> Any:
+        if (old := self.run.checkpoints.get(facet)) and old != checkpoint:
+            self.delete(old.copies)
+        return name_checkpoint(self, facet, checkpoint, *rest)
+
+    FencedRun.name_checkpoint = hasty
+
+
+def no_fence(_: Any) -> None:
+    """A coordinator commits as whoever leads now, even when it has been deposed."""
+    commit = FencedRun._commit
+
+    def unfenced(self: FencedRun, *arguments: Any, **keywords: Any) -> None:
+        self._fence = self._runs.catalog.get("leader").version
+        commit(self, *arguments, **keywords)
+
+    FencedRun._commit = unfenced
+
+
 def _write_behind(store: Any, part_of_key: str) -> None:
     """Such objects wait in the writer's memory, where only the writer can read them."""
     put, get, cache = store.put, store.get, {}
@@ -87,5 +111,7 @@ BUGS = {
         non_atomic_chunk,
         acknowledge_before_durable,
         progress_from_memory,
+        delete_before_commit,
+        no_fence,
     )
 }

@@ -1,0 +1,96 @@
+"""A tiny observation for the simulation, and the right answer to each kind of run on it."""
+
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+
+from skyfacet import reference
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.contents import Contents, Window
+from tests.audit import nights
+from tests.faults.data import FREQUENCIES, Shape, observe
+
+SHAPE = Shape(pixels=64, chunks=16, rows=6, facets=(1, 4, 4, 9), subgrids=4)
+ANTENNAS = 6
+DUMPS = nights.DUMPS[:2]
+CONTENTS = Contents(
+    (Window(0, tuple(FREQUENCIES.tolist()), (1e6,) * len(FREQUENCIES)),),
+    (DUMPS.item(0), DUMPS.item(-1)),
+    tuple(DUMPS.tolist()),
+    tuple(f"a{number}" for number in range(ANTENNAS)),
+)
+
+
+class Observation:
+    """A few point sources on a rough background, seen through gain errors and noise.
+
+    The noise is so strong that losing or repeating any one chunk changes every answer by far more
+    than the tolerance.
+    """
+
+    def __init__(self, seed: int, shape: Shape = SHAPE) -> None:
+        random, size = np.random.default_rng(seed), shape.pixels
+        self.image = shape.image
+        self.model = random.normal(size=(size, size)).astype(np.float32) / 200
+        """[y, x], in Jy."""
+        self.model[*random.integers(8, size - 8, (2, 3))] = 3, 2, 1
+        self._noise = observe(shape, random)
+        gains = np.exp(random.normal(size=(len(DUMPS), ANTENNAS, 2)) @ [0.1, 0.4j])
+        pairs = np.transpose(np.triu_indices(ANTENNAS, 1))
+        self.chunks: list[Chunk] = []
+        for chunk, sky in zip(self._noise, self.predicted, strict=True):
+            dumps, baselines = np.divmod(chunk.sampling.rows, len(pairs))
+            times, antennas = DUMPS[dumps % len(DUMPS)], pairs[baselines].astype(np.uint16)
+            sampling = replace(chunk.sampling, times=times, antennas=antennas)
+            values = _errors(sampling.times, antennas, gains) * sky + chunk.visibilities
+            self.chunks.append(Chunk(sampling, values.astype(np.complex64), chunk.weights))
+
+    @cached_property
+    def predicted(self) -> list[np.ndarray]:
+        """The model's visibilities, [row, channel] for each chunk."""
+        samplings = ((each.sampling.uvw, each.sampling.frequencies) for each in self._noise)
+        return list(reference.predict_blocks(samplings, self.model, self.image.pixel))
+
+    def dirty_image(
+        self, briggs: bool = False, model: np.ndarray | None = None, gains: np.ndarray | None = None
+    ) -> np.ndarray:
+        """Return the image of the data, divided by the gains and less the model.
+
+        Args:
+            briggs: Whether to use Briggs weights, and not natural ones.
+            model: [y, x], in Jy.
+            gains: [dump, antenna], and NaN where flagged.
+        """
+        size, pixel, blocks = self.image.size, self.image.pixel, []
+        for chunk in self.chunks:
+            sampling, values, weights = chunk.sampling, chunk.visibilities, chunk.weights
+            if gains is not None:
+                errors = _errors(sampling.times, sampling.antennas, gains)
+                values, weights = values / np.nan_to_num(errors, nan=1), weights * ~np.isnan(errors)
+            blocks.append((sampling.uvw, sampling.frequencies, values, weights))
+        if briggs:
+            blocks = reference.weighted(blocks, size, pixel, "briggs")
+        if model is not None:
+            blocks = reference.minus_model(blocks, model, pixel)
+        return reference.invert_blocks(blocks, size, pixel)
+
+    @cached_property
+    def phases(self) -> np.ndarray:
+        """[dump, antenna] gains of unit amplitude that fit the data to the model."""
+        parts = []
+        for chunk in self.chunks:
+            samples = np.zeros(chunk.visibilities.shape, nights.SAMPLE)
+            samples["value"], samples["weight"] = chunk.visibilities, chunk.weights
+            samples["p"], samples["q"] = chunk.sampling.antennas.T[..., None]
+            samples["dump"] = DUMPS.searchsorted(chunk.sampling.times)[:, None]
+            parts.append(samples.ravel())
+        axes = {"bands": [(0, 0)], "times": [(t, t) for t in DUMPS], "antennas": CONTENTS.antennas}
+        solving = {"intervals": axes, "calibration": {"mode": "phase", "balanced": False}}
+        return nights.gains(np.concatenate(parts), np.vstack(self.predicted).ravel(), solving)[0]
+
+
+def _errors(times: np.ndarray, antennas: np.ndarray, gains: np.ndarray) -> np.ndarray:
+    """Return g_p conj(g_q), as [row, 1]."""
+    first, second = gains[DUMPS.searchsorted(times), antennas.T]
+    return (first * second.conj())[:, None]

@@ -1,0 +1,149 @@
+"""Rehearse one large invert in the simulation, and measure the coordinator's work in it.
+
+Each chunk is a unit of its own, and takes `--unit-seconds` to read. The coordinator's processor time
+is real, and includes the simulated runtime's share, which stands in for Ray's. Its calls are exact.
+"""
+
+import argparse
+import gc
+import json
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import asdict, dataclass, fields
+from typing import Any, TypeVar
+from unittest.mock import patch
+
+import greenlet
+import numpy as np
+
+from skyfacet import reference
+from skyfacet.api.schemas import NewInvert, RunOptions
+from skyfacet.errors import UnavailableError
+from skyfacet.planning import units
+from skyfacet.runtime.simulated.world import Machine, Thread, World, this_thread
+from skyfacet.service import admission, views
+from skyfacet.service.context import Context
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.images import read_region
+from skyfacet.state.users import CLUSTER
+from tests.faults.data import POINTING, Shape, observe
+from tests.simulation.cluster import Cluster
+from tests.simulation.judge import Judge, require
+
+T = TypeVar("T")
+
+CHUNKS_PER_REQUEST = 40
+READS_PER_CHUNK = 2
+MAX_SECONDS = 3600
+"""Virtual seconds in which the cluster must form and the run must end."""
+
+
+@dataclass(frozen=True)
+class Size:
+    nodes: int = 500
+    cores: int = 8  # of each node
+    units: int = 8000
+    facets: int = 16
+    pixels: int = 128
+    unit_seconds: int = 20
+
+
+class Meter:
+    """Counts the coordinator's processor time and its calls to workers, while it is `on`."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.on, self.seconds, self.calls = False, 0.0, Counter[str]()
+        self._cluster, self._since = cluster, time.thread_time()
+        cluster.runtime.loss_of = self._count_call
+
+    def _count_call(self, method: str) -> None:
+        if self.on and this_thread().process in self._cluster.fences:
+            self.calls[method] += 1
+
+    def switched(self, _: str, threads: tuple[Any, Any]) -> None:
+        """Charge the time since the last switch to the thread that has just stopped."""
+        before, self._since = self._since, time.thread_time()
+        if self.on and isinstance(threads[0], Thread) and threads[0].process in self._cluster.fences:
+            self.seconds += self._since - before
+
+
+def rehearse(size: Size) -> dict[str, Any]:
+    """Run the invert, check every pixel, and return the figures."""
+    world, report = World("scale"), Future[dict[str, Any]]()
+    cluster = Cluster(world, size.nodes, size.cores, chunk_seconds=0.0)
+    meter = Meter(cluster)
+    Judge(cluster, Counter())
+    greenlet.settrace(meter.switched)
+    gc.disable()  # a collection would be charged to whichever thread it interrupted
+    halve_all = patch.object(units.Cutter, "_worth_halving", lambda _, seconds, *__: seconds > 0)
+    with cluster.running(), halve_all:
+        user = world.process(Machine("desk"), "user")
+        user.spawn(lambda: report.set_result(_invert(cluster, size, meter)))
+        while not report.done():
+            require(world.now < MAX_SECONDS, 0, "The run never ends.")
+            world.run(1.0)
+            if gc.get_count()[0] > 10**6:
+                gc.collect(0)
+    return report.result()
+
+
+def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
+    def ask(work: Callable[[Context], T]) -> T:
+        while True:
+            try:
+                return cluster.request(work)
+            except UnavailableError:
+                time.sleep(1)
+
+    def send(first: int) -> None:
+        indices = range(len(chunks))[first : first + CHUNKS_PER_REQUEST]
+        body = b"".join(part for index in indices for part in encode_chunk(chunks[index]))
+        ask(lambda api: api.observations.accept_several("night", indices, body))
+
+    shape = Shape(size.pixels, chunks=size.units, rows=3, depth=0.05)
+    chunks = observe(shape, np.random.default_rng(0))
+    ask(lambda api: api.observations.open("night", "user", POINTING, "night"))
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(send, range(0, len(chunks), CHUNKS_PER_REQUEST)))
+    ask(lambda api: api.observations.seal("night", len(chunks)))
+    while sum("Gridder" in each.name for each in cluster.processes()) < size.nodes * size.cores:
+        time.sleep(1)
+    time.sleep(5)
+    formed = cluster.world.now
+
+    options = RunOptions(facets=size.facets, subgrids=4)
+    request = NewInvert(owner="user", observation="night", image=shape.image, options=options)
+    ask(lambda api: admission.submit(api, "run", request, CLUSTER))
+    plan = ask(lambda api: api.runs.plan(api.runs.get("run")))
+    cluster.chunk_seconds = size.unit_seconds / READS_PER_CHUNK
+    meter.on, began = True, cluster.world.now
+    while not (status := ask(lambda api: views.run_status(*api.runs.glance("run")[:2]))).ended:
+        time.sleep(0.5)
+    meter.on, seconds = False, cluster.world.now - began
+
+    require(status.state == "complete", 0, f"The run is {status.state}: {status.error}")
+    stored = ask(lambda api: api.runs.manifest(api.runs.get("run"), "image").image)
+    image = ask(lambda api: read_region(api.store, stored, slice(None), slice(None)))
+    blocks = [(c.sampling.uvw, c.sampling.frequencies, c.visibilities, c.weights) for c in chunks]
+    error = reference.error(image, reference.invert_blocks(blocks, size.pixels, shape.image.pixel))
+    require(error <= 1e-6, 1, f"The image is wrong by {error:.1e}.")
+    return asdict(size) | {
+        "units": plan.unit_count,
+        "gridders": status.statistics["gridders"],
+        "seconds to form": round(formed),
+        "seconds of the run": round(seconds),
+        "coordinator's processor seconds": round(meter.seconds, 2),
+        "coordinator's calls": dict(meter.calls.most_common()),
+        "error": float(f"{error:.1e}"),
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(prog="python -m tests.simulation.scale", description=__doc__)
+    for field in fields(Size):
+        parser.add_argument(f"--{field.name.replace('_', '-')}", type=int, default=field.default)
+    logging.disable(logging.INFO)
+    print(json.dumps(rehearse(Size(**vars(parser.parse_args())))))
