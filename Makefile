@@ -12,9 +12,12 @@ export OMP_NUM_THREADS := 1
 # A test worker may run a cluster of a dozen processes, so it gets two cores and 6 GiB.
 WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.machine import *; \
 	print(max(1, min(usable_cores() // 2, usable_memory() // (6 << 30), 12)))')
-CHAOS ?= --faults 40 --seed $(shell date +%s)
+SEED ?= $(shell date +%s)
+SEED := $(SEED)
+CHAOS ?= --faults 40
+SIMULATION ?= --faults 1000000 --jobs $(shell nproc)
 
-.PHONY: install demo docs lint test chaos pins clean build-tools test-tools
+.PHONY: install demo docs lint test chaos simulation pins clean build-tools test-tools
 .NOTPARALLEL:
 
 install: .venv/plain.stamp
@@ -40,7 +43,14 @@ test: test-tools lint docs .venv/xradio/stamp
 
 chaos: test-tools .venv/dev.stamp
 	$(COMPILE)
-	$(BIN)/python -m tests.faults campaign $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster plain --only random-signal \
+		--faults 15 --overlap 1 --rest 12
+	$(BIN)/python -m tests.faults corners --seed $(SEED)
+	$(BIN)/python -m tests.faults commands --seed $(SEED)
+
+simulation: build-tools .venv/dev.stamp
+	$(BIN)/python -m tests.simulation --seed $(SEED) --keep-going $(SIMULATION)
 
 # Take the newest versions that pyproject.toml allows. Run the tests before committing them.
 pins: build-tools

@@ -62,7 +62,6 @@ class Judge:
             any(run.startswith("predict") for run in line.get("runs", ()))
             for line in self._events["fault"]
         )
-        self.faults = Counter(line["kind"] for line in self._events["fault"])
 
     def _hold(self, kept: bool, promise: str, detail: object) -> None:
         self.evidence[promise] += 1

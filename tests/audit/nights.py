@@ -133,7 +133,54 @@ def intervals(samples: Samples, axes: dict[str, Any]) -> tuple[np.ndarray, np.nd
 
 def gains(samples: Samples, values: np.ndarray, solving: dict[str, Any]) -> np.ndarray:
     """[band, time, antenna], by least squares against `values`, one antenna at a time."""
-    axes, mode = solving["intervals"], solving["calibration"]["mode"]
+    cross, power = _baseline_sums(samples, values, solving)
+    shape, mode = cross.shape[:3], solving["calibration"]["mode"]
+    found = np.ones(shape, complex)
+    for antenna in list(range(shape[2])) * 300:
+        best = (cross[:, :, antenna] * found).sum(-1)
+        scale = (power[:, :, antenna] * abs(found) ** 2).sum(-1)
+        found[..., antenna] = best / (abs(best) if mode == "phase" else scale)
+    return found * np.exp(-1j * np.angle(found[..., :1]) - np.log(abs(found)).mean())
+
+
+def significances(
+    samples: Samples, values: np.ndarray, solving: dict[str, Any], found: np.ndarray
+) -> dict[str, float]:
+    """The F statistics of docs/selfcal.md, for gains of which none is flagged."""
+    cross, power = _baseline_sums(samples, values, solving)
+    present = power.real > 0
+    means, weights = cross / np.where(present, power, 1), power.real / 2  # each baseline is twice
+
+    def misfit(gains: np.ndarray) -> float:
+        model = gains[..., :, None] * gains[..., None, :].conj()
+        shared = (weights * means * model.conj()).real.sum(axis=(2, 3), keepdims=True)
+        scale = shared.clip(0) / (weights * abs(model) ** 2).sum(axis=(2, 3), keepdims=True)
+        return (weights * abs(means - scale * model) ** 2).sum()
+
+    neither, phases, both = map(misfit, (np.ones_like(found), found / abs(found), found))
+    tables = found[..., 0].size
+    measurements, unknowns = present.sum() - tables, found.size - tables
+    left = phases / (measurements - unknowns), both / (measurements - 2 * unknowns)
+    return {
+        "phase_significance": max(neither - phases, 0) / unknowns / left[0],
+        "amplitude_significance": max(phases - both, 0) / unknowns / left[1],
+        "amplitude_share": max(1 - left[1] / left[0], 0),
+    }
+
+
+def beam_sums(model: Sources, beam: dict[str, float], y: np.ndarray, x: np.ndarray) -> np.ndarray:
+    """The model, smoothed by a Gaussian whose angle is from north through east."""
+    offsets = ((y[:, None] - model[0]) - 1j * (x[:, None] - model[1])) * PIXEL
+    turned = offsets * np.exp(-1j * beam["angle"])
+    widths = np.hypot(turned.real / beam["major"], turned.imag / beam["minor"])
+    return 0.5 ** (4 * widths**2) @ model[2].astype("f8")
+
+
+def _baseline_sums(
+    samples: Samples, values: np.ndarray, solving: dict[str, Any]
+) -> tuple[np.ndarray, np.ndarray]:
+    """[band, time, p, q] weighted sums of data times model, and of the model's power."""
+    axes = solving["intervals"]
     shape = len(axes["bands"]), len(axes["times"]), len(axes["antennas"])
     cross, power = np.zeros((2, *shape, shape[2]), complex)
     for sums, data in ((cross, samples["value"]), (power, values)):
@@ -144,20 +191,7 @@ def gains(samples: Samples, values: np.ndarray, solving: dict[str, Any]) -> np.n
         present = np.where(power.real > 0, power.real, np.nan)
         factors = np.fmin(1, np.nanmedian(present, axis=(2, 3), keepdims=True) / present)
         cross, power = cross * factors, power * factors
-    found = np.ones(shape, complex)
-    for antenna in list(range(shape[2])) * 300:
-        best = (cross[:, :, antenna] * found).sum(-1)
-        scale = (power[:, :, antenna] * abs(found) ** 2).sum(-1)
-        found[..., antenna] = best / (abs(best) if mode == "phase" else scale)
-    return found * np.exp(-1j * np.angle(found[..., :1]) - np.log(abs(found)).mean())
-
-
-def beam_sums(model: Sources, beam: dict[str, float], y: np.ndarray, x: np.ndarray) -> np.ndarray:
-    """The model, smoothed by a Gaussian whose angle is from north through east."""
-    offsets = ((y[:, None] - model[0]) - 1j * (x[:, None] - model[1])) * PIXEL
-    turned = offsets * np.exp(-1j * beam["angle"])
-    widths = np.hypot(turned.real / beam["major"], turned.imag / beam["minor"])
-    return 0.5 ** (4 * widths**2) @ model[2].astype("f8")
+    return cross, power
 
 
 def _wavelengths(samples: Samples) -> np.ndarray:

@@ -16,7 +16,6 @@ import psutil
 from skyfacet.catalog import Catalog
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.store import Store
-from tests.audit.users import Record
 
 
 class Outsider:
@@ -58,19 +57,7 @@ class Outsider:
         self.cluster.wait()
 
     def survivors(self, seconds: float = 5) -> list[str]:
-        """Every process with this home in its environment or command, once they have had time."""
-        deadline = time.monotonic() + seconds
-        while True:
-            everyone = psutil.process_iter(["environ", "cmdline", "status"])
-            found = [
-                " ".join(each.info["cmdline"])[:80]
-                for each in everyone
-                if each.info["status"] != "zombie"
-                and (each.info["environ"] or {}).get("SKYFACET_HOME") == str(self.home)
-            ]
-            if not found or time.monotonic() > deadline:
-                return found
-            time.sleep(0.5)
+        return survivors(self.home, seconds)
 
     def lose_store_while_writing(self, run: str, dice: Random) -> bool:
         """Once the run has put some more chunks, if it does so soon. A gridder may die too."""
@@ -92,39 +79,21 @@ class Outsider:
         (store / ".away").rename(store / ".incoming")
         return True
 
-    def strike(self, dice: Random, record: Record) -> str:
-        """One fault, to its end. Returns its name."""
-        nodes = dice.random() > 0.2 and json.loads(self.run("nodes", "--json").stdout)
-        if not nodes:
-            start = time.monotonic()
-            self.kill_everything()
-            record.note("blackout", start=start)
-            self.up()
-            return "kill-everything"
-        leaders = [node for node in nodes if node["leader"]]
-        node = family(dice.choice(nodes + leaders)["pid"])
-        workers = [each for each in node if _command(each).startswith("ray::")]
-        apis = [each for each in node if "skyfacet.service" in _command(each)]
-        targets = {
-            "node": node,
-            "supervisor": node[:1],
-            "descendants": node[1:],
-            "workers": workers,
-            "api-process": dice.sample(apis, min(1, len(apis))),
-            "process": dice.sample(node, min(1, len(node))),
-            "catalog": family(self.cluster.pid)[:1],
-            "two-nodes": [
-                p for each in dice.sample(nodes, len(nodes))[:2] for p in family(each["pid"])
-            ],
-        }
-        target = dice.choice(sorted(targets))
-        if dice.random() < 0.5 and target != "catalog":  # with it, everything would end
-            send(targets[target], number := dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
-            return f"{number.name}-{target}"
-        send(targets[target], signal.SIGSTOP)
-        time.sleep(dice.choice([2, 9, 13, 17, 31]))
-        send(targets[target], signal.SIGCONT)
-        return f"pause-{target}"
+
+def survivors(home: Path, seconds: float) -> list[str]:
+    """Every process with this home in its environment, once they have had time to end."""
+    deadline = time.monotonic() + seconds
+    while True:
+        everyone = psutil.process_iter(["environ", "cmdline", "status"])
+        found = [
+            " ".join(each.info["cmdline"])[:80]
+            for each in everyone
+            if each.info["status"] != "zombie"
+            and (each.info["environ"] or {}).get("SKYFACET_HOME") == str(home)
+        ]
+        if not found or time.monotonic() > deadline:
+            return found
+        time.sleep(0.5)
 
 
 def family(pid: int) -> list[psutil.Process]:

@@ -13,6 +13,9 @@ from tests.audit.users import Line
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 NO_SOURCES = np.zeros((3, 0), int)
+SIGNIFICANT, DOMINANT_SHARE, SETTLED_FLUX = 2, 0.7, 0.02
+"""The thresholds of "Safeguards" in docs/selfcal.md."""
+
 STEPS_AFTER_A_PAUSE = 2
 """The one under way, and one that may begin before the coordinator has read of the pause."""
 
@@ -127,6 +130,10 @@ class TeamJudge(Judge):
                 self.evidence["steps discarded"] += 1
             elif kind == "model":
                 model = None if step["expired"] else self._components(path, name)
+                if model is not None:
+                    tiles = self._reads(f"{path}/manifest", name)[0]["answer"]["image"]["tiles"]
+                    label = "thinned " * step["thin"] + "cleans on several facets"
+                    self.evidence[label] += len(tiles) > 1
             elif kind == "restored":
                 self._restored_is_right(path, last, data.size)
                 self._counts_are_of(path, name, data.everything, [data.samples])
@@ -140,11 +147,14 @@ class TeamJudge(Judge):
                     continue
                 if model is not None:
                     self._gains_are_right(path, step, data, model, found)
+                self._amplitudes_follow_the_rules(path, step, last)
                 table = found if _stands_out(step["statistics"]) else None
         if request["kind"] == "selfcal" and last["state"] == "complete":
             chief = self._table(path, last["chief_gains"])[1] if last["chief_gains"] else None
             same = np.array_equal(chief, applied and applied[1])
             self._hold(same, "a run names the gains that made its image", path)
+            if data.long:  # their gain errors are twenty times the noise of one sample
+                self._hold(chief is not None, "self-calibration corrects clear errors", path)
         if request["kind"] == "invert" and "cleaning" in request:
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
             kept = len(model[0]) <= done <= request["cleaning"]["niter"]
@@ -176,8 +186,13 @@ class TeamJudge(Judge):
             if data.long:  # the parent may have solved on another part of the data
                 return
         samples = data.samples[data.is_read(data.samples, step)]
-        right = nights.gains(samples, nights.predicted(samples, model, data.size), solving)
+        values = nights.predicted(samples, model, data.size)
+        right = nights.gains(samples, values, solving)
         info = self._reads(f"{path}/gains", name)[0]["answer"]
+        for figure, value in nights.significances(samples, values, solving, right).items():
+            told = info["summary"][figure], step["statistics"].get(figure, value)
+            close = np.allclose(told, value, rtol=1e-3, atol=1e-3)
+            self._hold(close, "significances are right", (path, name, figure, told, value))
         if solving["calibration"]["cautious"] and not info["amplitudes_applied"]:
             right /= np.abs(right)
         if solving["centred"]:
@@ -185,6 +200,31 @@ class TeamJudge(Judge):
                 data.seed, self._reads(f"{path}/gains", name)[0]["answer"]
             )
         self._close("centred " * solving["centred"] + "gain", f"{path} {name}", found, right)
+
+    def _amplitudes_follow_the_rules(self, path: str, step: Line, last: Line) -> None:
+        """Hold the choice to apply amplitudes to the documents. A copied table made no choice."""
+        if "snr" not in step["statistics"]:
+            return
+        info = self._reads(f"{path}/gains", step["name"])[0]["answer"]
+        calibration, figures = info["solving"]["calibration"], info["summary"]
+        must = may = calibration["mode"] == "amplitude"
+        if may and calibration["cautious"]:
+            earlier = last["steps"][: last["steps"].index(step)]
+            earlier = [each["statistics"] for each in earlier if not each["discarded"]]
+            fluxes = [each["model_flux"] for each in earlier if "model_flux" in each][-2:]
+            settled = len(fluxes) == 2 and np.ptp(fluxes) < SETTLED_FLUX * abs(fluxes[1])
+            choices = [each["amplitudes_applied"] for each in earlier if "snr" in each]
+            significant = figures["amplitude_significance"] > SIGNIFICANT
+            explained = (
+                figures["amplitude_share"] > DOMINANT_SHARE or "uncalibrated" in step["name"]
+            )
+            must = significant and (explained or any(choices[-1:]))
+            inherited = not choices and bool(last["provenance"]["settings"].get("parent"))
+            may = must or (significant and (settled or inherited))
+            self.evidence["cautious solves with amplitudes"] += info["amplitudes_applied"]
+        applied = info["amplitudes_applied"]
+        kept = must <= applied <= may and applied == step["statistics"]["amplitudes_applied"]
+        self._hold(kept, "amplitudes are applied as documented", (path, step["name"], figures))
 
     def _counts_are_of(self, path: str, name: str, everything: np.ndarray, parts: list) -> None:
         """The whole of each chunk that each part touches."""
@@ -231,4 +271,4 @@ def _stands_out(figures: Line) -> bool:
     """Self-calibration applies no gains whose scatter is mostly noise. A copy has no figures."""
     if "snr" not in figures:
         return True
-    return bool(figures["amplitudes_applied"]) or figures["phase_significance"] > 2
+    return bool(figures["amplitudes_applied"]) or figures["phase_significance"] > SIGNIFICANT

@@ -33,7 +33,19 @@ def shares_that_exceed_the_whole(line: Line) -> None:
         line["answer"]["steps"][0]["share"] += 0.01
 
 
+def an_inflated_significance(line: Line) -> None:
+    if isinstance(line["answer"], dict) and "summary" in line["answer"]:
+        line["answer"]["summary"]["phase_significance"] *= 1.01
+
+
+def the_other_choice_of_amplitudes(line: Line) -> None:
+    if isinstance(line["answer"], dict) and "summary" in line["answer"]:
+        line["answer"]["amplitudes_applied"] ^= True
+
+
 TAMPERINGS = {
+    an_inflated_significance: "significances are right",
+    the_other_choice_of_amplitudes: "amplitudes are applied as documented",
     other_weights: "images are within 1e-6",
     a_chunk_counted_twice: "counts are exact",
     a_deleted_thing_is_back: "deleted things are gone",

@@ -1,6 +1,6 @@
 """Apply faults to a cluster under load, and hold what its users saw against the promises.
 
-Each command prints a verdict as JSON, and exits 0 only if every promise was kept.
+Each command prints its verdict, and exits 0 only if every promise was kept.
 """
 
 import logging
@@ -15,27 +15,45 @@ import msgspec
 import typer
 
 from skyfacet.client.address import Address, parse_urls
-from skyfacet.state.backends import open_store
-from tests.faults import checker
+from skyfacet.state.backends import open_catalog, open_store
+from tests.faults.checker import Verdict
 from tests.faults.data import CROWDED, Shape, tight_cap
-from tests.faults.history import History
-from tests.faults.workload import Workload
+from tests.faults.load import AuditUsers, Load, Users, judge
+
+CHUNK_DELAY = 0.25
+"""Stretches a small run over several seconds, so that faults land in the middle of it."""
+
+AUDIT_CHUNK_DELAY = 0.1
+"""The audit's runs have many steps, and they keep every other run waiting too."""
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
 Out = Annotated[Path | None, typer.Option(help="A new folder for the history and the logs.")]
 Settle = Annotated[float, typer.Option(help="Seconds in which all must end, once faults stop.")]
+Audit = Annotated[bool, typer.Option(help="Add the users and the judge of tests/audit.")]
+AuditCount = Annotated[int, typer.Option(help="Of the audit's users.")]
 
 
 @app.command()
 def campaign(
     seed: int = 1,
     faults: int = 40,
-    cluster: Annotated[str, typer.Option(help="directory, seaweed or up.")] = "directory",
+    cluster: Annotated[str, typer.Option(help="directory, seaweed, up or plain.")] = "directory",
     only: Annotated[str, typer.Option(help="Kinds of fault, such as 'kill-*,cut-*'.")] = "*",
     nodes: int = 3,
     cores: int = 1,
     users: int = 3,
+    audit: Audit = True,
+    imagers: AuditCount = AuditUsers.imagers,
+    astronomers: AuditCount = AuditUsers.astronomers,
+    calibrators: AuditCount = AuditUsers.calibrators,
+    aim: Annotated[
+        str, typer.Option(help="With 'predict', faults wait for a predict to be part saved.")
+    ] = AuditUsers.aim,
+    strand: Annotated[
+        str, typer.Option(help="Cut the 'leader' or a 'worker' from SeaweedFS for good.")
+    ] = "",
+    facet_memory: str = "3GiB",
     overlap: Annotated[int, typer.Option(help="Faults at once.")] = 2,
     rest: Annotated[float, typer.Option(help="Mean seconds between faults.")] = 8.0,
     settle: Settle = 300.0,
@@ -47,18 +65,25 @@ def campaign(
 ) -> None:
     """Start a cluster on this machine, and apply faults to it."""
     from tests.faults import sandbox
-    from tests.faults.campaign import CHUNK_DELAY, Campaign
+    from tests.faults.campaign import Campaign
     from tests.faults.clusters import Setup
 
-    if cluster not in ("up", "directory", "seaweed"):
-        raise typer.BadParameter("The cluster is directory, seaweed or up.")
-    if cluster != "up":
+    if cluster not in ("plain", "up", "directory", "seaweed"):
+        raise typer.BadParameter("The cluster is directory, seaweed, up or plain.")
+    if strand and cluster != "seaweed":
+        raise typer.BadParameter("A node can be stranded only with --cluster seaweed.")
+    if cluster not in ("plain", "up"):
         sandbox.enter()
-    setup = Setup(cluster, nodes, cores, chunk_delay=CHUNK_DELAY, bug=bug)
+    audit = audit and not crowded  # there is no memory for the audit's runs
+    delay = AUDIT_CHUNK_DELAY if audit else CHUNK_DELAY
+    setup = Setup(cluster, nodes, cores, facet_memory=facet_memory, chunk_delay=delay, bug=bug)
     shape = CROWDED if crowded else Shape()
     if crowded:
         setup = replace(setup, facet_memory=str(tight_cap(shape, nodes)))
-    plan = Campaign(seed, setup, shape, faults, only.split(","), users, overlap, rest, settle)
+    everyone = Users(
+        users, shape, AuditUsers(imagers, astronomers, calibrators, aim) if audit else None
+    )
+    plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = _new_folder(out)
     _conclude(folder, plan.run(folder))
 
@@ -68,30 +93,54 @@ def load(
     url: Annotated[str, typer.Option(envvar="SKYFACET_URL", help="Every node's, with commas.")],
     token: Annotated[str, typer.Option(envvar="SKYFACET_TOKEN")],
     store: Annotated[str, typer.Option(help="The store's URL; credentials from AWS_*.")],
+    catalog: Annotated[str, typer.Option(help="The catalog's URL, which the audit reads.")] = "",
     seconds: float = 300.0,
     settle: Settle = 300.0,
-    seed: int = 1,
+    seed: Annotated[int, typer.Option(help="A new one for each load on the same cluster.")] = 1,
     users: int = 4,
+    audit: Audit = True,
+    imagers: AuditCount = AuditUsers.imagers,
+    astronomers: AuditCount = AuditUsers.astronomers,
+    calibrators: AuditCount = AuditUsers.calibrators,
     pixels: int = 1024,
     chunks: int = 100,
     rows: Annotated[int, typer.Option(help="Of a typical chunk, with 16 channels.")] = 200,
     out: Out = None,
 ) -> None:
     """Load a cluster that runs elsewhere, while something else applies the faults."""
-    folder = _new_folder(out)
-    history, address = History(folder), Address(parse_urls(url), token)
-    shape = Shape(pixels, chunks, rows)
-    workload = Workload(address, open_store(store, create=False), history, shape, users, seed)
-    workload.start()
+    if audit and not catalog:
+        raise typer.BadParameter("Give --catalog, or else --no-audit.")
+    folder, address = _new_folder(out), Address(parse_urls(url), token)
+    team = AuditUsers(imagers, astronomers, calibrators) if audit else None
+    backends = open_store(store, create=False), open_catalog(catalog) if audit else None
+    work = Load(folder, Users(users, Shape(pixels, chunks, rows), team), seed, address, *backends)
+    work.start()
     time.sleep(seconds)
-    workload.settle(settle)
-    _conclude(folder, checker.check(history))
+    print("The faults must have stopped by now.", file=sys.stderr)
+    work.settle(settle)
+    _conclude(folder, judge(folder))
 
 
 @app.command()
 def check(folder: Path) -> None:
-    """Check a history that was recorded earlier."""
-    _conclude(folder, checker.check(History(folder)))
+    """Judge the records of an earlier campaign or load again."""
+    _conclude(folder, judge(folder))
+
+
+@app.command()
+def commands(seed: int = 1, out: Out = None) -> None:
+    """Try files and the command line: exit codes, bad input, kills, and jobs with no service."""
+    from tests.audit.commands import Stranger
+
+    raise typer.Exit(not Stranger(_new_folder(out).absolute() / "audit", seed).try_everything())
+
+
+@app.command()
+def corners(seed: int = 1, out: Out = None) -> None:
+    """Try the rare cases that were found by reading the code."""
+    from tests.audit.corners import Corners
+
+    raise typer.Exit(not Corners(_new_folder(out).absolute(), seed).try_everything())
 
 
 def _new_folder(out: Path | None) -> Path:
@@ -102,7 +151,7 @@ def _new_folder(out: Path | None) -> Path:
     return folder
 
 
-def _conclude(folder: Path, verdict: checker.Verdict) -> None:
+def _conclude(folder: Path, verdict: Verdict) -> None:
     text = msgspec.json.format(msgspec.json.encode(verdict)).decode()
     (folder / "verdict.json").write_text(text)
     print(text)

@@ -1,27 +1,23 @@
-"""A campaign: a cluster, a workload, and faults dealt from a seeded deck."""
+"""A campaign: a cluster, a load, and faults dealt from a seeded deck."""
 
 import logging
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from fnmatch import fnmatch
 from pathlib import Path
 
-from tests.faults.checker import Verdict, check
-from tests.faults.clusters import Cluster, Setup, make_cluster
-from tests.faults.data import Shape
-from tests.faults.faults import FAULTS, MissedError, Scene
-from tests.faults.history import Fault, History
-from tests.faults.workload import Workload
+from tests.faults.checker import Verdict
+from tests.faults.clusters import Cluster, NetworkCluster, Setup, make_cluster
+from tests.faults.faults import DRAIN, FAULTS, FaultKind, MissedError, Scene
+from tests.faults.history import History, Trouble
+from tests.faults.load import Load, Users, judge
 
 log = logging.getLogger(__name__)
-
-CHUNK_DELAY = 0.25
-"""Stretches a small run over several seconds, so that faults land in the middle of it."""
 
 
 @dataclass(frozen=True)
@@ -30,13 +26,13 @@ class Campaign:
 
     seed: int
     setup: Setup
-    shape: Shape
+    users: Users
     faults: int
     kinds: Sequence[str] = ("*",)  # patterns of names in `FAULTS`
-    users: int = 3
-    overlap: int = 2  # faults at once
+    overlap: int = 2  # faults at once; with the audit's users, nodes are drained as well
     rest: float = 8.0  # mean seconds between one fault's end and its successor
     settle: float = 300.0
+    strand: str = ""  # "leader" or "worker": cut that node from SeaweedFS for good
 
     def deck(self) -> list[str]:
         """No kind comes twice until all have come once."""
@@ -50,42 +46,75 @@ class Campaign:
         return [name for _ in rounds for name in dealer.sample(names, len(names))][: self.faults]
 
     def run(self, folder: Path) -> Verdict:
-        history = History(folder)
         with make_cluster(folder / "cluster", self.setup) as cluster:
-            workload = Workload(
-                cluster.locate, cluster.store, history, self.shape, self.users, self.seed
+            access = (
+                cluster.locate,
+                cluster.store,
+                cluster.open_catalog() if self.users.audit else None,
             )
-            workload.start()
+            load = Load(folder, self.users, self.seed, *access)
+            load.start()
             try:
-                self._apply_faults(cluster, workload)
-                log.info("The faults have stopped")
-                cluster.start_nodes()
-                workload.settle(self.settle)
+                with self._stranding(cluster, load):
+                    self._apply_faults(cluster, load)
+                    log.info("The faults have stopped")
+                    cluster.start_nodes()
+                    load.settle(self.settle)
             finally:
-                history.close()
-        return check(history)
+                load.history.close()
+            if survivors := cluster.shut_down():
+                now = time.monotonic()
+                History(folder).add(Trouble(now, now, "operator", f"Left behind: {survivors}"))
+        return judge(folder)
 
-    def _apply_faults(self, cluster: Cluster, workload: Workload) -> None:
+    def _apply_faults(self, cluster: Cluster, load: Load) -> None:
         locks = {thing: threading.Lock() for kind in FAULTS.values() for thing in kind.holds}
 
-        def apply(number: int, name: str) -> None:
-            scene = Scene(cluster, workload, random.Random(f"{self.seed}/{number}"))
+        def apply(number: int, name: str, kind: FaultKind) -> None:
+            scene = Scene(cluster, load, random.Random(f"{self.seed}/{number}"))
             time.sleep(scene.random.uniform(0, 2 * self.rest))
-            with workload.reporting(name), ExitStack() as held:
-                for thing in sorted(FAULTS[name].holds):
+            with load.workload.reporting(name), ExitStack() as held:
+                for thing in sorted(kind.holds):
                     held.enter_context(locks[thing])
                 with suppress(MissedError):
-                    scene.find(lambda: list(workload.awaited))
-                start, runs = time.monotonic(), len(workload.awaited)
+                    scene.find(load.awaited_runs)
+                load.await_saved_work(self.rest)
+                start, runs = time.monotonic(), load.awaited_runs()
                 log.info("%d %s begins", number, name)
                 try:
-                    target = FAULTS[name].strike(scene)
+                    target = kind.strike(scene)
                 except MissedError:
                     log.info("%d %s found nothing to strike", number, name)
                 else:
                     log.info("%d %s has ended: %s", number, name, target)
-                    workload.history.add(Fault(start, time.monotonic(), name, target, runs))
+                    load.note_fault(start, name, target, runs)
 
-        deck = self.deck()
-        with ThreadPoolExecutor(self.overlap) as lanes:
-            list(lanes.map(apply, range(len(deck)), deck))
+        def drain_nodes() -> None:
+            number = len(deck)
+            while load.team and not dealt.wait(2 * self.rest):
+                apply(number := number + 1, "drain-node", DRAIN)
+
+        deck, dealt = self.deck(), threading.Event()
+        with ThreadPoolExecutor(1) as operator, ThreadPoolExecutor(self.overlap) as lanes:
+            drains = operator.submit(drain_nodes)
+            try:
+                list(lanes.map(apply, range(len(deck)), deck, map(FAULTS.__getitem__, deck)))
+            finally:
+                dealt.set()
+            drains.result()
+
+    @contextmanager
+    def _stranding(self, cluster: Cluster, load: Load) -> Iterator[None]:
+        if not self.strand:
+            yield
+            return
+        assert isinstance(cluster, NetworkCluster)
+        load.await_saved_work(60)
+        leader = cluster.leader()
+        name = next(n for n in cluster.names if (n == leader) == (self.strand == "leader"))
+        host = cluster.nodes[name].host
+        with cluster.network.parted([host], [each.host for each in cluster.gateways]):
+            if load.team:
+                load.team.urls = [url for url in load.team.urls if f"/{host.address}:" not in url]
+            load.note_fault(time.monotonic(), f"strand-{self.strand}", name, load.awaited_runs())
+            yield

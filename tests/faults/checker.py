@@ -2,7 +2,7 @@
 
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from fractions import Fraction
 
 import numpy as np
@@ -33,6 +33,7 @@ class Verdict:
     violations: dict[str, list[str]]  # by promise; empty if all were kept
     evidence: dict[str, int]  # how much there was to check
     faults: dict[str, int]  # by kind
+    worst_errors: dict[str, float] = field(default_factory=dict)  # by kind of result
 
 
 def check(history: History) -> Verdict:
@@ -238,19 +239,21 @@ def runs_end_as_they_should(record: Record) -> Problems:
     for run, request in record.runs.items():
         state, error = record.outcome(run)["state"], record.outcome(run)["error"]
         damage = record.damaged_chunks(request["observation"])
+        flipped = [each for each in damage if each.how == "flipped"]
+        lasting = [each for each in damage if each.how != "withheld"]
         submitted = record.attempts(f"PUT /runs/{run}")[0].start
         reads = record.attempts(f"GET /observations/{request['observation']}/chunks/#")
         unmended = any(each.status == 500 for each in reads)
         for warning in suspensions(record.outcome(run)["warnings"]):
-            if not any(each.key in warning for each in damage):
+            if not any(each.key in warning and each.how != "flipped" for each in damage):
                 yield f"{run} was suspended: {warning}"
         if state in ACTIVE:
             yield f"{run} never ended: {record.outcome(run)['live']}"
         elif state == "cancelled" and not record.attempts(f"POST /runs/{run}/cancel"):
             yield f"{run} was cancelled, though nobody asked."
-        elif state == "failed" and not any(each.key in error for each in damage):
+        elif state == "failed" and not any(each.key in error for each in flipped):
             yield f"{run} failed: {error}"
-        elif state == "complete" and unmended and any(each.end < submitted for each in damage):
+        elif state == "complete" and unmended and any(each.end < submitted for each in lasting):
             yield f"{run} completed, though one of its chunks was damaged before it began."
 
 
@@ -326,7 +329,7 @@ def _waited_for_memory(record: Record, run: str) -> bool:
 
 
 def _evidence(record: Record) -> dict[str, int]:
-    outcomes = map(record.outcome, record.runs)
+    outcomes = list(map(record.outcome, record.runs))
     exchanges, faults = record.events(Exchange), record.events(Fault)
     return {
         "faults": len(faults),
@@ -339,6 +342,9 @@ def _evidence(record: Record) -> dict[str, int]:
         ),
         "progress held against the store": len(list(_conclusive(record))),
         "inverts resumed after a blackout": len(list(_interrupted(record))),
+        "runs resumed after a suspension": sum(
+            each["state"] == "complete" and bool(suspensions(each["warnings"])) for each in outcomes
+        ),
         "runs with more planes than slots": len(
             {each.run for each in record.events(Planned) if each.planes > each.slots}
         ),

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import signal
 import subprocess
 import sys
 from abc import ABC, abstractmethod
@@ -15,17 +16,19 @@ import psutil
 
 import skyfacet
 from deploy.etcd import Member
+from skyfacet.catalog import Catalog
 from skyfacet.client.address import Address, LocalCluster, Locator
-from skyfacet.state.backends import open_store
+from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.store import Store
+from tests.audit.outsider import survivors
 from tests.faults import sandbox
 from tests.faults.inside import hooks
 from tests.faults.network import ADDRESSES, Network
 from tests.faults.servers import Server, family, kill
-from tests.support.clusters import ROLES
+from tests.support.clusters import ROLES, signal_all
 from tests.support.servers import CREDENTIALS, REPOSITORY, etcd_url, fetch, make_keys, wait_until
 
-Kind = Literal["up", "directory", "seaweed"]
+Kind = Literal["plain", "up", "directory", "seaweed"]
 
 PORT = 7400
 WORKER_PORTS = f"{PORT + 4}-{PORT + 99}"
@@ -47,6 +50,7 @@ class Cluster(ABC):
     locate: Locator
     store: Store
     """The harness's own way in, which the hooks do not slow."""
+    catalog_url: str
     launchers: list[Server]
     """What must be started for every node to run."""
 
@@ -83,7 +87,16 @@ class Cluster(ABC):
         nodes = {name: self.node_processes(name) for name in self.names}
         if role == "supervisor":
             return [(name, processes[0]) for name, processes in nodes.items() if processes]
-        return [(name, each) for name in nodes for each in nodes[name] if _runs(each, ROLES[role])]
+        return [
+            (name, each) for name in nodes for each in nodes[name] if has_command(each, ROLES[role])
+        ]
+
+    def open_catalog(self) -> Catalog:
+        return open_catalog(self.catalog_url)
+
+    def shut_down(self) -> list[str]:
+        """Stop the cluster as a user would, if it has a way. Return the processes that are left."""
+        return []
 
     def leader(self) -> str | None:
         """A node that believes that it leads."""
@@ -118,24 +131,33 @@ class Cluster(ABC):
 
 
 class UpCluster(Cluster):
-    """Plain `skyfacet up`: SQLite and a folder, on loopback. It needs no sandbox."""
+    """`skyfacet up`: SQLite and a folder, on loopback. It needs no sandbox.
+
+    The kind `plain` has nothing of the harness inside its processes.
+    """
 
     def __init__(self, root: Path, setup: Setup) -> None:
         super().__init__(root, setup)
         self.home = root / "home"
         self.locate = LocalCluster(self.home)
         self.store = open_store(self.home / "store")
+        self.catalog_url = f"sqlite://{self.home}/catalog.sqlite"
         command = self._skyfacet("up", f"--nodes={setup.nodes}", f"--cores-per-node={setup.cores}")
         environment = self._environment(
             "store.directory.DirectoryStore", "catalog.socket_client.SocketCatalog"
         )
+        environment = {} if setup.kind == "plain" else environment
         environment["SKYFACET_HOME"] = str(self.home)
         self.launchers = [Server(self.home, command, environment=environment)]
 
     def node_processes(self, node: str) -> list[psutil.Process]:
         everything = self.launchers[0].processes()
-        found = [each for each in everything if _runs(each, f'"name":"{node}"')]
+        found = [each for each in everything if has_command(each, f'"name":"{node}"')]
         return family(found[0].pid) if found else []
+
+    def shut_down(self) -> list[str]:
+        signal_all(self.launchers[0].processes()[:1], signal.SIGTERM)
+        return survivors(self.home, 20)
 
     def _start_backends(self) -> None:
         """`up` is its own."""
@@ -269,10 +291,10 @@ class NetworkCluster(Cluster):
 
 
 def make_cluster(root: Path, setup: Setup) -> Cluster:
-    return (UpCluster if setup.kind == "up" else NetworkCluster)(root.absolute(), setup)
+    return (UpCluster if setup.kind in ("plain", "up") else NetworkCluster)(root.absolute(), setup)
 
 
-def _runs(process: psutil.Process, text: str) -> bool:
+def has_command(process: psutil.Process, text: str) -> bool:
     with suppress(psutil.Error):
         return text in " ".join(process.cmdline())
     return False

@@ -15,13 +15,15 @@ import psutil
 
 from skyfacet.errors import NotFoundError, UnavailableError
 from tests.faults import sandbox
-from tests.faults.clusters import STORE_SIZE, WORKER_PORTS, Kind, NetworkCluster
-from tests.faults.history import Blackout, Damage
+from tests.faults.clusters import STORE_SIZE, WORKER_PORTS, Kind, NetworkCluster, has_command
+from tests.faults.history import Damage
 from tests.faults.inside.hooks import STEPS
+from tests.faults.load import Load
 from tests.faults.network import CLIENTS
 from tests.faults.servers import Server, back_up, empty, family, kill, paused
 from tests.faults.workload import Workload
 from tests.support.clusters import ROLES, signal_all
+from tests.support.servers import wait_until
 
 T = TypeVar("T")
 
@@ -39,8 +41,12 @@ class MissedError(Exception):
 @dataclass(frozen=True)
 class Scene:
     cluster: Any  # of a kind that the fault applies to
-    workload: Workload
+    load: Load
     random: random.Random
+
+    @property
+    def workload(self) -> Workload:
+        return self.load.workload
 
     def hold(self, longest: float = max(HOLDS)) -> None:
         time.sleep(self.random.choice([each for each in HOLDS if each <= longest]))
@@ -105,10 +111,52 @@ def restart_cluster(scene: Scene) -> str:
         for launcher in scene.cluster.launchers:
             down.enter_context(launcher.lock)
         scene.cluster.kill_nodes()
-        scene.workload.history.add(Blackout(start, time.monotonic()))
+        scene.load.note_blackout(start)
         scene.hold(3)
         scene.cluster.start_nodes()
     return "every node"
+
+
+def send_random_signal(scene: Scene) -> str:
+    """Kill, terminate or pause some group of processes, as anybody with a shell could."""
+    cluster, dice = scene.cluster, scene.random
+    if dice.random() < 0.2:
+        return restart_cluster(scene)
+    node = cluster.node_processes(name := scene.node())
+    apis = [each for _, each in cluster.processes("api") if each in node]
+    targets = {
+        "node": node,
+        "supervisor": node[:1],
+        "descendants": node[1:],
+        "workers": [each for each in node if has_command(each, "ray::")],
+        "api-process": dice.sample(apis, min(1, len(apis))),
+        "process": dice.sample(node, min(1, len(node))),
+        "catalog": cluster.launchers[0].processes()[:1],
+        "two-nodes": [
+            each
+            for other in dice.sample(cluster.names, len(cluster.names))[:2]
+            for each in cluster.node_processes(other)
+        ],
+    }
+    target = dice.choice(sorted(targets))
+    if dice.random() < 0.5 and target != "catalog":  # with it, everything would end
+        signal_all(targets[target], number := dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
+        return f"{number.name} to {target} ({name})"
+    with paused(targets[target]):
+        time.sleep(dice.choice([2, 9, 13, 17, 31]))
+    return f"a pause of {target} ({name})"
+
+
+def drain_node(scene: Scene) -> str:
+    """Take a node out as the runbook says, kill it, and put it back."""
+
+    def restart(node: dict[str, Any]) -> None:
+        signal_all(scene.cluster.node_processes(node["name"]), signal.SIGKILL)
+        time.sleep(1)
+        scene.cluster.start_nodes()
+
+    assert scene.load.team
+    return scene.load.team.drain(scene.random, restart)
 
 
 def restart_everything(scene: Scene) -> str:
@@ -375,11 +423,30 @@ def damage_checkpoints(scene: Scene) -> str:
 
 def damage_chunk(scene: Scene) -> str:
     """Of an observation that is in use, in the part that both kinds of run read."""
-    identity = scene.find(lambda: sorted(scene.workload.in_use))
-    key = scene.find(lambda: sorted(scene.cluster.store.keys(f"observations/{identity}/chunks/")))
-    if not _damage(scene, key, position=40):
+    if not _damage(scene, key := _chunk_in_use(scene), position=40):
         raise MissedError
     return key
+
+
+def withhold_chunk(scene: Scene) -> str:
+    """The store loses a chunk, and an operator restores it. Its runs must then resume."""
+    store, key, start = scene.cluster.store, _chunk_in_use(scene), time.monotonic()
+    try:
+        data = bytes(store.get(key))
+    except (NotFoundError, UnavailableError):
+        raise MissedError from None
+    scene.workload.withheld.add(key)
+    with suppress(UnavailableError):  # it may have happened even so
+        store.delete(key)
+    scene.workload.history.add(Damage(start, time.monotonic(), key, "withheld"))
+    time.sleep(max(HOLDS))
+    wait_until(lambda: store.put(key, data) is None)
+    return key
+
+
+def _chunk_in_use(scene: Scene) -> str:
+    identity = scene.find(lambda: sorted(scene.workload.in_use))
+    return scene.find(lambda: sorted(scene.cluster.store.keys(f"observations/{identity}/chunks/")))
 
 
 def _damage(scene: Scene, key: str, position: int) -> bool:
@@ -389,21 +456,24 @@ def _damage(scene: Scene, key: str, position: int) -> bool:
     except (NotFoundError, UnavailableError):
         return False
     data[position] ^= 0x10
+    how = "deleted" if scene.random.random() < 0.3 else "flipped"
+    scene.workload.withheld.discard(key)
     with suppress(UnavailableError):  # it may have happened even so
-        store.delete(key) if scene.random.random() < 0.3 else store.put(key, data)
-    scene.workload.history.add(Damage(start, time.monotonic(), key))
+        store.delete(key) if how == "deleted" else store.put(key, data)
+    scene.workload.history.add(Damage(start, time.monotonic(), key, how))
     return True
 
 
 @dataclass(frozen=True)
 class FaultKind:
     strike: Callable[[Scene], str]
-    clusters: tuple[Kind, ...] = ("up", "directory", "seaweed")
+    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "seaweed")
     holds: tuple[str, ...] = ()
     """Faults that hold the same thing never overlap: together they could destroy every copy."""
 
 
 def _catalogue() -> dict[str, FaultKind]:
+    hooked = partial(FaultKind, clusters=("up", "directory", "seaweed"))
     networked = partial(FaultKind, clusters=("directory", "seaweed"))
     of_etcd = partial(networked, holds=("etcd",))
     of_seaweed = partial(FaultKind, clusters=("seaweed",), holds=("store",))
@@ -420,13 +490,15 @@ def _catalogue() -> dict[str, FaultKind]:
         "cut-from-store": FaultKind(partial(cut_from, "gateways"), ("seaweed",)),
         "jump-clock": networked(jump_clock),
         "skew-clock": networked(skew_clock),
-        "slow-store": FaultKind(slow_store),
+        "slow-store": hooked(slow_store),
         "fill-store": networked(fill_store, holds=("store",)),
         "unmount-store": FaultKind(unmount_store, ("directory",), ("store",)),
         "isolate-gateways": of_seaweed(lose_gateways),
         "empty-volume-disk": of_seaweed(lose_volume_disk, holds=("etcd", "store")),
         "damage-checkpoints": FaultKind(damage_checkpoints),
-        "damage-chunk": FaultKind(damage_chunk),
+        "damage-chunk": FaultKind(damage_chunk, holds=("chunks",)),
+        "withhold-chunk": FaultKind(withhold_chunk, holds=("chunks", "store")),
+        "random-signal": FaultKind(send_random_signal, ("plain", "up")),
     }
     for role in ("supervisor", *ROLES):
         kinds[f"kill-{role}".replace("_", "-")] = FaultKind(partial(kill_role, role))
@@ -440,11 +512,13 @@ def _catalogue() -> dict[str, FaultKind]:
         kinds[f"{how}-store-server"] = of_seaweed(partial(lose_store_server, how))
     for trap in (f"{moment}-{step}" for step in STEPS for moment in ("before", "after")):
         crash = partial(stop_at, trap, ("kill", "kill", "blackout"))
-        kinds[f"crash-{trap}"] = FaultKind(crash, holds=(trap,))
+        kinds[f"crash-{trap}"] = hooked(crash, holds=(trap,))
         if trap.startswith("before"):
             delay = partial(stop_at, trap, ("pause", "zombie", "zombie"))
-            kinds[f"pause-{trap}"] = FaultKind(delay, holds=(trap,))
+            kinds[f"pause-{trap}"] = hooked(delay, holds=(trap,))
     return kinds
 
 
 FAULTS = _catalogue()
+DRAIN = FaultKind(drain_node)
+"""Drains are not dealt from the deck. They go on beside it, one at a time."""

@@ -6,7 +6,7 @@ Times are those of one machine's monotonic clock, which no fault touches.
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import httpx
 import msgspec
@@ -55,9 +55,10 @@ class Fault(Event):
 
 
 class Damage(Event):
-    """The harness spoilt this object."""
+    """The harness flipped a bit of this object, deleted it, or withheld it and then put it back."""
 
     key: str
+    how: Literal["flipped", "deleted", "withheld"]
 
 
 def suspensions(warnings: list[str]) -> list[str]:

@@ -19,7 +19,7 @@ def campaign(folder: Path, cluster: str, seed: int, kinds: list[str], *flags: st
     """Each kind once, by the command itself, which makes its own sandbox."""
     options = {"cluster": cluster, "seed": seed, "only": ",".join(kinds), "faults": len(kinds)}
     options |= {"users": 2 if SMALL_MACHINE else 3, "rest": 1, "out": folder}
-    command = [sys.executable, "-m", "tests.faults", "campaign", *flags]
+    command = [sys.executable, "-m", "tests.faults", "campaign", "--no-audit", *flags]
     command += [f"--{name}={value}" for name, value in options.items()]
     outcome = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE)
     assert outcome.stdout, "The campaign broke down before its verdict."

@@ -10,6 +10,7 @@ from tests.faults.campaign import Campaign
 from tests.faults.checker import TOLERANCE
 from tests.faults.clusters import Setup
 from tests.faults.data import Shape, observe
+from tests.faults.load import Users
 
 SEEDED = [
     ("no-ledger-check", "right image", "is wrong by"),
@@ -29,7 +30,7 @@ def test_a_seeded_bug_is_caught(tmp_path: Path, bug: str, promise: str, finding:
     setup = Setup("up", nodes=1, cores=2, chunk_delay=0.8 * lengthy, bug=bug)
     shape = Shape(64, chunks=16, facets=(4,), subgrids=4, checkpoint_seconds=(interval,))
     kinds = ["crash-after-checkpoint-commit"]
-    verdict = Campaign(1, setup, shape, crashes, kinds, users=1, rest=0).run(tmp_path)
+    verdict = Campaign(1, setup, Users(1, shape), crashes, kinds, rest=0).run(tmp_path)
     assert any(finding in line for line in verdict.violations.get(promise, [])), verdict
 
 

@@ -53,6 +53,8 @@ class Workload:
         """The runs that were accepted, and that their users have not yet seen end."""
         self.in_use: set[str] = set()
         """The ids of sealed observations that still have runs to come."""
+        self.withheld: set[str] = set()
+        """Lost objects that the operator has promised to restore. Users wait for those."""
         self.stopping = threading.Event()
         tag = secrets.token_hex(3)  # so that a cluster can serve several workloads
         self._users: list[User] = [
@@ -177,13 +179,13 @@ class User(ABC):
         return NewInvert(image=self._shape.image, **common)
 
     def _run(self, request: NewInvert | NewPredict, patience: float = np.inf) -> RunStatus:
-        """Submit it, and cancel it if it takes more than `patience` seconds or lacks input."""
+        """Submit it, and cancel it if it takes more than `patience` seconds or can never end."""
         status = self._api.submit(next(self._names), request)
         self._runs.append(status.id)
         self._workload.awaited.add(status.id)
         cancel_at = time.monotonic() + patience
         while not (status := self._api.status(status.id)).ended:
-            if time.monotonic() > cancel_at or suspensions(status.warnings):
+            if time.monotonic() > cancel_at or self._is_hopeless(status):
                 with suppress(ConflictError):
                     self._api.cancel(status.id)
             self._peek(status)
@@ -191,6 +193,10 @@ class User(ABC):
         self._workload.awaited.remove(status.id)
         self._read_results(status)
         return status
+
+    def _is_hopeless(self, run: RunStatus) -> bool:
+        coming = self._workload.withheld.copy()
+        return any(all(key not in each for key in coming) for each in suspensions(run.warnings))
 
     def _peek(self, run: RunStatus) -> None:
         """Try to read what is not finished."""

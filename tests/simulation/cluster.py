@@ -33,7 +33,7 @@ from skyfacet.state.identity import IdentifiedStore, identity_key
 from skyfacet.state.runs import Runs
 from skyfacet.store.hedged import HedgedStore
 from skyfacet.workers.facet_worker import FacetWorker
-from tests.faults.inside.hooks import plan_many_units
+from tests.faults.inside.hooks import plan_as_if_large
 
 T = TypeVar("T")
 
@@ -87,7 +87,7 @@ class Cluster:
             patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
             patch("gc.collect", _nothing),
         ]
-        plan_many_units()
+        plan_as_if_large()
         runtime.use(self.runtime)
         with simulated_library(self.world), ExitStack() as stack:
             for replacement in replacements:

@@ -195,7 +195,9 @@ class Faults:
 
     def _cut(self, side: list[Machine], other_side: list[Machine], longest: float) -> None:
         seconds, names = self._duration(longest), ", ".join(each.name for each in other_side)
-        self._count(f"{_length(seconds)} partition", f"{side[0].name} from {names}, {seconds:.1f} s")
+        self._count(
+            f"{_length(seconds)} partition", f"{side[0].name} from {names}, {seconds:.1f} s"
+        )
         self._cluster.network.cut(side, other_side, seconds)
 
     def _count(self, kind: str, details: str = "") -> None:

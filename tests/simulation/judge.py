@@ -72,7 +72,7 @@ class Judge:
     def require_space_freed(self) -> None:
         """Check that deleted things have lost their objects, once the trash has been emptied.
 
-        A power cut may undo a delete, and a late write may follow the sweep. Those only waste space.
+        A power cut may undo a delete, and a late write may follow the sweep. Both are excused.
         """
         left = self._due & self._undeleted & self._cluster.store.contents.objects.keys()
         require(not left, 0, f"These objects were never collected: {sorted(left)}.")

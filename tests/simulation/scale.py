@@ -1,7 +1,7 @@
 """Rehearse one large invert in the simulation, and measure the coordinator's work in it.
 
-Each chunk is a unit of its own, and takes `--unit-seconds` to read. The coordinator's processor time
-is real, and includes the simulated runtime's share, which stands in for Ray's. Its calls are exact.
+Each chunk is a unit of its own, and takes about `--unit-seconds` to read. The coordinator's calls
+are counted exactly. Its processor time is real, but with the simulated runtime in place of Ray.
 """
 
 import argparse
@@ -66,7 +66,11 @@ class Meter:
     def switched(self, _: str, threads: tuple[Any, Any]) -> None:
         """Charge the time since the last switch to the thread that has just stopped."""
         before, self._since = self._since, time.thread_time()
-        if self.on and isinstance(threads[0], Thread) and threads[0].process in self._cluster.fences:
+        if (
+            self.on
+            and isinstance(threads[0], Thread)
+            and threads[0].process in self._cluster.fences
+        ):
             self.seconds += self._since - before
 
 

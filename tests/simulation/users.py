@@ -17,7 +17,15 @@ from typing import TypeVar
 import numpy as np
 
 from skyfacet import reference
-from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal, NewSolve, RunOptions, RunStatus
+from skyfacet.api.schemas import (
+    NewInvert,
+    NewPredict,
+    NewRun,
+    NewSelfcal,
+    NewSolve,
+    RunOptions,
+    RunStatus,
+)
 from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle, default_cycles
@@ -113,7 +121,9 @@ class User:
 
         def send(indices: list[int]) -> None:
             bodies = [b"".join(encode_chunk(self._chunks[index])) for index in indices]
-            self._ask(lambda api: api.observations.accept_several(name, indices, b"".join(bodies), id))
+            self._ask(
+                lambda api: api.observations.accept_several(name, indices, b"".join(bodies), id)
+            )
             for body in bodies:
                 self._judge.require_stored(body)
             self._counts["chunks acknowledged"] += len(bodies)

@@ -57,7 +57,7 @@ def install() -> None:
         _wrap(store, verb, control, lambda key, *_, verb=verb, **__: f"{verb} {key}")
     _wrap(catalog, "commit", control, describe_commit)
     if _setting(control / "chunk-delay"):
-        plan_many_units()
+        plan_as_if_large()
     if node := os.environ.get(NODE):
         true_time = time.time
         time.time = lambda: true_time() + _setting(control / f"clock-{node}")
@@ -69,11 +69,12 @@ def install() -> None:
         BUGS[bug](store)
 
 
-def plan_many_units() -> None:
-    """As a large run has. The planner does not know that our reads are slow."""
-    from skyfacet.planning import units
+def plan_as_if_large() -> None:
+    """Give a small run many units, and have it clean on several facets, as a large run does."""
+    from skyfacet.planning import cleaning, units
 
     units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.001, 5
+    cleaning.MIN_FACET = 16
 
 
 def _backend(name: str) -> type:
