@@ -10,6 +10,8 @@ several w-planes, and some samples are flagged, not finite or off the grid.
     python -m tests.audit network  FOLDER SEED    # etcd, partitions, disks, steps of commits
     python -m tests.audit commands FOLDER SEED    # files, exit codes, bad input, no service
 
+Those commands, and the others below, are as they were run. [One driver](one-fault-driver.md) has since replaced them.
+
 Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
 [A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since,
 [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that, and

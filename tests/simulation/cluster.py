@@ -20,7 +20,7 @@ from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.killable import ForkServer, StoppedError
 from skyfacet.node import engine, membership, processes, supervisor
-from skyfacet.node.settings import API_TOKEN, NodeSettings, Ports
+from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
 from skyfacet.runtime.simulated.actors import Head, SimulatedRuntime
 from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
 from skyfacet.runtime.simulated.library import EventLoop, simulated_library
@@ -75,7 +75,7 @@ class Cluster:
         """Replace what would reach outside the simulation, and start every node."""
         memory = SimpleNamespace(total=2**34, available=2**33)
         replacements = [
-            patch.dict(os.environ, {API_TOKEN: "simulated"}),
+            patch.dict(os.environ, {API_TOKEN: "simulated", ENGINE_TLS: "off"}),
             patch.object(supervisor, "ManagedProcess", self._keeper_class()),
             patch.object(supervisor, "kill_strays", _nothing),
             patch.object(engine, "raylet_command", lambda *_: []),  # slow, and never run

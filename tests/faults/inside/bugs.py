@@ -21,6 +21,7 @@ def no_ledger_check(_: Any) -> None:
     loaded, apply = InvertSchedule.loaded, ResidentFacet.apply
 
     def forgetful(self: InvertSchedule, incarnation: Any, ledger: Any) -> None:
+        self.counts["facets_restored"] += bool(ledger.any())
         loaded(self, incarnation, np.zeros_like(ledger))
 
     def unchecked(self: ResidentFacet, unit: int, tally: Any, *rest: Any) -> None:

@@ -5,6 +5,7 @@ lock that was made before the simulation began is a real one, and must not be he
 """
 
 import asyncio
+import importlib
 import queue
 import random
 import threading
@@ -184,6 +185,20 @@ def _sleep(seconds: float) -> None:
     this_thread().block(seconds)
 
 
+_find_and_load = importlib._bootstrap._find_and_load  # type: ignore[attr-defined]
+
+
+def _import_without_preemption(*arguments: Any) -> Any:
+    """Python's import locks see only one real thread, so another could find half a module."""
+    if not (thread := current_thread()):
+        return _find_and_load(*arguments)
+    thread.critical += 1
+    try:
+        return _find_and_load(*arguments)
+    finally:
+        thread.critical -= 1
+
+
 class _Task(asyncio.Task[Any]):
     """Hashed by its order of creation, so that a set of tasks has a repeatable order."""
 
@@ -262,6 +277,7 @@ def simulated_library(world: World) -> Iterator[None]:
         "time.process_time": lambda: 0.0,
         "time.time": lambda: UNIX_START + world.now + machine().wall_offset,
         "time.sleep": _sleep,
+        "importlib._bootstrap._find_and_load": _import_without_preemption,
         "os.getpid": pid,
         "os.urandom": world.random.randbytes,
         "random._urandom": world.random.randbytes,
