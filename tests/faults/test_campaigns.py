@@ -49,6 +49,15 @@ def test_a_cluster_of_separate_hosts_keeps_the_promises(tmp_path: Path) -> None:
     assert_promises_kept(campaign(tmp_path, "directory", 2, kinds), kinds)
 
 
+def test_the_audit_finds_the_promises_kept(tmp_path: Path) -> None:
+    kinds = ["crash-after-checkpoint-commit", "kill-facet-worker", "withhold-chunk"]
+    users = "--audit", "--imagers=1", "--astronomers=1", "--calibrators=0"
+    verdict = campaign(tmp_path, "up", 4, kinds, *users)
+    assert_promises_kept(verdict, kinds)
+    for evidence in ("accepted chunks read back", "counts are exact", "progress is saved"):
+        assert verdict.evidence[f"audit: {evidence}"] > 0
+
+
 def test_a_crowded_cluster_keeps_the_promises(tmp_path: Path) -> None:
     kinds = ["kill-facet-worker", "crash-after-ingest-put", "crash-before-checkpoint-commit"]
     verdict = campaign(tmp_path, "up", 3, kinds, "--crowded")

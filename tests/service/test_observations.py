@@ -5,8 +5,8 @@ import pytest
 
 from skyfacet.api.schemas import MAX_CHUNKS_AT_ONCE
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.state.chunk_format import encode_chunk
-from tests.support.encoded_chunks import noise_chunk
+from skyfacet.state.chunk_format import encode_chunk, split_sections
+from tests.support.encoded_chunks import encoded, noise_chunk
 from tests.support.service import NEW, SIMULATION
 
 COUNT = SIMULATION.chunk_count
@@ -31,6 +31,17 @@ def test_every_step_of_an_ingest_can_be_repeated(service):
         client.chunk("obs", COUNT)
     with pytest.raises(ConflictError):
         client.abandon("obs")
+
+
+def test_a_chunk_reads_back_byte_for_byte(service):
+    """A sender may mark a flagged row as one that may have weight, which our encoder never does."""
+    chunk = noise_chunk(0)
+    flagged = b"".join(encode_chunk(replace(chunk, weights=0 * chunk.weights)))
+    body = b"".join([split_sections(encoded(chunk))[0], *split_sections(flagged)[1:]])
+    observation = service.client.open("obs", NEW)
+    assert service.put_chunk("obs", 0, body).status_code == 204
+    service.client.seal(observation, 1)
+    assert service.http.get("/observations/obs/chunks/0").content == body != flagged
 
 
 def test_bad_chunks_change_nothing(service):

@@ -136,8 +136,8 @@ class User:
     def _check_observation(self) -> None:
         def read_back(index: int) -> bool:
             name, sent = self._observation, self._chunks[index]
-            found = self._ask(lambda api: api.source(api.observations.get(name)).chunk(index))
-            return b"".join(encode_chunk(found)) == b"".join(encode_chunk(sent))
+            found = self._ask(lambda api: api.source(api.observations.get(name)).encoded(index))
+            return b"".join(found) == b"".join(encode_chunk(sent))
 
         with ThreadPoolExecutor(8) as threads:
             intact = all(threads.map(read_back, range(len(self._chunks))))

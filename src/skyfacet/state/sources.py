@@ -15,11 +15,16 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents
 from skyfacet.data.parts import ChunkOrPart, ChunkPart
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.state.chunk_format import decode_coordinates, decode_visibilities, decode_weights
+from skyfacet.state.chunk_format import (
+    decode_coordinates,
+    decode_visibilities,
+    decode_weights,
+    encode_chunk,
+)
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.chunk_table import ChunkTable
 from skyfacet.state.records import Observation, Recipe, decode
-from skyfacet.store import Store, read
+from skyfacet.store import Bytes, Store, read
 
 if TYPE_CHECKING:
     from skyfacet.simulate import Simulation
@@ -118,6 +123,10 @@ class WholeSource(ChunkSource):
     def summaries(self) -> Iterator[NDArray[np.void]]:
         """At least the fields of `SUMMARY` for every chunk, some thousands at a time."""
 
+    def encoded(self, index: int) -> list[Bytes]:
+        """Return a chunk's encoded parts. If it was sent to us, they are the very bytes sent."""
+        return encode_chunk(self.chunk(index))
+
 
 def whole_source(store: Store, observation: Observation) -> WholeSource:
     if observation.state != "sealed":
@@ -208,8 +217,13 @@ class _Stored(WholeSource):
         return self._table.footprints()
 
     def open(self, index: int) -> OpenChunk:
-        stored = StoredChunk.at(self._observation.id, self._table.location(index))
-        return OpenStoredChunk.open(self._store, stored)
+        return OpenStoredChunk.open(self._store, self._locate(index))
+
+    def encoded(self, index: int) -> list[Bytes]:
+        return [*self._locate(index).read(self._store, Section.COORDINATES, Section.VISIBILITIES)]
+
+    def _locate(self, index: int) -> StoredChunk:
+        return StoredChunk.at(self._observation.id, self._table.location(index))
 
     @cached_property
     def _table(self) -> ChunkTable:

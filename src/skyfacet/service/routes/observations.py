@@ -36,7 +36,6 @@ from skyfacet.service.transfers import (
     upload,
 )
 from skyfacet.service.views import observation_info
-from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.records import Observation, Recipe, encode
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.sources import require_cheap_to_add
@@ -235,7 +234,7 @@ def _chunk(context: Context, observation: Observation, index: int) -> list[Bytes
     source = context.source(observation)
     if index >= observation.accepted.chunks:
         raise NotFoundError(f"{observation.name} has only {observation.accepted.chunks} chunks.")
-    return encode_chunk(source.chunk(index))
+    return source.encoded(index)
 
 
 def _generated_chunk(context: Context, observation: Observation, index: int) -> bytes:
