@@ -36,7 +36,9 @@ def test_every_step_of_an_ingest_can_be_repeated(service):
 def test_a_chunk_reads_back_byte_for_byte(service):
     """A sender may mark a flagged row as one that may have weight, which our encoder never does."""
     chunk = noise_chunk(0)
-    flagged = b"".join(encode_chunk(replace(chunk, weights=0 * chunk.weights)))
+    flagged = b"".join(
+        encode_chunk(replace(chunk, weights=chunk.weights * (chunk.sampling.rows > 0)[:, None]))
+    )
     body = b"".join([split_sections(encoded(chunk))[0], *split_sections(flagged)[1:]])
     observation = service.client.open("obs", NEW)
     assert service.put_chunk("obs", 0, body).status_code == 204
