@@ -86,3 +86,4 @@ whose bytes every copy's server denies having, so that the object is plainly los
 `tests/deploy/test_etcd_restarts.py` runs checked clients while a member is stopped, killed or rebooted, and
 destroys another before its return and 0.5, 1 and 2 s into it. It rolls a disk back both by copying and in place, as
 a snapshot does, beside a lagging member, and requires that nothing is served until the informed member returns.
+[Campaigns 11 and 12](separate-machines.md) lost a real machine during a restart and during a power cut.

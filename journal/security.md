@@ -32,14 +32,22 @@ certificate, so that a port cannot pass by being dead. That found what reading t
 
 ## What encrypting Ray costs
 
-Three machines of 4 cores ran nodes, and three of 2 cores the store. The data were two dumps of `standin`, stored
-(6.4e7 visibilities, 8,192 pixels). So few dumps make the exchange weigh heavily: 3.4 GB for 0.5 GB of input.
-The unencrypted runs came first, and the machines' speed varies.
+Each figure is one run, and `SKYFACET_ENGINE_TLS` is the only difference between the columns. The first four rows are from
+8 cores of a busy machine, with the two settings taken in turn. The last two are from three separate machines of 4 cores
+and SeaweedFS, with the unencrypted runs first.
 
-| seconds | token alone | mutual TLS |
-|---|---|---|
-| invert | 14.5, 14.9, 13.9, 13.6 | 13.0, 11.4, 12.3 |
-| predict | 14.9, 11.6 | 14.2, 12.4 |
+| | exchange | token alone | mutual TLS |
+|---|---|---|---|
+| `benchmarks.exchange`, invert, seconds | 5.4 GB | 4.6, 5.0, 4.4 | 5.3, 6.7, 6.2 |
+| the same, predict | 5.4 GB | 5.5, 7.8, 6.2 | 6.3, 14.5, 6.8 |
+| `standin` with 8 dumps, invert, CPU seconds | 2.7 GB | 65, 69, 63, 62, 60 | 75, 64, 67, 72, 62 |
+| the same, seconds | | 9.5, 16.5, 12.4, 14.4, 9.1 | 16.3, 14.3, 17.5, 14.2, 9.1 |
+| `standin` with 2 dumps on separate machines, invert, seconds | 3.4 GB | 14.5, 14.9, 13.9, 13.6 | 13.0, 11.4, 12.3 |
+| the same, predict | | 14.9, 11.6 | 14.2, 12.4 |
 
-The cost is below the noise there, so **encryption is the default**. These runs spent much of their time in the store,
-and would not show a cost of under about a tenth. We did not measure what TLS costs SeaweedFS.
+By the medians, encryption costs one to two CPU seconds for each GB exchanged. That is 10 to 35% of a pass that does nothing but
+exchange, and about 5% of the CPU of an invert of 8 dumps. A longer observation exchanges much less for each visibility, so we expect,
+but did not measure, 1 or 2% for the whole `standin`. Our first measurement was the one on separate machines, where the store hid the cost.
+
+**Encryption is the default**, for `skyfacet up` too. Without it, a user who takes the port of a head that is about to start is sent
+the token that runs any code on any node, and loopback does not prevent that. We did not measure what TLS costs SeaweedFS.

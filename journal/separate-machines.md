@@ -133,6 +133,33 @@ nodes' cuts added to histories 8 and 9, the checker found no invert that had rep
 went on after it. We did not add them to history 10. So these campaigns do not show that runs resume from
 checkpoints. No clock was stepped, and no storage machine destroyed.
 
+### Campaigns 11 and 12: the secured site, with restarts and a lost machine together
+
+These followed [the new etcd launcher](etcd-restarts.md) and [mutual TLS on every port](security.md). Three storage machines had
+2 cores each, and three nodes 4. Beside the usual users, two clients raced to count in the catalog, and two uploaded models of
+16 tiles without pause. At the end every acknowledged tile was read back and compared. Each campaign was run once.
+
+| | campaign 11 | campaign 12 |
+|---|---|---|
+| seed; seconds of load | 2201; 240 | 2202; 120 |
+| power cuts | one storage machine; all three, twice; all the nodes | all three storage machines |
+| a restart and a loss together | a member was stopped and started, and 1.3 s into its start another machine was destroyed | a member lost power, and another machine was destroyed at the same moment, for good |
+| the catalog then committed nothing for | 3.1 s | 9.2 s, which includes 4 s before the restart |
+| and after a power cut of all three | 6.0 s, 7.0 s | 6.4 s |
+| counting commits acknowledged; lost | 6,317; 0 | 3,129; 0 |
+| models acknowledged; refused or wrong | 318; 0 | 89; 0 |
+| tiles that could be read but were missing from listings | 0 of 5,088 | 1,392 of 1,424 |
+| requests of the usual users (unanswered or refused) | 13,648 (37) | 5,109 (36) |
+| runs complete; cancelled by their users | 95; 3 | 25; 1 |
+| violations | none | none |
+
+Campaign 11 also had a restart by itself, which delayed no commit by as much as 1.5 s. Its destroyed machine was replaced by an empty
+one, which voted 11 s after it began to rejoin, and `repair` then took 78 s. No restarted member ever left the cluster.
+
+Campaign 11's power cuts happened to lose no folder entry, so it did not show that Skyfacet survives that. In campaign 12 we therefore
+deleted the models' folder entries from SeaweedFS's metadata as fast as they appeared. No model was refused.
+Uploads stalled for 45 and 75 s when a storage machine was destroyed, which is SeaweedFS's known slowness and not the catalog's.
+
 ## Self-calibration
 
 Five machines of 8 cores, each with a node of 8 gridders, a volume server and a gateway, and three with etcd and a

@@ -1,11 +1,15 @@
 """Which servers a site's file gives each machine."""
 
 import re
+import shutil
 
 import pytest
 import typer
+from cryptography import x509
 
-from deploy.site import Site
+from deploy import secrets_file
+from deploy.site import Site, keys, status
+from skyfacet.errors import BadInputError
 from tests.support.servers import REPOSITORY
 
 EXAMPLE = REPOSITORY / "deploy/site.example.toml"
@@ -43,3 +47,25 @@ def test_redundancy_that_is_unsafe_or_needs_more_machines_is_refused(tmp_path, r
     file.write_text(EXAMPLE.read_text().replace('redundancy = "3"', f'redundancy = "{redundancy}"'))
     with pytest.raises(typer.BadParameter, match="redundancy"):
         Site.read(file)
+
+
+def test_making_keys_again_renews_the_certificate_and_replaces_only_what_was_deleted(tmp_path):
+    file = shutil.copy(EXAMPLE, tmp_path / "site.toml")
+    keys(file)
+    tls = Site.read(file).tls
+    ca, key, before = tls.ca.read_bytes(), tls.key.read_bytes(), secrets_file.read(tls)
+    path = secrets_file.path_of(tls)
+    path.write_text(path.read_text().replace(f"SKYFACET_TOKEN={before['SKYFACET_TOKEN']}\n", ""))
+    keys(file)
+    after = secrets_file.read(tls)
+    assert [name for name in before if before[name] != after[name]] == ["SKYFACET_TOKEN"]
+    assert tls.key.read_bytes() != key
+    old_ca = x509.load_pem_x509_certificate(ca)
+    x509.load_pem_x509_certificate(tls.certificate.read_bytes()).verify_directly_issued_by(old_ca)
+
+    (tmp_path / "authority.key").unlink()
+    with pytest.raises(BadInputError, match="bring it back"):
+        keys(file)
+    tls.key.chmod(0o644)
+    with pytest.raises(BadInputError, match="Every user can read"):
+        status(file)
