@@ -73,6 +73,8 @@ nav:
       - docs/architecture.md
       - docs/promises.md
       - docs/simulation.md
+      - docs/glossary.md
+      - CONTRIBUTING.md
       - docs/performance.md
       - docs/scaling.md
       - docs/benchmarks.md

@@ -18,7 +18,7 @@ from skyfacet.state.backends import open_catalog, open_store
 ROOT = Path(__file__).parent.parent
 PUBLISHED = (
     *("README.md", "LICENSE", "docs/**/*.md", "docs/figures/*.py", "docs/**/*.png", "journal/*.md"),
-    "SECURITY.md",
+    *("SECURITY.md", "CONTRIBUTING.md"),
     *("deploy/*.example*", "deploy/prometheus/*", "src/skyfacet/service/viewer/static/logo.svg"),
 )
 

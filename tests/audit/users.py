@@ -132,9 +132,10 @@ class Load:
             entry = self._catalog.get(f"runs/{run}")
             if not entry or (stored := json.loads(entry.value))["state"] != "running":
                 return
-            done = [step for step in stored["steps"] if step["manifest"]]
-            saved = sum(step["share"] for step in done if self._is_durable(step))
-            step = stored["steps"][len(done)]
+            agenda, earlier = stored["agenda"], self._catalog.scan(f"steps/{run}/").values()
+            done = [json.loads(each.value) for each in earlier][: agenda["done"]]
+            saved = sum(step["share"] for step in done if self._is_durable(step, agenda["expired"]))
+            (step,) = agenda["steps"]
             plan = Plan.decode(self._store.get(step["plan"]["key"]))
             shares = step["share"] * plan.costs / plan.costs.sum()
             for checkpoint in stored["checkpoints"].values():
@@ -146,9 +147,12 @@ class Load:
             if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
                 self.record.note("saved", run=run, reported=reported, saved=float(saved))
 
-    def _is_durable(self, step: Line) -> bool:
+    def _is_durable(self, step: Line, expired: list[str]) -> bool:
         """A finished step's manifest, and every tile that it names, but for an expired image's."""
-        ref, kinds = step["manifest"], ["density", "gains"] + ["image"] * (not step["expired"])
+        ref, kinds = (
+            step["manifest"],
+            ["density", "gains"] + ["image"] * (step["name"] not in expired),
+        )
         if ref["key"] not in self._durable and (data := self._intact(ref)):
             results = filter(None, map(json.loads(data).get, kinds))
             if all(self._intact(tile) for each in results for tile in each["tiles"] if tile):

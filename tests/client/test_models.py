@@ -4,6 +4,7 @@ import pytest
 from skyfacet.client import ImageGeometry
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.operations import operation_of
 from skyfacet.state.images import read_region
 from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
@@ -20,7 +21,7 @@ def predict(service):
 
     def submit(model):
         id = service.client.predict("obs", model).id
-        return id, runs.model(runs.get(id))
+        return id, operation_of(runs.get(id).step).model.image(runs.store)
 
     return submit
 

@@ -22,18 +22,22 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, pr
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.operations import Invert
+from skyfacet.operations.base import Job
 from skyfacet.scheduler.dispatch import choose
 from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
-from skyfacet.scheduler.messages import Delivery, Gridded, Incarnation, Job, Offer, Spent, Worker
+from skyfacet.scheduler.messages import Delivery, Gridded, Incarnation, Offer, Spent, Worker
 from skyfacet.scheduler.placement import place
 from skyfacet.scheduler.schedule import Attempt, Fail, Load, Release
+from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.commits import NEARLY_COMPLETE, DeposedError, FencedRun, RunEndedError
-from skyfacet.state.records import Manifest, StoredImage
 from skyfacet.state.runs import Runs
 from skyfacet.transform import FacetAccumulator, cut_contributions
+from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.resident import ResidentFacet
+from skyfacet.workflows import complete_step
 from tests.support.plans import GIB, TINY, new_epoch, observe, one_pass, plan_of, simulation_of
 from tests.support.samples import inverted
 
@@ -160,7 +164,9 @@ class Epoch:
     def start(self) -> Activity:
         yield from self.commit(self.fenced.start)
         run = self.fenced.run
-        self.job = Job("job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0, 0)
+        self.job = Job(
+            "job", run.id, run.observation, PLAN.layout, PLAN.slots, UNITS, 0, 0, Invert()
+        )
         self.schedule = InvertSchedule(PLAN, run.checkpoints, 1.5, self.now)
 
     def grid(self, attempt: Attempt) -> Activity:
@@ -190,7 +196,7 @@ class Epoch:
         yield from self.turn()
         named = self.fenced.run.checkpoints.get(incarnation.facet)
         yield
-        restore = partial(ResidentFacet, self.runs.store, self.job, incarnation.facet)
+        restore = partial(ResidentFacet, WorkerFacet(self.runs.store, self.job, incarnation.facet))
         for copy in (*(named.copies if named else ()), None):
             with suppress(DamagedError):
                 facet = restore(copy)
@@ -224,7 +230,7 @@ class Epoch:
             image = StoredImage(layout.image, observation.pointing, size, "float32", tiles)
             manifest = self.fenced.write_manifest(Manifest(observation.accepted, tallies, image))
             yield
-            yield from self.commit(self.fenced.complete, manifest, {})
+            yield from self.commit(complete_step, self.fenced, manifest, {})
 
     def lose(self, pick: int) -> None:
         workers = self.gridders if pick % 2 else self.hosts
@@ -243,8 +249,7 @@ class ExactlyOnce(RuleBasedStateMachine):
         self.store = open_store(str(self.folder / "store"))
         self.runs = Runs(self.catalog, self.store)
         observation = observe(self.catalog, self.store, RECIPE)
-        drafts = one_pass(observation, PLAN)
-        self.seen = self.runs.submit("run", "tester", "invert", observation, drafts, 0.1)
+        self.seen = self.runs.submit(one_pass("run", observation, PLAN, checkpoint_seconds=0.1))
         self.epochs = [Epoch(self.runs)]
         self.damaged: set[str] = set()
         self.destroyed = False  # every copy of some checkpoint

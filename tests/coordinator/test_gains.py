@@ -14,11 +14,14 @@ from skyfacet.client import Calibration, Client, RunOptions, Weighting
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import Solving
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile
-from skyfacet.state.records import Recipe, StoredImage
+from skyfacet.state.records import Recipe, encode
 from skyfacet.state.runs import Runs
-from skyfacet.state.steps import Draft
+from skyfacet.workflows import Calibrate, new_submission
+from skyfacet.workflows.base import Documents
 from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
 from tests.support.commands import Shell
 from tests.support.gains import (
@@ -213,8 +216,16 @@ def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=
     tile = write_tile(runs.store, "models", simulation.model(*EVERYWHERE) / 2, 512, "float32")
     model = StoredImage(simulation.image, observation.pointing, 512, "float32", (tile,))
     solving = Solving.of(calibration, [simulation.contents])
-    draft = Draft("image", kind, observation, plan_of(LONG), model, gains=gains, solve=solving)
-    runs.submit(id, "me", "solve", observation, [draft], 0.05)
+    documents = Documents(id)
+    workflow = Calibrate(
+        data=documents.dataset(observation, plan_of(LONG)),
+        model=documents.image("model", model),
+        solver=Solver(documents.add("solve", encode(solving)), table_bytes=0),
+        residual=kind == "image",
+        gains=gains and documents.result(gains),
+    )
+    fields = {"owner": "me", "kind": "solve", "observation": observation}
+    runs.submit(new_submission(workflow, documents, checkpoint_seconds=0.05, **fields))
 
 
 @pytest.mark.parametrize(
@@ -229,7 +240,7 @@ def test_kills_change_no_gain(cluster, client, runs, kind, calibration) -> None:
     for roles, restored in ((("gridder", "facet_worker"), 2), (("coordinator",), 4)):
         id = f"{kind}-{roles[0]}"
         submit_long(runs, id, kind, calibration)
-        saved_in(runs, id, "image", [])
+        saved_in(runs, id, "image" if kind == "image" else "gains", [])
         for role in roles:
             cluster.process(cluster.leader().node, role).kill()
         assert client.wait(id, timeout=400).statistics["facets_restored"] == restored

@@ -50,7 +50,7 @@ def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None
     assert service.runs.live(long) is None
     wait_for(lambda: long not in service.runs.unswept(), "the sweep")
     tiles = service.runs.manifest(run).image.tiles
-    kept = {ref.key for ref in (run.step.plan, run.step.manifest, *tiles)}
+    kept = {ref.key for ref in (run.workflow, run.step.plan, run.step.manifest, *tiles)}
     assert set(service.store.keys(f"runs/{long}/")) == kept
 
 

@@ -9,20 +9,19 @@ import numpy as np
 import pytest
 
 from skyfacet import __version__, reference
-from skyfacet.api.schemas import NewInvert
 from skyfacet.client import Client, RunOptions, Weighting
 from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
+from skyfacet.operations import operation_of
+from skyfacet.operations.base import Job
 from skyfacet.planning import Plan
-from skyfacet.scheduler.messages import Job
-from skyfacet.service.steps import imaging_steps
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile
-from skyfacet.state.records import Recipe, StoredImage
+from skyfacet.state.records import Recipe
 from skyfacet.state.runs import Runs
-from skyfacet.workers.griddings import Preparation
 from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
-from tests.support.plans import observe, plan_of, simulation_of
+from tests.support.plans import observe, one_pass, plan_of, simulation_of
 from tests.support.weighted import true_products
 
 CORED = Recipe("cored", 4, {"antennas": 40, "channels": 64, "dumps": 8, "size": 256})
@@ -118,9 +117,7 @@ def submit(runs: Runs, id: str, recipe: Recipe, plan: Plan, checkpoint_seconds, 
     observation, image = observe(runs.catalog, runs.store, recipe), plan.layout.image
     tile = write_tile(runs.store, "models", noise(image.size), image.size, "float32")
     model = StoredImage(image, observation.pointing, image.size, "float32", (tile,))
-    new = NewInvert(owner="me", observation=observation.name, image=image, **wishes)
-    drafts = imaging_steps(new, observation, model, lambda _: plan)
-    runs.submit(id, "me", "invert", observation, drafts, checkpoint_seconds)
+    runs.submit(one_pass(id, observation, plan, None, "me", checkpoint_seconds, model, **wishes))
 
 
 def submit_long(runs: Runs, id: str) -> None:
@@ -166,15 +163,15 @@ def test_a_residual_survives_a_kill_while_its_tiles_are_written(cluster, client,
 
 def test_a_damaged_tile_of_density_is_named_and_never_used(cluster, client, runs) -> None:
     id = client.wait(client.invert("sky", SKY.image, weighting=BRIGGS).id).id
-    key = runs.manifest(runs.get(id), "density").tiles[0].key
+    key = runs.manifest(runs.get(id), "density").density.tiles[0].key
     (cluster.home / "store" / key).write_bytes(b"rot")
     assert [key in problem for problem in client.verify(id)] == [True]
     run, plan = runs.get(id), runs.plan(runs.get(id))
-    job = Job(
-        "", id, run.observation, plan.layout, 1, 1, 0, 0, "image", BRIGGS, run.result_of("density")
-    )
+    job = Job("", id, run.observation, plan.layout, 1, 1, 0, 0, operation_of(run.step))
     with pytest.raises(DamagedError, match=key):
-        list(map(Preparation(runs.store, job), map(SKY.chunk, range(SKY.chunk_count))))
+        list(
+            map(job.operation.preparation(job, runs.store), map(SKY.chunk, range(SKY.chunk_count)))
+        )
 
 
 def test_a_run_cancelled_in_its_last_step_keeps_the_products_before(client, runs) -> None:

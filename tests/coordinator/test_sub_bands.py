@@ -9,13 +9,13 @@ from skyfacet import reference
 from skyfacet.api.schemas import NewInvert
 from skyfacet.client import Client, Selection
 from skyfacet.client.models import Model
-from skyfacet.planning import Options, Resources, make_plan
+from skyfacet.planning import Options, Plan, Resources, make_plan
 from skyfacet.service.context import Context
-from skyfacet.service.cubes import invert_steps
-from skyfacet.service.inputs import Inputs
 from skyfacet.service.limits import Limits
+from skyfacet.service.workflows import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_store
+from skyfacet.workflows import new_submission
 from tests.support.clusters import local_cluster
 
 OPTIONS = {"antennas": 20, "channels": 100, "dumps": 8, "size": 256, "flagged": 0.1}
@@ -59,16 +59,19 @@ def test_a_model_is_subtracted_from_each_sub_band_of_a_selection(cluster):
 def test_sub_bands_with_unlike_facets_are_averaged_whatever_is_killed(cluster):
     context = Context(cluster.catalog, open_store(str(cluster.home / "store")), Limits())
     new = NewInvert(owner="me", observation="sky", image=SKY.image, channels_out=3)
-    inputs, facets = Inputs(context, new), iter([9, 4, 16])
+    facets = iter([9, 4, 16])
 
-    def plan_for(source, duties):
+    def plan_for(source, image, duties, _):
         resources, options = Resources(2, 2, 2**30, 2**30), Options(facets=next(facets))
-        return make_plan(SKY.image, source.footprints(), resources, replace(options, duties=duties))
+        options = replace(options, duties=duties)
+        return make_plan(image, source.footprints(), resources, options), resources
 
-    drafts = invert_steps(new, inputs, None, plan_for, None)
-    assert [draft.plan.layout.facet_count for draft in drafts] == [9, 4, 16, 4]
-    runs = context.runs
-    runs.submit("unlike", "me", "invert", inputs.whole.observation, drafts, 0.05)
+    builder, runs = WorkflowBuilder(context, "unlike", plan_for), context.runs
+    workflow, documents = builder.build(new), builder.documents
+    plans = [documents.contents[each.data.plan] for each in workflow.replay(()).forecast]
+    assert [Plan.decode(plan).layout.facet_count for plan in plans] == [9, 4, 16, 4]
+    fields = {"owner": "me", "kind": "invert", "observation": builder.observation}
+    runs.submit(new_submission(workflow, documents, checkpoint_seconds=0.05, **fields))
     seen = []
     for done, role in [(0, "gridder"), (1, "coordinator"), (3, "facet_worker")]:
         victim = cluster.process(cluster.leader().node, role)

@@ -11,8 +11,8 @@ from skyfacet.scheduler.messages import MAX_WRITING, Delivery, Gridded, Predicte
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import Attempt, Drop, Fail, Release, Schedule
+from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
-from skyfacet.state.records import Receipt
 from skyfacet.store import Ref
 from tests.support.plans import GIB, plan_of
 

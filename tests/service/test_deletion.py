@@ -79,9 +79,7 @@ def test_a_run_may_need_more_observations_than_one_commit_can_name(service, clie
     names = [f"copy{number}" for number in range(MAX_KEYS + 1)]
     copies = [replace(record, name=name, id=name) for name in names]
     view = replace(record, members=(record, *copies))
-    runs.Runs(service.catalog, service.store).submit(
-        "wide", "tester", "invert", view, one_pass(view, plan_of()), 300
-    )
+    runs.Runs(service.catalog, service.store).submit(one_pass("wide", view, plan_of()))
     with pytest.raises(ConflictError, match="needs"):
         client.delete_observation(observation)
 

@@ -7,12 +7,13 @@ from skyfacet.api.schemas import NewModel
 from skyfacet.client.models import Model, upload_model
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
+from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.models import Models
-from skyfacet.state.records import Manifest, Receipt, StoredImage
 from skyfacet.state.runs import Runs
 from skyfacet.store import find_damage, write
+from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch
 from tests.support.service import NEW, SIMULATION, running_service
 from tests.support.stores import OmittingStore
@@ -85,7 +86,7 @@ def test_a_run_is_swept_and_deleted(service, kind):
         fenced.name_receipts({0: Receipt((0,), (result,), Tally())}, 0.5)
     else:
         image = StoredImage(IMAGE, NEW.pointing, IMAGE.size, "float32", (result,))
-    fenced.complete(fenced.write_manifest(Manifest(accepted, (accepted,), image)), {})
+    complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,), image)), {})
     runs.sweep(id)
     assert service.store.get(result.key) == b"result"
     client.delete_run(id)

@@ -7,7 +7,10 @@ from pydantic import ValidationError
 from skyfacet.client import Selection
 from skyfacet.client.wording import selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.planning import Plan
 from skyfacet.state.runs import Runs
+from skyfacet.store import read
+from skyfacet.workflows import workflow_of
 from tests.support.service import NEW, SIMULATION
 
 IMAGE = SIMULATION.image
@@ -59,11 +62,12 @@ def test_sub_bands_read_only_the_chunks_that_straddle_them_twice(service, count,
     status = service.client.invert("obs", IMAGE, channels_out=count)
     runs = Runs(service.catalog, service.store)
     run = runs.get(status.id)
-    *bands, mean = run.steps
+    *bands, mean = (step.data for step in workflow_of(service.store, run).replay(()).forecast)
+    plans = [Plan.decode(bytes(read(service.store, band.plan))) for band in bands]
     assert status.chunks == whole.chunks
-    assert sum(runs.plan(run, step).visibilities for step in bands) == whole.visibilities
-    read = sum(step.observation.accepted.chunks for step in bands)
-    assert read == mean.observation.accepted.chunks == reads * whole.chunks
+    assert sum(plan.visibilities for plan in plans) == whole.visibilities
+    chunks = sum(step.observation.accepted.chunks for step in bands)
+    assert chunks == mean.observation.accepted.chunks == reads * whole.chunks
 
     runs.cancel(run.id)
     runs.sweep(run.id)

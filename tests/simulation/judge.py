@@ -135,7 +135,7 @@ class Judge:
     def _objects_of(self, run: Run) -> Iterator[tuple[Ref, int]]:
         """List what the run needs, each with the promise that its loss would break."""
         if not run.finished:
-            yield from ((ref, 4) for step in run.steps for ref in _refs_in(step))
+            yield from ((ref, 4) for ref in (run.workflow, *_refs_in(run.steps)))
         yield from ((ref, 5) for ref in _refs_in(run.checkpoints))
         for _, receipt in self.runs.receipts(run):
             yield from ((ref, 3) for ref in receipt.refs)
@@ -162,6 +162,8 @@ class Judge:
 def _refs_in(value: object) -> Iterator[Ref]:
     if isinstance(value, Ref):
         yield value
+    elif isinstance(value, dict) and "checksum" in value:  # in an operation's description
+        yield Ref(**value)
     elif is_dataclass(value):
         for field in fields(value):
             yield from _refs_in(getattr(value, field.name))

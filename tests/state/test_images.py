@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.backends import open_store
 from skyfacet.state.images import read_region, write_tile
-from skyfacet.state.records import StoredImage
 
 
 @pytest.mark.parametrize("dtype", ["float32", "float64"])

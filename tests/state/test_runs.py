@@ -1,4 +1,4 @@
-"""Runs and the fenced commits on them. Checkpoints are covered by `cluster/test_exactly_once`."""
+"""Runs and the fenced commits on them. Checkpoints are covered by `test_exactly_once`."""
 
 import json
 from dataclasses import replace
@@ -7,22 +7,14 @@ from pathlib import Path
 import pytest
 
 from skyfacet.data.chunks import Tally
-from skyfacet.errors import ConflictError, DamagedError, NotFoundError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
+from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
-from skyfacet.state.records import (
-    Checkpoint,
-    Live,
-    Manifest,
-    Receipt,
-    Run,
-    StoredImage,
-    decode_run,
-    encode,
-)
+from skyfacet.state.records import Checkpoint, Live, Run, encode
 from skyfacet.state.runs import Runs
-from skyfacet.state.steps import Draft
 from skyfacet.store import Ref, write
+from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
 
 PLAN = plan_of(units=2)
@@ -38,7 +30,7 @@ def submit(runs: Runs, id: str = "run", kind: str = "predict", owner: str = "tes
     observation = observe(runs.catalog, runs.store)
     model = StoredImage(PLAN.layout.image, observation.pointing, 64, "float32", (None,))
     model = model if kind == "predict" else None
-    return runs.submit(id, owner, kind, observation, one_pass(observation, PLAN, model), 60.0)
+    return runs.submit(one_pass(id, observation, PLAN, model, owner))
 
 
 def started(runs: Runs, kind: str = "predict") -> FencedRun:
@@ -173,7 +165,7 @@ def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Pat
     for refused in (lambda: runs.sweep("run"), lambda: runs.manifest(fenced.run)):
         with pytest.raises(ConflictError):
             refused()
-    fenced.complete(fenced.write_manifest(Manifest(accepted, (accepted,))), {})
+    complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,))), {})
     assert (runs.waiting(), runs.unswept()) == ([], ["run"])
     runs.sweep("run")
     assert not runs.unswept()
@@ -189,18 +181,17 @@ def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Pat
 
 def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Runs) -> None:
     observation, fence = observe(runs.catalog, runs.store), new_epoch(runs.catalog)
-    drafts = [Draft(name, name, observation, PLAN) for name in ("psf", "image")]
-    first = FencedRun(runs, runs.submit("run", "me", "invert", observation, drafts, 1), fence)
+    first = FencedRun(runs, runs.submit(one_pass("run", observation, PLAN, psf=True)), fence)
     first.name_checkpoint(0, checkpoint(2), 1)
     assert (first.run.progress, first.run.step_progress) == (0.25, 0.5)
     manifest = first.write_manifest(Manifest(observation.accepted, (observation.accepted,)))
-    assert first.complete(manifest, {}) == list(checkpoint(2).copies)
+    assert complete_step(first, manifest, {}) == list(checkpoint(2).copies)
 
     run = runs.get("run")
     assert (run.progress, run.checkpoints, run.products) == (0.5, {}, ["psf"])
     assert runs.waiting() == ["run"]
     with pytest.raises(StepEndedError):
-        first.complete(manifest, {})
+        complete_step(first, manifest, {})
     with pytest.raises(StepEndedError):
         first.name_checkpoint(0, checkpoint(3), 1)
     assert runs.get("run") == run
@@ -211,15 +202,16 @@ def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Run
     for copy in checkpoint(1).copies:
         second.discard_copy(0, copy, 1)
     assert (second.run.progress, second.run.lost_progress) == (0.625, 0.125)
-    second.complete(manifest, {})
+    complete_step(second, manifest, {})
     assert (second.run.state, second.run.progress, runs.waiting()) == ("complete", 1, [])
 
 
 @pytest.mark.parametrize("kind", ["invert", "predict"])
-def test_a_record_from_before_runs_had_steps_is_read_as_one_step(runs: Runs, kind: str) -> None:
+def test_a_record_from_before_runs_had_workflows_is_refused(runs: Runs, kind: str) -> None:
     run = submit(runs, kind=kind)
     old = json.loads(encode(run))
-    (step,) = old.pop("steps")
-    del old["provenance"]
-    old |= {name: step[name] for name in ("plan", "model", "manifest")}
-    assert decode_run(json.dumps(old).encode()) == run
+    old["steps"] = old.pop("agenda")["steps"]
+    del old["workflow"]
+    assert runs.decode(encode(run)) == run
+    with pytest.raises(UnreadableError, match="the version of Skyfacet that wrote it"):
+        runs.decode(json.dumps(old).encode())

@@ -7,12 +7,14 @@ from dataclasses import replace
 import pytest
 
 from skyfacet.errors import BadInputError, DamagedError, ForbiddenError
+from skyfacet.state.artifacts import Manifest
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import all_drains
 from skyfacet.state.models import Models
 from skyfacet.state.nodes import all_nodes
-from skyfacet.state.records import Live, Manifest, Standing, Ticket, encode
+from skyfacet.state.records import Live, Standing, Ticket, encode
 from skyfacet.state.runs import Runs
+from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
 from tests.support.service import running_service
 
@@ -30,13 +32,13 @@ def runs(service):
 
 def submit(runs, id, owner="tester"):
     observation = observe(runs.catalog, runs.store)
-    return runs.submit(id, owner, "invert", observation, one_pass(observation, plan_of()), 60.0)
+    return runs.submit(one_pass(id, observation, plan_of(), owner=owner))
 
 
 def end_step(runs, statistics):
     fenced = FencedRun(runs, submit(runs, "run"), new_epoch(runs.catalog))
     accepted = fenced.run.observation.accepted
-    fenced.complete(fenced.write_manifest(Manifest(accepted, (accepted,))), statistics)
+    complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,))), statistics)
 
 
 @pytest.mark.parametrize(

@@ -4,9 +4,10 @@ import time
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import write_tile
-from skyfacet.state.records import Manifest, Observation, Run, Step, StoredImage, encode
-from skyfacet.state.runs import Runs, changes, ended, folder
+from skyfacet.state.records import Agenda, Observation, Run, Step, encode
+from skyfacet.state.runs import Runs, changes, ended, folder, write_document
 
 POINTING = Pointing(0.01, -0.9, 1.2e9, 3e8)  # a wide field straddles 0 hours
 
@@ -23,9 +24,10 @@ def store_image(store, run_id, size, tile, pixels_at, pixel=1e-5, dtype="float32
 
 
 def name_as_result(runs: Runs, run_id: str, image: StoredImage) -> None:
-    manifest = runs.write_document(run_id, "manifest", encode(Manifest(Tally(), (), image)))
+    manifest = write_document(runs.store, run_id, "manifest", encode(Manifest(Tally(), (), image)))
     observation = Observation("obs", "obs", "tester", image.pointing, "source", "sealed")
     now = time.time()
-    step = Step("image", "image", observation, plan=manifest, manifest=manifest)
-    run = Run(run_id, "tester", "invert", observation, 300.0, now, steps=(step,), progress=1.0)
+    step = Step("image", "image", observation, manifest, {}, ("image",), manifest=manifest)
+    agenda = Agenda((step,), done=1)
+    run = Run(run_id, "tester", "invert", observation, 300.0, manifest, agenda, now, progress=1.0)
     runs.catalog.commit({}, *changes(ended(run, "complete")))

@@ -10,9 +10,10 @@ import numpy as np
 
 from skyfacet import reference
 from skyfacet.planning import Plan
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.backends import open_store
 from skyfacet.state.images import read_region, write_tile
-from skyfacet.state.records import Observation, Recipe, Run, StoredImage
+from skyfacet.state.records import Observation, Recipe, Run
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, signal_all, wait_for
 from tests.support.plans import TINY, observe, one_pass, plan_of, simulation_of
@@ -48,8 +49,8 @@ class Service:
             model = StoredImage(geometry, observation.pointing, len(pixels), "float32", (tile,))
         plan = plan or plan_of(recipe)
         id = id or f"r{next(_ids)}"
-        drafts = one_pass(observation, plan, model)
-        return self.runs.submit(id, "tester", kind, observation, drafts, checkpoint_seconds).id
+        new = one_pass(id, observation, plan, model, checkpoint_seconds=checkpoint_seconds)
+        return self.runs.submit(new).id
 
     def under_way(self, id: str) -> Run:
         """Wait until some work is durable, in every facet if there are checkpoints."""

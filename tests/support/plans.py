@@ -1,16 +1,21 @@
 """Real plans, cut into more units than so small an observation would get."""
 
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 
 from skyfacet.catalog import Catalog
 from skyfacet.planning import Options, Plan, Resources, make_plan
 from skyfacet.simulate import Simulation
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, Recipe, StoredImage
-from skyfacet.state.steps import Draft
+from skyfacet.state.records import Observation, Recipe
+from skyfacet.state.runs import Submission
 from skyfacet.store import Store
+from skyfacet.workflows import Image, Prediction, new_submission
+from skyfacet.workflows.base import Documents
+from skyfacet.workflows.image import Band
 
 GIB = 2**30
 TINY = Recipe("standin", 1, {"antennas": 20, "channels": 32, "dumps": 4, "size": 64, "field": 2})
@@ -34,10 +39,26 @@ def observe(catalog: Catalog, store: Store, recipe: Recipe = TINY) -> Observatio
     return Observations(catalog, store).add_streamed(f"seed-{recipe.seed}", "tester", recipe)
 
 
-def one_pass(observation: Observation, plan: Plan, model: StoredImage | None = None) -> list[Draft]:
-    """The only step of a plain invert, or with a model that of a predict."""
-    kind = "predict" if model else "image"
-    return [Draft(kind, kind, observation, plan, model)]
+def one_pass(
+    id: str,
+    observation: Observation,
+    plan: Plan,
+    model: StoredImage | None = None,
+    owner: str = "tester",
+    checkpoint_seconds: float = 60.0,
+    subtract: StoredImage | None = None,
+    **imaging: Any,
+) -> Submission:
+    """A run with this plan: a predict if there is a model, and otherwise an `Image`."""
+    documents = Documents(id)
+    data = documents.dataset(observation, plan)
+    if model:
+        workflow = Prediction(data=data, model=documents.image("model", model))
+    else:
+        imaging["model"] = subtract and documents.image("model", subtract)
+        workflow = Image(bands=(Band({"image": data}, data),), **imaging)
+    fields = {"owner": owner, "observation": observation, "checkpoint_seconds": checkpoint_seconds}
+    return new_submission(workflow, documents, kind="predict" if model else "invert", **fields)
 
 
 def new_epoch(catalog: Catalog) -> int:

@@ -8,9 +8,11 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
-from skyfacet.scheduler.messages import Job
+from skyfacet.operations import Invert
+from skyfacet.operations.base import Job
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.transform import cut_contributions
+from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.resident import ResidentFacet
 from tests.support.plans import TINY, observe, plan_of, simulation_of
 from tests.support.samples import inverted
@@ -25,7 +27,8 @@ def store(tmp_path: Path):
 def facet(tmp_path: Path, store) -> ResidentFacet:
     observation = observe(open_catalog(f"sqlite:///{tmp_path}/catalog"), store)
     plan = plan_of()
-    return ResidentFacet(store, Job("job", "run", observation, plan.layout, 1, 8, 0, 0), 0, None)
+    job = Job("job", "run", observation, plan.layout, 1, 8, 0, 0, Invert())
+    return ResidentFacet(WorkerFacet(store, job, 0), None)
 
 
 def unit() -> tuple[Tally, list, list]:
@@ -77,11 +80,11 @@ def test_a_checkpoint_with_no_sound_copy_is_not_reported(facet, store, monkeypat
     assert facet.snapshot().save()[1].sum() == 1
 
 
-def test_a_facet_is_freed_while_its_snapshot_is_still_to_be_saved(facet, store) -> None:
-    dropped = ResidentFacet(store, facet._job, 0, None)
+def test_a_facet_is_freed_while_its_snapshot_is_still_to_be_saved(facet) -> None:
+    dropped = ResidentFacet(facet._facet, None)
     dropped.apply(0, *unit())
     snapshot, remains = dropped.snapshot(), weakref.ref(dropped)
     del dropped
     assert remains() is None
     copies, _ = snapshot.save()
-    assert 0 in ResidentFacet(store, facet._job, 0, copies[0]).ledger
+    assert 0 in ResidentFacet(facet._facet, copies[0]).ledger

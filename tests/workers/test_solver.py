@@ -6,16 +6,19 @@ from dataclasses import replace
 import numpy as np
 
 from skyfacet.data.chunks import Tally
-from skyfacet.scheduler.messages import Job
+from skyfacet.operations.base import Job
+from skyfacet.operations.solve import Solve, Solver
 from skyfacet.science.calibration import Calibration, Intervals, Solving
 from skyfacet.science.calibration.gain_sums import UnitSums
 from skyfacet.science.calibration.gain_table import SOLUTION
 from skyfacet.science.calibration.stefcal import Fit
 from skyfacet.state import gains
+from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.backends import open_store
-from skyfacet.state.records import Recipe, StoredGains, encode
+from skyfacet.state.records import Recipe, encode
 from skyfacet.store import write
-from skyfacet.workers.solver import ResidentSolver
+from skyfacet.workers.facet import WorkerFacet
+from skyfacet.workers.resident import ResidentFacet
 from tests.support.gains import ERRORS, chunks_and_models, referred
 from tests.support.plans import plan_of, simulation_of
 
@@ -28,7 +31,7 @@ def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, 
     store, simulation, layout = open_store(tmp_path), simulation_of(RECIPE), plan_of(RECIPE).layout
     solving = Solving.of(Calibration("amplitude", normalise=False), [simulation.contents])
     solve = write(store, "solve", encode(solving))
-    job = Job("job", "run", None, layout, 1, 2, 0, 0, "solve", solve=solve)
+    job = Job("job", "run", None, layout, 1, 2, 0, 0, Solve(solver=Solver(solve, 0)))
     halves = UnitSums(solving, 4), UnitSums(solving, 4)
     for chunk, model in chunks_and_models(simulation):
         for half, sign in zip(halves, (1, -1), strict=True):  # errors that cancel only in the sum
@@ -36,12 +39,12 @@ def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, 
 
     tiles = []
     for facet in range(4):
-        first = ResidentSolver(store, job, facet, None)
+        first = ResidentFacet(WorkerFacet(store, job, facet), None)
         first.apply(0, Tally(), [], [halves[0].cut(facet)])
-        second = ResidentSolver(store, job, facet, first.snapshot().save()[0][0])
+        second = ResidentFacet(WorkerFacet(store, job, facet), first.snapshot().save()[0][0])
         for unit, half in enumerate(halves):
             second.apply(unit, Tally(), [], [half.cut(facet)])
-        tiles += second.finish()[0].gains
+        tiles += second.finish()[0].tiles
     assert len(tiles) == 3 + 3 + 3 + 1
     table = gains.open_gains(store, StoredGains(solving, Fit().summary(), tuple(tiles)))
     found = [table.row(interval)["gain"] for interval in range(17)]
@@ -51,7 +54,7 @@ def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, 
 def test_a_large_table_is_never_held_whole(tmp_path):
     store, antennas = open_store(tmp_path), 2000
     rows = np.zeros((gains.TILE_BYTES // SOLUTION.itemsize // antennas, antennas), SOLUTION)
-    tiles = (gains.write_gain_tile(store, "run", rows),) * 200
+    tiles = (write(store, "tile", rows.tobytes()),) * 200
     times = tuple((float(time), float(time)) for time in range(200 * len(rows)))
     solving = Solving(Calibration(), Intervals(times, ((1.0, 2.0),), ("",) * antennas))
     table = gains.open_gains(store, StoredGains(solving, Fit().summary(), tiles))

@@ -6,13 +6,14 @@ import numpy as np
 import pytest
 
 from skyfacet import runtime
+from skyfacet.operations import Invert
+from skyfacet.operations.base import Job
 from skyfacet.runtime.ray import RayRuntime
-from skyfacet.scheduler.messages import Incarnation, Job, UnreachableError, Worker
+from skyfacet.scheduler.messages import Incarnation, UnreachableError, Worker
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.records import StoredImage
+from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.facet_worker import FacetWorker
-from skyfacet.workers.resident import write_facet_tile
-from skyfacet.workers.tile_cache import FacetReader, TileCache
 from tests.support.plans import observe, plan_of
 
 WHOLE = slice(None), slice(None)
@@ -25,13 +26,13 @@ class Scene:
     def __init__(self, folder) -> None:
         self.store, layout = open_store(str(folder / "store")), plan_of().layout
         observation = observe(open_catalog(f"sqlite:///{folder}/catalog"), self.store)
-        self.job = Job("run/1", "run", observation, layout, 1, 8, 0, 0, keeps=True)
+        self.job = Job("run/1", "run", observation, layout, 1, 8, 0, 0, Invert(), caches_tiles=True)
         self.worker = FacetWorker(self.store, 0)
         self.tile = self.load(self.job, 1.0)
 
     def load(self, job: Job, level: float):
         layout = job.layout
-        tile = write_facet_tile(self.store, job, np.full((layout.facet_size,) * 2, level))
+        tile = WorkerFacet(self.store, job, 0).write_tile(np.full((layout.facet_size,) * 2, level))
         tiles = (tile,) + (None,) * (layout.facet_count - 1)
         self.model = StoredImage(
             layout.image, job.observation.pointing, layout.facet_size, "float32", tiles
@@ -72,9 +73,9 @@ def test_a_tile_makes_room_unless_its_facet_is_resident(scene, run, facets):
 
 
 def test_a_tile_that_was_given_up_is_read_from_the_store_once(scene):
-    reader = FacetReader(scene.store, TileCache(), scene.job, 0, hosts={})
+    reader = WorkerFacet(scene.store, scene.job, 0)
     for _ in range(2):
-        assert (reader.read("model", scene.model, scene.job.layout.facet_region(0)) == 1).all()
+        assert (reader.read(scene.model, scene.job.layout.facet_region(0), "model") == 1).all()
     assert reader.tiles_read == 1
 
 
@@ -85,16 +86,15 @@ def test_the_store_stands_in_for_a_neighbour_that_does_not_answer(scene, monkeyp
         asked.append(peer)
         raise UnreachableError(peer)
 
-    monkeypatch.setattr("skyfacet.workers.tile_cache.PeerCall", unreachable)
-    hosts = {0: FIRST.host, 1: Worker("other", "another node", 0)}
-    reader = FacetReader(scene.store, TileCache(), scene.job, 1, hosts)
+    monkeypatch.setattr("skyfacet.workers.facet.PeerCall", unreachable)
+    reader = WorkerFacet(scene.store, scene.job, 1, peers={0: FIRST.host})
     for _ in range(2):
-        assert (reader.read("model", scene.model, scene.job.layout.facet_region(0)) == 1).all()
+        assert (reader.read(scene.model, scene.job.layout.facet_region(0), "model") == 1).all()
     assert (asked, reader.tiles_read) == ([FIRST.host], 2)
 
 
 def test_a_facet_keeps_one_model_and_none_for_a_run_that_does_not_clean(scene):
     newer = scene.load(scene.job, 2.0)
     assert not scene.kept and (scene.worker.margin(newer, WHOLE) == 2).all()
-    plain = scene.load(replace(scene.job, id="plain/1", run="plain", keeps=False), 3.0)
+    plain = scene.load(replace(scene.job, id="plain/1", run="plain", caches_tiles=False), 3.0)
     assert scene.worker.margin(plain, WHOLE) is None

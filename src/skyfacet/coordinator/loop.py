@@ -19,8 +19,8 @@ from typing import Any
 from skyfacet.coordinator.drainer import Drainer
 from skyfacet.coordinator.fleet import Clock, Fleet
 from skyfacet.coordinator.housekeeping import chores
+from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
-from skyfacet.coordinator.passes.kinds import new_pass
 from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.runtime import Runtime
@@ -79,7 +79,7 @@ class _Entry:
     since: float  # when it last had all the memory that it wants, or none
     wants: Demand | None = None  # until it is admitted, and once its plan has been read
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
-    active: Pass[Any] | None = None
+    active: Pass[Any, Any] | None = None
     active_since: float = 0.0
     reserved: Demand | None = None  # kept from others between two steps, until `wants` is known
 
@@ -126,7 +126,7 @@ class Coordinator:
         self._overflows, self._quarantine = Overflows(), RunQuarantine()
         self._sharing = Sharing(Standing(), self._clock.now())
         self._queue: dict[str, _Entry] = {}
-        self._passes: list[Pass[Any]] = []
+        self._passes: list[Pass[Any, Any]] = []
         self._released: dict[Worker, Released] = {}
         self._context = Context(
             runs.store, self._fleet, self._clock, self._feed, self._feed_all, self._released
@@ -259,7 +259,7 @@ class Coordinator:
             homes = await self._await_admission(fenced, entry)
             if not await retry_until_available(fenced.start):
                 return  # it has just been paused, and queues again
-            if fenced.run.step is not fenced.run.steps[-1]:
+            if fenced.run.agenda.forecast:
                 entry.reserved = entry.wants
             entry.active = active = await new_pass(self._context, self._runs, fenced)
             entry.active_since = self._clock.now()
@@ -432,7 +432,7 @@ class Coordinator:
             else:
                 self._suspend(id, "to try it alone")
 
-    def _record_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Pass[Any]]:
+    def _record_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Pass[Any, Any]]:
         """Returns the runs that may well have killed the worker."""
         if not is_facet_worker:
             self._quarantine.outside_fault()

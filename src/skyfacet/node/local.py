@@ -28,7 +28,13 @@ from skyfacet import errors
 from skyfacet.catalog import Catalog
 from skyfacet.catalog.socket_server import serve_catalog
 from skyfacet.certificates import write_private
-from skyfacet.errors import BadInputError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    SkyfacetError,
+    UnavailableError,
+)
 from skyfacet.logs import log_to_stderr
 from skyfacet.machine import (
     LOOPBACK,
@@ -52,12 +58,15 @@ from skyfacet.node.processes import (
 from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
 from skyfacet.node.tether import tethered
 from skyfacet.node.tls import Tls
+from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.nodes import all_nodes, withdraw
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs
+from skyfacet.store import read
+from skyfacet.workflows import workflow_of
 
 _START_SECONDS = 180.0
 _WARM_SECONDS = 10.0
@@ -265,10 +274,12 @@ def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
     needed = 0
     with suppress(UnavailableError):
         for id in runs.waiting():
-            with suppress(DamagedError):  # the coordinator will deal with that run
+            with suppress(DamagedError, ConflictError):  # the coordinator will deal with that run
                 run = runs.get(id)
-                for step in run.steps[run.steps_done :]:
-                    needed = max(needed, math.ceil(runs.plan(run, step).gridder_bytes / SLACK))
+                ahead = workflow_of(runs.store, run).replay(run.steps[:-1]).forecast
+                for ref in {step.data.plan for step in ahead}:
+                    plan = Plan.decode(bytes(read(runs.store, ref)))
+                    needed = max(needed, math.ceil(plan.gridder_bytes / SLACK))
     if settings.gridder_memory or needed <= gridder:
         return cores, gridder, facet
     cores = settings.cores_per_node or max(cores * gridder // needed, 1)

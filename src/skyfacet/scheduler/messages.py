@@ -3,15 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
-from skyfacet.science.thermal_noise import NoiseSums
-from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.science.weighting.weight_grid import WeightGrid
-from skyfacet.state.records import Observation, StepKind
-from skyfacet.store import Ref
-from skyfacet.transform import Layout, Subgrid
-from skyfacet.transform.units import DEFAULT_MEMORY
 
 
 class Worker(NamedTuple):
@@ -34,34 +26,6 @@ Released = list[tuple[str, int]]
 """Jobs and attempts whose images a gridder may free."""
 
 
-@dataclass(frozen=True)
-class Job:
-    """What workers need to know of a pass. Every call carries it, so none has to come first."""
-
-    id: str  # new each time that the run is admitted
-    run: str
-    observation: Observation
-    layout: Layout
-    slots: int
-    unit_count: int
-    credit_bytes: int
-    facet_credit_bytes: int
-    kind: StepKind = "image"
-    weighting: Weighting = NATURAL
-    density: Ref | None = None  # the manifest of the step that summed it
-    gains: Ref | None = None  # the manifest of the step that found those to apply
-    solve: Ref | None = None  # the encoded Solving
-    may_be_empty: bool = False
-    keeps: bool = False  # a later step cleans or restores, so tiles stay in the facet workers
-    owner: str = ""  # of the run
-    sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
-
-    @property
-    def weight_grid(self) -> WeightGrid:
-        """With a shard in the place of each facet."""
-        return WeightGrid(self.layout.image, self.layout.facets_per_axis)
-
-
 @dataclass
 class Spent:
     """The seconds for which a unit held a gridder's core, by what it was doing."""
@@ -80,7 +44,7 @@ class Gridded:
     subgrids: int
     visibilities: int
     spent: Spent
-    noise: NoiseSums | None = None  # measured only where a model is subtracted
+    report: Any = None  # for the operation: see `Gridding.report`
 
 
 @dataclass(frozen=True)
@@ -92,16 +56,6 @@ class Offer:
     gridder: Worker
     contribution_bytes: int  # for one facet
     facets: tuple[Incarnation, ...]
-
-
-@dataclass(frozen=True)
-class Piece:
-    """Some consecutive subgrids of a gridding, cut for some facets."""
-
-    subgrids: list[Subgrid]
-    contributions: list[Any]  # for each subgrid, [facet, ky, kx]; or patches; then any terms
-    tally: Tally  # of the whole unit
-    last: bool
 
 
 @dataclass

@@ -9,8 +9,8 @@ from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
 from skyfacet.scheduler.messages import MAX_WRITING, Incarnation, Predicted, Worker
 from skyfacet.scheduler.schedule import Attempt, Schedule
+from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
-from skyfacet.state.records import Receipt
 
 MAX_CHUNKS = 4000
 """Named in one commit, which keeps it well below the size of request that etcd accepts."""
@@ -30,10 +30,6 @@ class PredictSchedule(Schedule):
         self._unwritten = int((~self._written).sum())
         self._committed_share = float(self._shares[self._written].sum())
         self._enqueue(np.flatnonzero(~self._written).tolist())
-
-    @property
-    def unit_bytes(self) -> int:
-        return 0
 
     @property
     def streamed(self) -> float:

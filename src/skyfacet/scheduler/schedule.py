@@ -1,4 +1,4 @@
-"""What the two passes have in common: units to hand out, and facets to keep resident.
+"""What all passes have in common: units to hand out, and facets to keep resident.
 
 A schedule is told what happened, through its methods, and leaves what must be done in `actions`.
 """
@@ -113,9 +113,9 @@ class Schedule(ABC):
         self._facet_failures: Counter[int] = Counter()
 
     @property
-    @abstractmethod
     def unit_bytes(self) -> int:
         """The room in a gridder's outbox that an attempt must be promised."""
+        return 0
 
     @property
     @abstractmethod

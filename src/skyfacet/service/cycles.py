@@ -3,26 +3,25 @@
 from itertools import groupby, takewhile
 
 from skyfacet.api.schemas import CycleInfo
-from skyfacet.state.records import Run, Step
+from skyfacet.state.records import Forecast, Run, Step
 
 
 def cycle_infos(run: Run) -> list[CycleInfo]:
-    """The dirty image, with all that it needs, comes first."""
-    if not any(step.cleaning for step in run.steps):
-        return []
-    steps = (step for step in run.steps if step.kind != "restored")
+    """Describe each cycle. The dirty image, with all that it needs, comes first."""
+    steps = (step for step in run.all_steps if run.cleans and step.kind != "restored")
     series = groupby(steps, lambda step: step.series)
     return [_info(run, name or "dirty", list(own)) for name, own in series]
 
 
-def _info(run: Run, name: str, steps: list[Step]) -> CycleInfo:
-    done = [step for step in steps if step.manifest]
-    kept = [step for step in done if not step.discarded]
+def _info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
+    done = [step for step in steps if isinstance(step, Step) and step.manifest]
+    kept = [step for step in done if step.name not in run.agenda.discarded]
     residuals = [step for step in kept if step.kind == "image"]
-    solves = [step.statistics for step in kept or done if step.solve]
+    solves = [step.statistics for step in kept or done if "snr" in step.statistics]
     began_with = done[0].statistics if done and len(done) == len(steps) else {}
     found = {**(solves[-1] if solves else {}), **(_survey(run, residuals) or began_with)}
-    thermal = run.thermal_noise(done[-1]) if done else None
+    thermal = _thermal_noise(run, done[-1]) if done else None
+    passes = [step.observation.accepted.visibilities for step in done if step.reads_data]
     return CycleInfo.model_validate(
         found
         | {
@@ -30,20 +29,27 @@ def _info(run: Run, name: str, steps: list[Step]) -> CycleInfo:
             "thermal_noise": thermal,
             "thermal_ratio": found["rms"] / thermal if thermal and "rms" in found else None,
             "steps": [step.name for step in steps],
-            "passes": sum(step.reads_data for step in done),
-            "data_read": sum(map(run.part_read, done)),
+            "passes": len(passes),
+            "data_read": sum(passes) / run.observation.accepted.visibilities,
             "ended": len(done) == len(steps),
-            "diverged": any(step.discarded for step in done),
+            "diverged": len(kept) < len(done),
             "residual": residuals[-1].name if residuals else None,
         }
     )
 
 
-def _survey(run: Run, steps: list[Step]) -> dict[str, float]:
-    """A residual is measured by the next step that cleans or restores. This is the latest such."""
-    for step in reversed(steps):
-        later = run.steps[run.steps.index(step) + 1 : run.steps_done]
-        before_another = takewhile(lambda each: each.kind != "image", later)
-        if surveyor := next((each for each in before_another if each.cleaning), None):
-            return surveyor.statistics
+def _survey(run: Run, residuals: list[Step]) -> dict[str, float]:
+    """Return the figures of the latest of these residuals that a later step has measured."""
+    for residual in reversed(residuals):
+        later = run.steps[run.steps.index(residual) + 1 : run.steps_done]
+        for step in takewhile(lambda each: each.kind != "image", later):
+            if "residual" in step.inputs:
+                return step.statistics
     return {}
+
+
+def _thermal_noise(run: Run, last: Step) -> float | None:
+    """Return the latest estimate up to this step, from as much of the data, in Jy/beam."""
+    earlier = reversed(run.steps[: run.steps.index(last) + 1])
+    alike = (each.statistics for each in earlier if each.thin == last.thin)
+    return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)

@@ -10,7 +10,8 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.chunks import Tally
 from skyfacet.service.cycles import cycle_infos
-from skyfacet.state.records import Live, Manifest, Observation, Run, Standing, StoredImage
+from skyfacet.state.artifacts import Manifest, StoredImage
+from skyfacet.state.records import Live, Observation, Run, Standing
 from skyfacet.state.runs import ACTIVE
 
 
@@ -44,11 +45,15 @@ def manifest_info(product: str, manifest: Manifest) -> ManifestInfo:
 
 
 def step_infos(run: Run) -> list[StepInfo]:
-    progress = [1.0] * run.steps_done + [run.step_progress] + [0.0] * len(run.steps)
-    return [
-        StepInfo.model_validate(vars(step) | {"progress": own})
-        for step, own in zip(run.steps, progress, strict=False)
+    agenda, progress = run.agenda, [*[1.0] * (len(run.steps) - 1), run.step_progress]
+    begun = [
+        vars(step)
+        | {"progress": own, "psf": step.inputs.get("psf")}
+        | {"discarded": step.name in agenda.discarded, "expired": step.name in agenda.expired}
+        for step, own in zip(run.steps, progress, strict=True)
     ]
+    later = [each._asdict() | {"progress": 0.0, "statistics": {}} for each in agenda.forecast]
+    return list(map(StepInfo.model_validate, begun + later))
 
 
 def place_of(run: Run, standing: Standing) -> int | None:
@@ -67,8 +72,8 @@ def run_status(run: Run, live: Live | None = None, place: int | None = None) -> 
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
         "products": run.products,
-        "gain_tables": run.gain_tables,
-        "chief_gains": run.chief_gains,
+        "gain_tables": [step.name for step in run.finished_with("gains")],
+        "chief_gains": run.agenda.aliases.get("gains"),
         "state": "queued" if run.paused else run.state,
     }
     # The two times come from two nodes' clocks, which may disagree.

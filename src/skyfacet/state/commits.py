@@ -10,8 +10,8 @@ A commit that raises `UnavailableError` may have happened, or may yet. The calle
 same call until it returns. Each call is idempotent, and returns only after moving the run's
 version on, which no earlier attempt can then match.
 
-A run's steps are passes of their own. One commit names a step's manifest and forgets its
-checkpoints, which begins the next step. No commit of an earlier step can follow that one.
+A run's steps are passes of their own. One commit names a step's manifest, forgets its checkpoints
+and appends the next step, which the caller has chosen. No commit of an earlier step can follow it.
 """
 
 import math
@@ -29,18 +29,18 @@ from skyfacet.errors import (
     NotFoundError,
     UnavailableError,
 )
-from skyfacet.state.records import (
-    Checkpoint,
-    Live,
-    Manifest,
-    Receipt,
-    Run,
-    Standing,
-    decode,
-    encode,
+from skyfacet.state.artifacts import Manifest, Receipt, refs_in
+from skyfacet.state.records import Agenda, Checkpoint, Live, Run, Standing, Step, decode, encode
+from skyfacet.state.runs import (
+    ACTIVE,
+    Runs,
+    changes,
+    ended,
+    miscounts,
+    receipt_key,
+    step_key,
+    write_document,
 )
-from skyfacet.state.runs import ACTIVE, Runs, changes, ended, miscounts, receipt_key
-from skyfacet.state.sequels import revised
 from skyfacet.store import Ref, read
 
 MAX_RECEIPTS = MAX_KEYS - 2
@@ -78,9 +78,10 @@ class FencedRun:
     def __init__(self, runs: Runs, run: Run, fence: int) -> None:
         self.run = run
         """The record as of the last commit that is certain."""
-        self._runs = runs
+        self.store, self._runs = runs.store, runs
         self._fence = fence
         self._step = run.steps_done
+        self._off_grid: int | None = None
 
     def start(self) -> bool:
         """Take the run over. From here on, `run` holds all that earlier epochs committed.
@@ -130,8 +131,7 @@ class FencedRun:
                 checkpoints[facet] = replace(named, copies=others)
             remedy = "its other copy is used" if others else "its work is redone"
             warning = f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
-            warnings = (*run.warnings, warning)[-MAX_WARNINGS:]
-            return _naming(replace(run, warnings=warnings), checkpoints, facet_count)
+            return _naming(_warned(run, [warning]), checkpoints, facet_count)
 
         self._commit(change)
 
@@ -140,46 +140,60 @@ class FencedRun:
 
         A unit keeps its first receipt, so a chunk never changes once it could be read.
         """
-        new = {receipt_key(self.run.id, unit): encode(each) for unit, each in receipts.items()}
+        id, step = self.run.id, self.run.step.name
+        new = {receipt_key(id, step, unit): encode(each) for unit, each in receipts.items()}
         self._commit(lambda run: _advanced(run, run.worth(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
         """Store the proof that the step is done, if it is proof, and read it back."""
-        if problems := miscounts(self.run.step.kind, manifest):
+        if problems := miscounts(self.run.step, manifest):
             raise ConflictError(problems[0])
-        ref = self._runs.write_document(self.run.id, "manifest", encode(manifest))
+        ref = write_document(self.store, self.run.id, "manifest", encode(manifest))
         read(self._runs.store, ref)
         return ref
 
-    def complete(self, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
-        """End the step, and with the last one the run. Returns objects for `delete`."""
-        statistics = _finite(statistics)
-        counted = decode(Manifest, read(self._runs.store, manifest)).counted[0]
-        spent = [ref for each in self.run.checkpoints.values() for ref in each.copies]
+    def finished_step(self, manifest: Ref, statistics: dict[str, float]) -> Step:
+        """Return the step under way as it is to be recorded. This commits nothing."""
+        found = decode(Manifest, read(self.store, manifest))
+        self._off_grid, planes = found.counted[0].off_grid, found.image.planes if found.image else 1
+        return replace(
+            self.run.step, manifest=manifest, planes=planes, statistics=_finite(statistics)
+        )
+
+    def complete(self, agenda: Agenda) -> list[Ref]:
+        """End the step and begin the agenda's next one, or end the run if it has none.
+
+        Returns:
+            The objects that can no longer be reached, for `delete`.
+        """
+        before, finished = self.run, agenda.steps[self._step]
+        is_last = agenda.done == len(agenda.steps)
 
         def change(run: Run) -> Run:
-            steps = list(run.steps)
-            steps[self._step] = replace(run.step, manifest=manifest, statistics=statistics)
-            run = revised(replace(run, lost_progress=0.0, steps=tuple(steps)))
-            if run.steps_done < len(run.steps):
-                return replace(_advanced(run, run.worth(0)), checkpoints={})
-            run = ended(run, "complete")
-            return replace(run, progress=1.0, statistics=statistics, off_grid=counted.off_grid)
+            stored = min(run.stored_bytes, agenda.held_bytes + agenda.future_bytes)
+            run = replace(
+                run, agenda=agenda, checkpoints={}, lost_progress=0.0, stored_bytes=stored
+            )
+            run = _warned(run, agenda.warnings)
+            if not is_last:
+                return _advanced(run, run.worth(0))
+            run = replace(
+                run, progress=1.0, statistics=finished.statistics, off_grid=self._off_grid
+            )
+            return ended(run, "complete")
 
-        before = self.run
-        self._commit(change)
-        with suppress(UnavailableError, DamagedError):  # the sweep will find them
-            spent += self._runs.expired_tiles(before, self.run)
-        return spent if self.run.state in ACTIVE else []  # else the sweep takes them
+        self._commit(change, {} if is_last else {step_key(before.id, self._step): encode(finished)})
+        if is_last:
+            return []  # the sweep takes them
+        if agenda.expired != before.agenda.expired:
+            with suppress(UnavailableError, DamagedError):  # the sweep will find them
+                kept = set(self._runs.reachable(self.run))
+                return [ref for ref in self._runs.reachable(before) if ref not in kept]
+        return list(refs_in(before.checkpoints))
 
     def warn(self, warning: str) -> None:
         """Add a sentence to the run's warnings, unless it is there already."""
-
-        def change(run: Run) -> Run:
-            warnings = tuple(dict.fromkeys((*run.warnings, warning)))
-            return replace(run, warnings=warnings[-MAX_WARNINGS:])
-
-        self._commit(change)
+        self._commit(lambda run: _warned(run, [warning]))
 
     def fail(self, reason: str) -> None:
         self._commit(lambda run: replace(ended(run, "failed"), error=reason))
@@ -218,6 +232,10 @@ class FencedRun:
                 return
             check_fence(catalog, self._fence)
             new = {key: value for key, value in new.items() if catalog.get(key) is None}
+
+
+def _warned(run: Run, warnings: Iterable[str]) -> Run:
+    return replace(run, warnings=tuple(dict.fromkeys((*run.warnings, *warnings)))[-MAX_WARNINGS:])
 
 
 def _finite(statistics: dict[str, float]) -> dict[str, float]:

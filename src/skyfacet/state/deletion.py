@@ -17,10 +17,11 @@ from contextlib import suppress
 from skyfacet.catalog import ABSENT, Catalog, Change, delete_all
 from skyfacet.errors import ConflictError, UnreadableError
 from skyfacet.state import chunk_objects
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, StoredImage, decode, decode_run
-from skyfacet.state.runs import ACTIVE, Runs, folder, inputs, use_key
+from skyfacet.state.records import Observation, decode
+from skyfacet.state.runs import ACTIVE, Runs, folder, folders_of, use_key
 from skyfacet.state.users import User
 from skyfacet.store import Store
 
@@ -52,7 +53,9 @@ class Deletion:
             if observation.state == "open":
                 raise ConflictError(f"{name} is still being ingested: abandon it instead.")
             for run in self._runs.all():  # predicted chunks are read with the sampling from here
-                if run.kind == "predict" and place in inputs(run.observation):
+                if place in folders_of(run.observation) and any(
+                    "visibilities" in s.makes for s in run.steps
+                ):
                     raise ConflictError(f"Run {run.id} predicts for {name}: delete that run first.")
             return {key: version}, {}, [key]
 
@@ -75,8 +78,9 @@ class Deletion:
         for key in list(self._store.keys(place)):
             self._store.delete(key)
         if place.startswith("runs/"):
-            receipts = self._catalog.scan(place.replace("runs/", "predicted/", 1))
-            delete_all(self._catalog, list(receipts))
+            for prefix in ("predicted/", "steps/"):
+                keys = self._catalog.versions(place.replace("runs/", prefix, 1))
+                delete_all(self._catalog, list(keys))
         self._catalog.commit({}, {}, [f"trash/{place}"])
 
     def empty_if_deleted(self, place: str) -> None:
@@ -86,7 +90,7 @@ class Deletion:
 
     def _delete_named(self, place: str, record: bytes) -> None:
         if place.startswith("runs/"):
-            self._runs.delete_objects(decode_run(record))
+            self._runs.delete_objects(record)
         elif place.startswith("observations/"):
             Observations(self._catalog, self._store).delete_objects(decode(Observation, record))
         else:

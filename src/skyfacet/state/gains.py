@@ -1,8 +1,6 @@
 """A table of gains as small tiles, so that a gridder reads only those that its chunks fall in."""
 
-import secrets
 from bisect import bisect_right
-from collections.abc import Iterable
 from functools import lru_cache
 from itertools import accumulate
 
@@ -14,17 +12,18 @@ from skyfacet.planning.memory import GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, Solving
 from skyfacet.science.calibration.centring import centred
 from skyfacet.science.calibration.gain_table import SOLUTION, GainTable, solved_type
-from skyfacet.state.records import Run, StoredGains, decode, encode
-from skyfacet.state.runs import Runs, folder
-from skyfacet.store import Ref, Store, read, write
+from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs
+from skyfacet.store import Store, read
 
 TILE_BYTES = 2**20
 
 
 def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, StoredGains]:
-    """One of a run's tables, by default its `chief_gains`, and its name."""
-    tables = run.gain_tables
-    if (name := product or run.chief_gains) is None or not tables:
+    """One of a run's tables, by default the one that its image applies, and its name."""
+    tables = [step.name for step in run.finished_with("gains")]
+    if (name := product or run.agenda.aliases.get("gains")) is None or not tables:
         raise NotFoundError(f"Run {run.id} has no gains: name one that has solved for them.")
     if name not in tables:
         raise NotFoundError(f"Run {run.id} has no gains {name}: choose from {', '.join(tables)}.")
@@ -33,29 +32,12 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
     return name, gains
 
 
-def solving_of(runs: Runs, run: Run) -> Ref:
-    """The encoded Solving of the step under way, with its intervals joined as it asks."""
-    assert run.step.solve
-    if run.step.pooling <= 1:
-        return run.step.solve
-    solving = decode(Solving, read(runs.store, run.step.solve)).pooled(run.step.pooling)
-    return runs.write_document(run.id, "solve", encode(solving))
-
-
 def intervals_per_tile(solving: Solving) -> int:
     return TILE_BYTES // _row_bytes(solving)
 
 
 def _row_bytes(solving: Solving) -> int:
     return len(solving.intervals.antennas) * solved_type(solving.centred).itemsize
-
-
-def write_gain_tile(store: Store, run_id: str, rows: Iterable[NDArray[np.void]]) -> Ref:
-    """Returns once it has been read back intact."""
-    key = f"{folder(run_id)}gains/{secrets.token_hex(12)}"
-    tile = write(store, key, b"".join(row.tobytes() for row in rows))
-    read(store, tile)
-    return tile
 
 
 def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
-from skyfacet.state.records import StoredImage
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.store import Ref, Store, read, write
 
 Overlap = tuple[int, slice, slice]

@@ -17,7 +17,8 @@ import numpy as np
 from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
-from skyfacet.state.records import Claim, StoredImage, decode, encode, readable
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.records import Claim, decode, encode, readable
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, find_missing
 

@@ -8,7 +8,7 @@ import numpy as np
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkPart
 from skyfacet.planning import Plan
-from skyfacet.state.records import Receipt
+from skyfacet.state.artifacts import Receipt
 from skyfacet.store import Store, read
 
 

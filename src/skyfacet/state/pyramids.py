@@ -23,7 +23,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
-from skyfacet.state.records import StoredImage, decode, encode
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.records import decode, encode
 from skyfacet.store import Ref, Store, checksum, read, read_in_parts
 
 SIDE = 256

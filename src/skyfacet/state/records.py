@@ -12,12 +12,12 @@ chunks/ID/stored/PAGE   StoredPage   the page is full and in the store; the obse
 chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
 models/ID               StoredImage
 claims/ID               Claim        whose the model is, from its first tile on
-runs/ID                 Run
+runs/ID                 Run          with only its latest step
+steps/ID/NUMBER         Step         each earlier step, which never changes
 queue/ID                Ticket       exists exactly while the run is queued or running
 live/ID                 Live         how a pass is going; not durable work, and no promise
-predicted/ID/UNIT       Receipt
+predicted/ID/STEP/UNIT  Receipt
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
-unstarted/ID            Run          a copy that earlier versions made; it goes when the run ends
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
@@ -30,19 +30,16 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from functools import lru_cache
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 
 from skyfacet.catalog import Entry
 from skyfacet.data.chunks import Tally
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError, UnreadableError
-from skyfacet.science.calibration import GainSummary, Solving
-from skyfacet.science.calibration.safeguards import worth_applying
-from skyfacet.science.deconvolution import Cleaning
-from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.state.artifacts import ArtifactKind
 from skyfacet.store import Bytes, Ref
 
 log = logging.getLogger(__name__)
@@ -50,11 +47,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
 RunKind = Literal["invert", "predict", "solve", "selfcal"]
-StepKind = Literal["density", "psf", "image", "predict", "solve", "model", "restored"]
 Priority = Literal["low", "normal", "high", "urgent"]
-
-MAX_FLAGGED = 0.5
-"""The share of its gains that a solve may flag, if self-calibration is to apply the rest."""
 
 VISIBILITY_BYTES = 8
 """What a predicted visibility counts for against a quota."""
@@ -146,42 +139,9 @@ class StoredPage:
 
 
 @dataclass(frozen=True)
-class StoredImage:
-    """An image as square tiles, row by row. A tile is a bare little-endian [y, x] array, padded
-    with zeros to the full tile size, so it is also a Zarr chunk. None is a tile of zeros."""
-
-    geometry: ImageGeometry
-    pointing: Pointing
-    tile: int
-    dtype: Literal["float32", "float64"]
-    tiles: tuple[Ref | None, ...]
-    beam: Beam | None = None  # fitted to the PSF, if the run made one
-    unit: str = "Jy/beam"
-
-
-@dataclass(frozen=True)
-class StoredDensity:
-    """A `WeightGrid`'s tiles in order, as bare little-endian float32. None is a tile of zeros."""
-
-    shards_per_axis: int
-    mean: float  # sum D^2 / sum D
-    tiles: tuple[Ref | None, ...]
-
-
-@dataclass(frozen=True)
 class Claim:
     owner: str
     created: float | None = None
-
-
-@dataclass(frozen=True)
-class StoredGains:
-    """Tiles of whole intervals in order, each a bare [interval, antenna] array of `solved_type`."""
-
-    solving: Solving
-    summary: GainSummary
-    tiles: tuple[Ref, ...]
-    amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone
 
 
 @dataclass(frozen=True)
@@ -194,79 +154,49 @@ class Checkpoint:
 
 
 @dataclass(frozen=True)
-class Receipt:
-    """The predicted chunks of one unit, in the unit's order. Only these may be read."""
-
-    chunks: tuple[int, ...]  # a chunk that is cut is named once for each part that the unit has
-    refs: tuple[Ref, ...]  # each a bare little-endian complex64 [row, channel] array
-    tally: Tally
-
-
-@dataclass(frozen=True)
-class Manifest:
-    """Proof of what a finished step counted, and the names of its results."""
-
-    accepted: Tally  # by ingest
-    counted: tuple[Tally, ...]  # invert: by each facet; predict: one, over all receipts
-    image: StoredImage | None = None
-    density: StoredDensity | None = None
-    gains: StoredGains | None = None
-    sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
-
-    @property
-    def tiles(self) -> list[Ref]:
-        results = self.image, self.density, self.gains
-        tiles = [tile for result in results if result for tile in result.tiles if tile]
-        return [*tiles, *self.sources]
-
-
-@dataclass(frozen=True)
 class Step:
-    """One pass of a run. Once it has a manifest, that never changes."""
+    """One operation of a run. Its manifest and statistics are added once, when it finishes."""
 
     name: str  # its own within the run, and that of its product
-    kind: StepKind
+    kind: str
     observation: Observation
     plan: Ref
+    operation: dict[str, Any]  # see `operations.describe`
+    makes: tuple[ArtifactKind, ...] = ()
+    inputs: dict[str, str] = field(default_factory=dict)  # the earlier steps that it reads, by role
     share: float = 1.0  # of the run's progress
-    model: Ref | None = None  # the encoded StoredImage to predict, or to subtract
-    weighting: Weighting = NATURAL
-    density: str | None = None  # the earlier step that its weights come from
-    psf: str | None = None  # the earlier step that its beam comes from
-    gains: str | Ref | None = None  # to apply: an earlier step's, or another run's manifest
-    solve: Ref | None = None  # the encoded Solving, if it finds gains against its model
-    averages: tuple[str, ...] = ()  # earlier steps whose mean it is, if it reads no visibilities
-    may_be_empty: bool = False  # and then gives zeros, as a sub-band that is all flagged does
-    cleaning: Cleaning | None = None
-    mask: Ref | None = None  # the encoded StoredImage, outside which nothing is cleaned
-    cleaned: bool = False  # its model is the latest that the run has made, if it has made any
-    series: str = ""  # the cycles that it is dropped with, if they end early: see `sequels`
-    pooling: int = 0  # how many of its solve's intervals are joined; 0 if that must stay at 1
-    thin: bool = False  # its observation is a part of the run's: see `thinning`
-    result_bytes: int = 0  # for a quota; 0 if an old version queued it
-    inherits: Ref | None = None  # another run's manifest, if it only copies that result
-    discarded: bool = False  # it diverged, or did not improve the image
-    expired: bool = False  # its image is kept no longer: see `retention`
-    manifest: Ref | None = None  # set in the commit that ends the step
+    series: str = ""  # the cycle that it belongs to, if any
+    thin: bool = False  # its observation is a sample of the run's
+    reads_data: bool = True
+    caches_tiles: bool = False  # a later step reads its tiles on the facet workers
+    manifest: Ref | None = None
+    planes: int = 1  # of its image
     statistics: dict[str, float] = field(default_factory=dict)
 
-    @property
-    def reads_data(self) -> bool:
-        return not (self.averages or self.cleaning or self.inherits)
 
-    @property
-    def has_gains(self) -> bool:
-        return bool(self.manifest and (self.solve or self.kind == "solve"))
+class Forecast(NamedTuple):
+    """A step that a run may come to. It is for display, and nothing is decided by it."""
 
-    @property
-    def calibrates(self) -> bool:
-        """Whether it has gains that are fit to apply."""
-        return self.has_gains and self.statistics.get("flagged_fraction", 0) <= MAX_FLAGGED
+    name: str
+    kind: str
+    share: float
+    series: str
+    thin: bool
 
-    @property
-    def helps(self) -> bool:
-        """Whether those gains are better than none. A copy is made only of such."""
-        return bool(self.inherits) or worth_applying(self.statistics)
+
+@dataclass(frozen=True)
+class Agenda:
+    """What a run's workflow has decided, given the steps that have finished."""
+
+    steps: tuple[Step, ...]  # those that have finished, and then the one under way, if any
+    done: int = 0  # how many have finished
+    forecast: tuple[Forecast, ...] = ()
+    discarded: tuple[str, ...] = ()  # steps that diverged, or did not improve the image
+    expired: tuple[str, ...] = ()  # steps whose images are kept no longer
+    aliases: dict[str, str] = field(default_factory=dict)  # such as `model`, for the latest one
+    warnings: tuple[str, ...] = ()
+    held_bytes: int = 0  # what the finished steps count for against a quota
+    future_bytes: int = 0  # and the most that the others will
 
 
 @dataclass(frozen=True)
@@ -285,8 +215,9 @@ class Run:
     kind: RunKind
     observation: Observation  # as sealed
     checkpoint_seconds: float
-    submitted: float  # Unix times, for display
-    steps: tuple[Step, ...] = ()  # done one after another
+    workflow: Ref  # see `workflows.workflow_of`
+    agenda: Agenda
+    submitted: float = 0.0  # Unix times, for display
     provenance: Provenance = field(default_factory=Provenance)
     state: RunState = "queued"
     priority: Priority = "normal"
@@ -303,105 +234,65 @@ class Run:
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
 
     @property
+    def steps(self) -> tuple[Step, ...]:
+        return self.agenda.steps
+
+    @property
     def steps_done(self) -> int:
-        return sum(step.manifest is not None for step in self.steps)
+        return self.agenda.done
 
     @property
     def step(self) -> Step:
         """The one under way, or the last."""
-        return self.steps[min(self.steps_done, len(self.steps) - 1)]
+        return self.agenda.steps[-1]
+
+    @property
+    def all_steps(self) -> list[Step | Forecast]:
+        """The steps so far, and then those that it may come to."""
+        return [*self.steps, *self.agenda.forecast]
+
+    @property
+    def sound_steps(self) -> list[Step]:
+        """Those that have finished, and have not been discarded."""
+        finished = self.steps[: self.steps_done]
+        return [each for each in finished if each.name not in self.agenda.discarded]
 
     @property
     def step_progress(self) -> float:
         """The part of `step` that `progress` stands for."""
         if self.step.manifest:
             return 1.0
-        return max(self.progress - self.worth(0), 0) / self.step.share
+        return max(self.progress - self.worth(0), 0) / (self.step.share or 1)
+
+    @property
+    def cleans(self) -> bool:
+        return self.all_steps[-1].kind == "restored"
 
     @property
     def products(self) -> list[str]:
-        """The images that can be read."""
-        kinds = "psf", "image", "model", "restored"
-        kept = (each for each in self.steps if each.manifest and not each.expired)
-        return [each.name for each in kept if each.kind in kinds]
+        """The images that can be read. Each plane but an image's first is named NAME:PLANE."""
+        kept = (
+            each for each in self.finished_with("image") if each.name not in self.agenda.expired
+        )
+        return [f"{s.name}:{plane}" if plane else s.name for s in kept for plane in range(s.planes)]
 
-    @property
-    def sound_steps(self) -> list[Step]:
-        """Those that have finished, and did not diverge."""
-        return [each for each in self.steps if each.manifest and not each.discarded]
-
-    @property
-    def rounds(self) -> list[Step]:
-        """The sound steps of minor cycles. Each has measured the residual before it."""
-        return [each for each in self.sound_steps if each.kind == "model" and not each.inherits]
-
-    @property
-    def quietest(self) -> Step:
-        """The round that found the least noise, in as much of the data as the last one saw."""
-        rounds = self.rounds
-        alike = (each for each in rounds if each.thin == rounds[-1].thin)
-        return min(alike, key=lambda each: each.statistics["noise"])
-
-    def part_read(self, step: Step) -> float:
-        """The share of the run's visibilities that the step reads."""
-        whole = self.observation.accepted.visibilities
-        return step.observation.accepted.visibilities / whole if step.reads_data else 0.0
-
-    def thermal_noise(self, step: Step) -> float | None:
-        """Return the latest estimate, up to this step, of the thermal noise in Jy/beam.
-
-        Only passes that subtract a model make one, and only if the data allow it.
-        """
-        earlier = reversed(self.steps[: self.steps.index(step) + 1])
-        alike = (each.statistics for each in earlier if each.thin == step.thin)
-        return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
-
-    def latest(self, kind: StepKind) -> Step | None:
-        return next((each for each in reversed(self.sound_steps) if each.kind == kind), None)
-
-    @property
-    def gain_tables(self) -> list[str]:
-        """The steps whose gains can be read."""
-        return [each.name for each in self.steps if each.has_gains]
-
-    @property
-    def chief_gains(self) -> str | None:
-        """The last table; or in self-calibration, the one that the latest residual applies."""
-        if self.kind != "selfcal":
-            return next(reversed(self.gain_tables), None)
-        residual = self.latest("image")
-        return residual.gains if residual and isinstance(residual.gains, str) else None
+    def finished_with(self, artifact: ArtifactKind) -> list[Step]:
+        """Return the steps that have finished, and have made this kind of artifact."""
+        return [each for each in self.steps[: self.steps_done] if artifact in each.makes]
 
     def product_meant_by(self, name: str) -> str:
-        """Among several images, `image` means the first over the whole band; and so for `psf`.
-
-        In a run that cleans, `model` and `residual` mean the latest.
-        """
-        if name in ("model", "residual") and any(each.cleaning for each in self.steps):
-            latest = self.latest("model" if name == "model" else "image")
-            return latest.name if latest else name
-        alike = [each for each in self.steps if name == each.name] or [
-            each for each in self.steps if name == each.kind and not each.may_be_empty
-        ]
-        return alike[0].name if alike else name
+        """Return the step that a name stands for now. A predict or a solve has only one."""
+        if self.kind in ("predict", "solve"):
+            return self.step.name
+        return self.agenda.aliases.get(name, name)
 
     def worth(self, part: float) -> float:
-        """The progress of the steps before `step`, and of this part of it."""
-        before = self.steps[: min(self.steps_done, len(self.steps) - 1)]
-        return sum(step.share for step in before) + part * self.step.share
+        """Return the progress of the steps before `step`, and of this part of it."""
+        return sum(step.share for step in self.steps[:-1]) + part * self.step.share
 
     def result_of(self, step: str | None) -> Ref | None:
-        """The manifest of the step of this name, if it is done."""
+        """Return the manifest of the step of this name, if it has finished."""
         return next((each.manifest for each in self.steps if each.name == step), None)
-
-
-@dataclass(frozen=True)
-class _OnePass:
-    """How a run's record held its only step, before runs had several."""
-
-    plan: Ref
-    model: Ref | None = None
-    manifest: Ref | None = None
 
 
 @dataclass(frozen=True)
@@ -411,7 +302,7 @@ class Ticket:
     owner: str = ""
     priority: Priority = "normal"
     paused: bool = False
-    needs: tuple[str, ...] | None = None  # store folders; None if an old version queued it
+    needs: tuple[str, ...] | None = None  # store folders; None if the ticket is unreadable
     effort: float | None = None  # estimated core-seconds, of all its steps; likewise
     accepted: int = 0  # the version that the ticket first had, once it has been rewritten
 
@@ -484,16 +375,6 @@ def readable(entries: Mapping[str, Entry], decoder: Callable[[bytes], T]) -> dic
 @lru_cache(maxsize=1024)  # so that a loop which polls logs each version of a record only once
 def _report_unreadable(key: str, version: int, reason: str) -> None:
     log.error("Skipping version %d of %s in the catalog. %s", version, key, reason)
-
-
-def decode_run(data: Bytes) -> Run:
-    run = decode(Run, data)
-    if run.steps:
-        return run
-    kind: StepKind = "image" if run.kind == "invert" else "predict"
-    step = Step(kind, kind, run.observation, **vars(decode(_OnePass, data)))
-    step = replace(step, statistics=run.statistics, result_bytes=run.stored_bytes)
-    return replace(run, steps=(step,))
 
 
 def _fraction_to_text(value: object) -> str:

@@ -4,10 +4,10 @@ What the coordinator writes while a run goes on is in `commits`.
 """
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, TypeVar
 
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
@@ -22,30 +22,23 @@ from skyfacet.errors import (
 )
 from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects
+from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.predictions import PredictedChunks
 from skyfacet.state.records import (
+    VISIBILITY_BYTES,
+    Agenda,
     Live,
-    Manifest,
     Observation,
-    Priority,
-    Provenance,
-    Receipt,
     Run,
-    RunKind,
     RunState,
     Standing,
     Step,
-    StepKind,
-    StoredImage,
     Ticket,
     decode,
-    decode_run,
     encode,
     readable,
 )
-from skyfacet.state.retention import room_for
 from skyfacet.state.sources import whole_source
-from skyfacet.state.steps import Draft, shares
 from skyfacet.store import Ref, Store, checksum, find_damage, read, write
 
 T = TypeVar("T")
@@ -59,7 +52,6 @@ RECENT = 100
 LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
 """A run's last commit holds it twice. The rest is slack, for warnings and steps that are added."""
 
-_STATISTICS_BYTES = 1500  # that a step gains when it ends
 _CHECKPOINT_BYTES = 600
 _UNREADABLE = "The record of this run could not be read."
 
@@ -69,16 +61,15 @@ def folder(run_id: str) -> str:
     return f"runs/{run_id}/"
 
 
-def inputs(
-    observation: Observation, model: StoredImage | None = None, result: str | Ref | None = None
-) -> tuple[str, ...]:
-    """The folders that a run reads. A model's tiles are in that of an upload or of a run."""
-    tiles = [each for each in (result, *(model.tiles if model else ())) if isinstance(each, Ref)]
-    models = {"/".join([*tile.key.split("/")[:2], ""]) for tile in tiles}
-    return (
-        *(chunk_objects.folder(each.id) for each in observation.members or [observation]),
-        *models,
-    )
+def folders_of(*needs: Observation | Ref) -> set[str]:
+    """Return the folders of the observations, uploads and runs that hold these things."""
+    folders = set()
+    for need in needs:
+        if isinstance(need, Ref):
+            folders.add("/".join([*need.key.split("/")[:2], ""]))
+        else:
+            folders |= {chunk_objects.folder(each.id) for each in need.members or [need]}
+    return folders
 
 
 def use_key(place: str) -> str:
@@ -86,91 +77,81 @@ def use_key(place: str) -> str:
     return f"used/{checksum(place.encode())[0]}"
 
 
-def receipt_key(run_id: str, unit: int) -> str:
-    return f"predicted/{run_id}/{unit:09d}"
+def receipt_key(run_id: str, step: str, unit: int) -> str:
+    return f"predicted/{run_id}/{step}/{unit:09d}"
+
+
+def step_key(run_id: str, number: int) -> str:
+    return f"steps/{run_id}/{number:06d}"
+
+
+def document_ref(run_id: str, name: str, data: bytes) -> Ref:
+    """Return where a run keeps a plan, a manifest or the like. The key depends on the content."""
+    digest = checksum(data)
+    return Ref(f"{folder(run_id)}{name}-{digest}", len(data), digest)
+
+
+def write_document(store: Store, run_id: str, name: str, data: bytes) -> Ref:
+    return write(store, document_ref(run_id, name, data).key, data)
 
 
 def ended(run: Run, state: RunState) -> Run:
-    """The record in a final state, which has no more use for checkpoints."""
-    run = replace(run, state=state, finished=time.time(), checkpoints={}, paused=False)
-    if run.kind != "predict" and any(step.result_bytes for step in run.steps):
-        held = sum(step.result_bytes for step in run.steps if step.manifest)
-        return replace(run, stored_bytes=held)
-    if state == "complete":
-        return run
-    kept = run.progress if run.kind == "predict" else run.steps_done / len(run.steps)
-    return replace(run, stored_bytes=round(kept * run.stored_bytes))
+    """Return the record in a final state. It now counts for only what it has stored."""
+    held = run.agenda.held_bytes
+    if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
+        held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
+    run = replace(run, state=state, finished=time.time(), stored_bytes=held)
+    return replace(run, checkpoints={}, paused=False)
 
 
 def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
-    """The keys to put and to delete, in one commit, to make `run` the record."""
-    put = {f"runs/{run.id}": encode(run)}
+    """Return the keys to put and to delete, in one commit, to make `run` the record.
+
+    Its earlier steps are not among them, because each has been put under its own key.
+    """
+    put = {f"runs/{run.id}": encode(replace(run, agenda=replace(run.agenda, steps=(run.step,))))}
     if run.state in ACTIVE:
         return put, []
     put |= {f"sweep/{run.id}": b"", f"recent/{run.id}": put[f"runs/{run.id}"]}
-    return put, [f"queue/{run.id}", f"live/{run.id}", f"unstarted/{run.id}"]
+    return put, [f"queue/{run.id}", f"live/{run.id}"]
 
 
-def miscounts(kind: StepKind, manifest: Manifest) -> list[str]:
-    """How a manifest fails to show that every accepted chunk was counted exactly once."""
+def miscounts(step: Step, manifest: Manifest) -> list[str]:
+    """Say how a manifest fails to show that every accepted chunk was counted exactly once."""
+    by_facet = "visibilities" not in step.makes
 
     def counts(tally: Tally) -> str:
-        weights = f" of weight {tally.weight_sum}" if kind != "predict" else ""
+        weights = f" of weight {tally.weight_sum}" if by_facet else ""
         return f"{tally.chunks} chunks with {tally.visibilities} visibilities{weights}"
 
     return [
-        f"{f'Facet {index}' if kind != 'predict' else 'The pass'} counted {counts(tally)}, "
+        f"{f'Facet {index}' if by_facet else 'The pass'} counted {counts(tally)}, "
         f"but ingest accepted {counts(manifest.accepted)}."
         for index, tally in enumerate(manifest.counted)
         if counts(tally) != counts(manifest.accepted)
     ]
 
 
-def _require_room_to_grow(run: Run, facets: int) -> None:
-    """A record that outgrew a commit could be neither ended nor cancelled."""
-    growth = len(run.steps) * _STATISTICS_BYTES + facets * _CHECKPOINT_BYTES
-    if len(encode(run)) + growth > LARGEST_RECORD:
-        raise BadInputError(
-            "This run has too many parts: share its observations, sub-bands or cycles between "
-            "several runs, or simplify its selection."
-        )
+@dataclass(frozen=True)
+class Submission:
+    """A new run, with the objects that must be stored before it is queued."""
 
+    run: Run
+    ticket: Ticket
+    documents: dict[Ref, bytes]
+    max_facets: int
 
-def _document_keys(run: Run) -> Iterator[str]:
-    """The keys of the plans, models, masks, manifests and tables that the run's steps name."""
-    for step in run.steps:
-        refs = step.plan, step.model, step.mask, step.solve, step.manifest, step.observation.table
-        yield from (ref.key for ref in refs if ref)
+    def require_room_to_grow(self) -> None:
+        """A record that outgrew a commit could be neither ended nor cancelled.
 
-
-def _document_ref(id: str, name: str, data: bytes) -> Ref:
-    digest = checksum(data)
-    return Ref(f"{folder(id)}{name}-{digest}", len(data), digest)
-
-
-def _steps_of(id: str, drafts: Sequence[Draft]) -> tuple[tuple[Step, ...], dict[Ref, bytes]]:
-    """A new run's steps, and the plans and models that must be stored before they are named."""
-    documents: dict[Ref, bytes] = {}
-
-    def document(name: str, data: bytes) -> Ref:
-        documents[ref := _document_ref(id, name, data)] = data
-        return ref
-
-    plans = dict.fromkeys(draft.plan for draft in drafts)  # steps often share one
-    refs = {plan: document("plan", plan.encode()) for plan in plans}
-    steps = []
-    for draft, share in zip(drafts, shares(drafts), strict=True):
-        stored: dict[str, Any] = {"plan": refs[draft.plan], "share": share}
-        for name in ("model", "mask", "solve"):
-            if value := getattr(draft, name):
-                stored[name] = document(name, encode(value))
-        fields = vars(draft) | stored
-        del fields["chance"]
-        if picks := fields.pop("picks"):
-            table = document("picks", picks)
-            fields["observation"] = replace(draft.observation, table=table)
-        steps.append(Step(**fields, result_bytes=draft.result_bytes))
-    return tuple(steps), documents
+        No step can be larger than the workflow that it comes from.
+        """
+        size = len(encode(self.run)) + self.run.workflow.size + self.max_facets * _CHECKPOINT_BYTES
+        if size > LARGEST_RECORD:
+            raise BadInputError(
+                "This run has too many parts: share its observations, sub-bands or cycles between "
+                "several runs, or simplify its selection."
+            )
 
 
 def _no_result(run: Run) -> ConflictError:
@@ -216,9 +197,21 @@ def _placeholder(id: str, entry: Entry, ticket: Entry | None) -> Run:
     """Stand in for a run's unreadable record, with just enough to cancel or delete the run."""
     owner = _decode_or(_Owned(_decode_or(Ticket(), ticket).owner), entry).owner
     observation = Observation("unknown", "unknown", owner, Pointing(0.0, 0.0, 1.0, 1.0), "")
-    step = Step("image", "image", observation, Ref(f"{folder(id)}unknown-plan", 0, ""))
-    run = Run(id, owner, "invert", observation, 0.0, 0.0, (step,), error=_UNREADABLE)
+    unknown = Ref(f"{folder(id)}unknown", 0, "")
+    agenda = Agenda((Step("image", "image", observation, unknown, {}),))
+    run = Run(id, owner, "invert", observation, 0.0, unknown, agenda, error=_UNREADABLE)
     return run if ticket else replace(run, state="failed")
+
+
+class _StepsGoneError(NotFoundError, UnreadableError):
+    """The run was deleted just after its record had been read."""
+
+
+def _decode_steps(entries: Mapping[str, Entry], id: str, count: int) -> tuple[Step, ...]:
+    keys = [step_key(id, number) for number in range(count)]
+    if not all(key in entries for key in keys):
+        raise _StepsGoneError(f"There is no run {id}: `skyfacet runs` lists them.")
+    return tuple(decode(Step, entries[key].value) for key in keys)
 
 
 class Runs:
@@ -226,49 +219,32 @@ class Runs:
         self.catalog = catalog
         self.store = store
         self._predicted_chunks = lru_cache(maxsize=8)(self._read_predicted_chunks)
-        self._decode_queued = lru_cache(maxsize=4 * RECENT)(decode_run)  # most of them only wait
+        self._decode_queued = lru_cache(maxsize=4 * RECENT)(self.decode)  # most of them only wait
+        self._earlier_steps = lru_cache(maxsize=4 * RECENT)(self._read_earlier_steps)
         self._lately_ended: dict[str, Run] = {}
 
-    def submit(
-        self,
-        id: str,
-        owner: str,
-        kind: RunKind,
-        observation: Observation,
-        drafts: Sequence[Draft],
-        checkpoint_seconds: float,
-        provenance: Provenance = Provenance(),  # noqa: B008 (frozen)
-        priority: Priority = "normal",
-        warnings: tuple[str, ...] = (),
-    ) -> Run:
+    def submit(self, submission: Submission) -> Run:
         """Queue a run, durably. Submitting the same id again returns the run as it now stands."""
+        new = replace(submission.run, submitted=time.time())
+        needs = set(submission.ticket.needs or ())
+        id, observation = new.id, new.observation
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
-            needs = {place for d in drafts for place in inputs(d.observation, d.model, d.gains)}
-            needs |= {place for d in drafts for place in inputs(d.observation, d.mask, d.inherits)}
             expect = self._vacancy(id, needs)
-            steps, documents = _steps_of(id, drafts)
-            run = Run(
-                id, owner, kind, observation, checkpoint_seconds, time.time(), steps, provenance
-            )
-            room = room_for(kind, drafts)
-            run = replace(run, priority=priority, stored_bytes=room, warnings=warnings)
-            _require_room_to_grow(run, max(d.plan.layout.facet_count for d in drafts))
-            for ref, document in documents.items():  # only now, so that a refusal leaves nothing
+            submission.require_room_to_grow()
+            for ref, document in submission.documents.items():  # a refusal leaves none of them
                 self.store.put(ref.key, document)
-            effort = sum(draft.chance * draft.effort for draft in drafts)
-            ticket = Ticket(owner, priority, needs=tuple(needs), effort=effort)
-            put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
+            put = changes(new)[0] | {f"queue/{id}": encode(submission.ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
             while self.catalog.commit(expect, put) is None:
                 if self.catalog.get(f"runs/{id}"):
                     break
                 expect = self._vacancy(id, needs)
             else:
-                return run
+                return new
         run = self.get(id)
-        if (run.owner, run.kind, run.observation.id) != (owner, kind, observation.id):
+        if (run.owner, run.kind, run.observation.id) != (new.owner, new.kind, observation.id):
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")
         return run
 
@@ -324,14 +300,26 @@ class Runs:
 
     def versioned(self, id: str) -> tuple[Run, int]:
         entry = _existing(id, self.catalog.get(f"runs/{id}"))
-        return decode_run(entry.value), entry.version
+        return self.decode(entry.value), entry.version
+
+    def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
+        """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
+        run = decode(Run, record)
+        if not (count := run.steps_done - bool(run.step.manifest)):
+            return run
+        read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
+        return replace(run, agenda=replace(run.agenda, steps=(*read(run.id, count), run.step)))
+
+    def _read_earlier_steps(self, id: str, count: int) -> tuple[Step, ...]:
+        """They can be cached, because they never change and an id is never used again."""
+        return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, count)
 
     def salvaged(self, id: str) -> tuple[Run, int]:
         """As `versioned`, with a placeholder if the record is unreadable. Only for ending a run."""
         found = self.catalog.get_many([f"runs/{id}", f"queue/{id}"])
         entry = _existing(id, found.get(f"runs/{id}"))
         try:
-            return decode_run(entry.value), entry.version
+            return self.decode(entry.value), entry.version
         except UnreadableError:
             return _placeholder(id, entry, found.get(f"queue/{id}")), entry.version
 
@@ -339,11 +327,12 @@ class Runs:
         """All that a run's status needs, in one read of the catalog."""
         keys = f"runs/{id}", f"live/{id}", "standing"
         run, live, standing = map(self.catalog.get_many(keys).get, keys)
-        return decode_run(_existing(id, run).value), _live(live), _standing(standing)
+        return self.decode(_existing(id, run).value), _live(live), _standing(standing)
 
     def all(self) -> list[Run]:
         """Oldest first."""
-        runs = readable(self.catalog.scan("runs/"), decode_run).values()
+        records, steps = self.catalog.scan("runs/"), self.catalog.scan("steps/")
+        runs = readable(records, lambda data: self.decode(data, steps)).values()
         return sorted(runs, key=lambda run: run.submitted)
 
     def waiting(self) -> list[str]:
@@ -377,7 +366,7 @@ class Runs:
         """Each is fetched once: an ended run never changes, and its id is never used again."""
         known = self._lately_ended
         new = get_all(self.catalog, [key for key in copies if key not in known])
-        known = known | readable(new, decode_run)
+        known = known | readable(new, self.decode)
         self._lately_ended = kept = {key: known[key] for key in copies if key in known}
         return list(kept.values())
 
@@ -391,44 +380,51 @@ class Runs:
         return _live(self.catalog.get(f"live/{id}"))
 
     def plan(self, run: Run, step: Step | None = None) -> Plan:
-        """Of the step under way, unless another is given."""
+        """Read the plan of a step, by default the one under way."""
         return Plan.decode(bytes(read(self.store, (step or run.step).plan)))
 
-    def model(self, run: Run, step: Step | None = None) -> StoredImage | None:
-        step = step or run.step
-        if step.cleaned and (latest := run.latest("model")):
-            return self.manifest(run, latest.name).image
-        ref = step.model
-        return decode(StoredImage, read(self.store, ref)) if ref else None
-
     def manifest(self, run: Run, product: str = "image") -> Manifest:
-        """Of a step that has been committed. A predict or solve has one, whatever is asked for."""
-        name = run.step.name if run.kind in ("predict", "solve") else run.product_meant_by(product)
-        if all(step.name != name for step in run.steps):
-            names = ", ".join(each.name for each in run.steps if each.kind != "density")
+        """Read a finished step's manifest, with one plane of its image: see `Run.products`."""
+        name, _, plane = run.product_meant_by(product).partition(":")
+        planes = {each.name: getattr(each, "planes", 1) for each in run.all_steps}
+        if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
+            names = ", ".join(each.name for each in run.all_steps if each.kind != "density")
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
-        if (ref := run.result_of(name)) is None:
+        manifest = self._manifest(run, name)
+        return replace(manifest, image=manifest.image and manifest.image.plane(int(plane or 0)))
+
+    def _manifest(self, run: Run, step: str) -> Manifest:
+        if (ref := run.result_of(step)) is None:
             raise _no_result(run)
         manifest = decode(Manifest, read(self.store, ref))
-        expired = any(step.expired for step in run.steps if step.name == name)
-        return replace(manifest, image=None) if expired else manifest
+        return replace(manifest, image=None) if step in run.agenda.expired else manifest
 
-    def receipts(self, run: Run) -> Iterator[tuple[int, Receipt]]:
-        """Each unit that has been predicted for good, with its receipt."""
-        for key, entry in self.catalog.scan(f"predicted/{run.id}/").items():
-            yield int(key.rpartition("/")[2]), decode(Receipt, entry.value)
+    def predicting_step(self, run: Run) -> Step:
+        """Return the run's latest step that makes visibilities."""
+        for step in reversed(run.steps):
+            if "visibilities" in step.makes:
+                return step
+        raise NotFoundError(f"Run {run.id} made no visibilities: export it with -o or --gains.")
+
+    def receipts(self, run: Run, step: Step | None = None) -> Iterator[tuple[int, Receipt]]:
+        """Yield each unit of a step, by default the latest, that has been written for good."""
+        prefix = f"predicted/{run.id}/{(step or run.step).name}/"
+        for key, entry in self.catalog.scan(prefix).items():
+            yield int(key.removeprefix(prefix)), decode(Receipt, entry.value)
 
     def predicted(self, run: Run) -> list[int]:
         """The chunks that can be read."""
-        receipts = [receipt for _, receipt in self.receipts(run)]
-        return self._predicted_chunks(run.step.plan).complete(receipts) if receipts else []
+        step = self.predicting_step(run)
+        receipts = [receipt for _, receipt in self.receipts(run, step)]
+        return self._predicted_chunks(step.plan).complete(receipts) if receipts else []
 
     def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
         """A whole, checksummed chunk as complex64 [row, channel], or None while it is absent."""
-        chunks = self._predicted_chunks(run.step.plan)
+        step = self.predicting_step(run)
+        chunks = self._predicted_chunks(step.plan)
         if not 0 <= index < len(chunks):
             raise NotFoundError(f"Run {run.id} has chunks 0 to {len(chunks) - 1}, not {index}.")
-        keys = {unit: receipt_key(run.id, unit) for unit in chunks.units(index)}
+        keys = {unit: receipt_key(run.id, step.name, unit) for unit in chunks.units(index)}
         entries = get_all(self.catalog, list(keys.values()))
         if len(entries) < len(keys):
             return None
@@ -444,35 +440,38 @@ class Runs:
         found = {step.name: list(self._verify(run, step)) for step in run.steps}
         now = self.get(run.id)  # what was deleted or has expired meanwhile is not damaged
         for step in now.steps:
-            if step.expired and found.get(step.name):
+            if step.name in now.agenda.expired and found.get(step.name):
                 found[step.name] = list(self._verify(now, step))
         problems = (problem for each in found.values() for problem in each)
         return list(dict.fromkeys(problems))
 
     def _verify(self, run: Run, step: Step) -> Iterator[str]:
         try:
-            manifest = self.manifest(run, step.name)
+            manifest = self._manifest(run, step.name)
         except (ConflictError, DamagedError) as error:
             yield str(error)
             return
-        if step.kind == "predict":
-            tally = sum((receipt.tally for _, receipt in self.receipts(run)), Tally())
+        if "visibilities" in step.makes:
+            tally = sum((receipt.tally for _, receipt in self.receipts(run, step)), Tally())
             manifest = replace(manifest, counted=(tally,))
-        for problem in miscounts(step.kind, replace(manifest, accepted=step.observation.accepted)):
-            yield f"In the step {step.name}: {problem}" if len(run.steps) > 1 else problem
-        yield from find_damage(self.store, self._results(run, step))
+        for problem in miscounts(step, replace(manifest, accepted=step.observation.accepted)):
+            yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
+        yield from find_damage(self.store, self._artifacts(run, step))
 
-    def write_document(self, id: str, name: str, data: bytes) -> Ref:
-        """Store a plan, model or manifest, under a key that depends on its content."""
-        return write(self.store, _document_ref(id, name, data).key, data)
+    def reachable(self, run: Run) -> list[Ref]:
+        """Return every object in a run's folder that its record leads to, the manifests last.
 
-    def expired_tiles(self, before: Run, after: Run) -> set[Ref]:
-        """Those that one record of a run names, and a later one does not."""
-        pairs = zip(before.steps, after.steps, strict=False)
-        expired = [old for old, new in pairs if new.expired and not old.expired]
-        tiles = {tile for step in expired for tile in self._results(before, step)}
-        kept = [*after.products, *(step.name for step in expired)] if expired else []
-        return tiles.difference(*(self.manifest(after, name).tiles for name in kept))
+        This is the one rule for keeping things. A commit frees what is no longer reachable, a sweep
+        deletes what never was, and deleting a run deletes all that is.
+        """
+        named = [*(ref for step in run.steps for ref in self._artifacts(run, step)), *refs_in(run)]
+        return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
+
+    def _artifacts(self, run: Run, step: Step) -> Iterator[Ref]:
+        if "visibilities" in step.makes:
+            yield from refs_in([receipt.refs for _, receipt in self.receipts(run, step)])
+        if step.manifest:
+            yield from refs_in(self._manifest(run, step.name))
 
     def unswept(self) -> list[str]:
         """The runs that have ended and may have left objects that nothing names."""
@@ -484,7 +483,7 @@ class Runs:
         if run.state in ACTIVE:
             raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
         try:
-            named = {*self._result_keys(run), *_document_keys(run)}
+            named = {ref.key for ref in self.reachable(run)}
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
@@ -492,24 +491,15 @@ class Runs:
                 self.store.delete(key)
         self.catalog.commit({}, {}, [f"sweep/{id}"])
 
-    def delete_objects(self, run: Run) -> None:
-        """Delete what a run in the trash names in its own folder, the manifests last."""
-        results: list[str] = []
+    def delete_objects(self, record: bytes) -> None:
+        """Delete all that can be reached from the record of a run in the trash."""
+        run = self.decode(record)
+        named = list(refs_in(run))
         with suppress(DamagedError):  # an earlier try has got as far as the manifests
-            results = self._result_keys(run)
-        for key in (*results, *_document_keys(run)):
-            if key.startswith(folder(run.id)):
-                self.store.delete(key)
-
-    def _result_keys(self, run: Run) -> list[str]:
-        return [ref.key for step in run.steps for ref in self._results(run, step)]
-
-    def _results(self, run: Run, step: Step) -> Iterator[Ref]:
-        if step.kind == "predict":
-            for _, receipt in self.receipts(run):
-                yield from receipt.refs
-        elif step.manifest:
-            yield from self.manifest(run, step.name).tiles
+            named = self.reachable(run)
+        for ref in named:
+            if ref.key.startswith(folder(run.id)):
+                self.store.delete(ref.key)
 
     def _read_predicted_chunks(self, ref: Ref) -> PredictedChunks:
         return PredictedChunks(Plan.decode(bytes(read(self.store, ref))))

@@ -10,8 +10,9 @@ from collections.abc import Mapping
 from typing import ClassVar, Generic, TypeVar
 
 from skyfacet import allocator, runtime
+from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by
-from skyfacet.scheduler.messages import GoneError, Job
+from skyfacet.scheduler.messages import GoneError
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)

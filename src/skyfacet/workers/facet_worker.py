@@ -12,49 +12,40 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from queue import Empty, Queue
-from typing import Any, ClassVar, TypeVar
+from typing import Any, ClassVar, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
+from skyfacet.killable import StoppedError
 from skyfacet.machine import usable_cores
+from skyfacet.operations.base import Job, PerFacet, Piece, Pixels
+from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.runtime import served_by
 from skyfacet.scheduler.messages import (
     Delivery,
     GoneError,
     Incarnation,
-    Job,
     Offer,
-    Piece,
     UnreachableError,
     Worker,
     explain,
 )
-from skyfacet.science.deconvolution import Orders
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region
-from skyfacet.state.records import StoredImage
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetModel, Subgrid
 from skyfacet.workers.actor import Actor
 from skyfacet.workers.budget import Budget
-from skyfacet.workers.cleaner import (
-    MINOR_CYCLE_PROCESSES,
-    Cleaned,
-    FacetCleaner,
-    Materials,
-    Restored,
-    Surveyed,
-)
-from skyfacet.workers.means import copy_tile, mean_tile
+from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.peers import MESSAGE_BYTES, Outbox, PeerCall
-from skyfacet.workers.resident import Resident, ResidentFacet, ResidentShard
-from skyfacet.workers.solver import ResidentSolver
-from skyfacet.workers.tile_cache import CacheKey, FacetReader, Pixels, TileCache
+from skyfacet.workers.resident import ResidentFacet
+from skyfacet.workers.tile_cache import TileCache
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -65,23 +56,29 @@ PULLS = 16
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
 
-FACETS_CLEANED_AT_ONCE = 8
+FACETS_AT_ONCE = 8
 """By one job on one worker. Their boxes share the threads of the job's owner."""
 
 _PROBE = np.broadcast_to(1e9, 2**18)
 """Some 20 ms of work: longer than the turns that a scheduler gives a process which it throttles."""
 
 
+class Ready(NamedTuple):
+    """The result of some work on a facet, which may itself be None."""
+
+    value: Any
+
+
 @dataclass
 class _State:
     job: Job
     credit: Budget
-    facets: dict[Incarnation, Resident[Any]] = field(default_factory=dict)
+    facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
-    cleaners: dict[Incarnation, FacetCleaner] = field(default_factory=dict)
-    outcomes: dict[Incarnation, Future[Any]] = field(default_factory=dict)  # of their cleaners
+    surveyed: dict[Incarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
+    outcomes: dict[Incarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
     facet_threads: ThreadPoolExecutor = field(
-        default_factory=lambda: ThreadPoolExecutor(FACETS_CLEANED_AT_ONCE)
+        default_factory=lambda: ThreadPoolExecutor(FACETS_AT_ONCE)
     )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     deliveries: Queue[tuple[int, Delivery]] = field(default_factory=Queue)
@@ -95,31 +92,34 @@ class FacetWorker(Actor[_State]):
         "control": 2,
         "collect": 8,
         "serve": 8,
-        "clean": 8,
+        "per_facet": 8,
     }
 
     def __init__(self, store: Store, memory: int) -> None:
         super().__init__(store, memory)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
-        self._kept = TileCache()
+        self._cache = TileCache()
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
     def _new_state(self, job: Job) -> _State:
         state = _State(job, Budget(job.facet_credit_bytes))
-        if job.kind in ("model", "restored"):
+        if isinstance(job.operation, PerFacet):
             # An owner's runs share their threads, so that more runs win them no more cores.
             threads = ThreadPoolExecutor(job.slots)
             state.threads = self._box_threads.setdefault((job.owner, job.slots), threads)
-        if job.keeps:
+        if job.caches_tiles:
             MINOR_CYCLE_PROCESSES.start()
         return state
+
+    def _facet(self, job: Job, incarnation: Incarnation) -> WorkerFacet:
+        return WorkerFacet(self._store, job, incarnation.facet, self._cache, self._spread)
 
     @served_by("control")
     def drop(self, job: str, incarnation: Incarnation) -> None:
         if state := self._jobs.get(job):
             state.facets.pop(incarnation, None)
             state.models.pop(incarnation, None)
-            state.cleaners.pop(incarnation, None)
+            state.surveyed.pop(incarnation, None)
             state.outcomes.pop(incarnation, None)
 
     @served_by("control")
@@ -137,28 +137,28 @@ class FacetWorker(Actor[_State]):
         tiles that are kept for any others, of whichever run, must go."""
         staying = {(run, facet) for facet in facets}
         for state in list(self._jobs.values()):
-            residents = [*state.facets, *state.models, *state.cleaners]
+            residents = [*state.facets, *state.models, *state.surveyed]
             staying |= {(state.job.run, each.facet) for each in residents}
-        self._kept.give_up(lambda cache_key: (cache_key.run, cache_key.facet) not in staying)
+        self._cache.give_up(lambda cache_key: (cache_key.run, cache_key.facet) not in staying)
 
     @served_by("control")
     def forget(self, run: str) -> None:
-        self._kept.forget(run)
+        self._cache.forget(run)
 
     @served_by("serve")
     def margin(self, tile: Ref, part: Region) -> Pixels | None:
-        return self._kept.cut(tile, part)
+        return self._cache.cut(tile, part)
 
-    # Invert
+    # Reductions
 
     def restore(
         self, job: Job, incarnation: Incarnation, checkpoint: Ref | None
     ) -> NDArray[np.bool_]:
         """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
         state = self._open(job)
-        replaced = CacheKey(job.run, incarnation.facet, job.kind)
-        self._kept.give_up(lambda cache_key: cache_key == replaced)
-        facet = _kind_of(job)(self._store, job, incarnation.facet, checkpoint, self._spread)
+        replaced = job.run, incarnation.facet, job.operation.CACHED_AS
+        self._cache.give_up(lambda cache_key: cache_key == replaced)
+        facet = ResidentFacet(self._facet(job, incarnation), checkpoint)
         state.facets[incarnation] = facet
         return facet.ledger.units.copy()
 
@@ -184,20 +184,7 @@ class FacetWorker(Actor[_State]):
         return _resident(self._state(job).facets, incarnation).snapshot().save()
 
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
-        state = self._state(job)
-        facet = _resident(state.facets, incarnation)
-        result = facet.finish()
-        if facet.tile:
-            self._kept.keep(state.job, incarnation.facet, state.job.kind, facet.tile)
-        return result
-
-    def average(self, job: Job, facet: int, manifests: list[Ref]) -> tuple[Ref, Tally]:
-        self._open(job)
-        return mean_tile(self._store, job, facet, manifests)
-
-    def copy(self, job: Job, tiles: list[Ref | None]) -> list[Ref | None]:
-        self._open(job)
-        return [tile and copy_tile(self._store, job, tile) for tile in tiles]
+        return _resident(self._state(job).facets, incarnation).finish()
 
     def _take(self, state: _State, ticket: int, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
@@ -222,58 +209,62 @@ class FacetWorker(Actor[_State]):
                 state.credit.give(size)
         state.deliveries.put((ticket, delivery))
 
-    # Cleaning
+    # Operations on each facet. These calls return None if they need longer: `poll` for the result.
 
-    @served_by("clean")
+    @served_by("per_facet")
     def survey(
-        self, job: Job, incarnation: Incarnation, materials: Materials, hosts: dict[int, Worker]
-    ) -> Surveyed | None:
-        """Give the facet's residual and model their margins, from the hosts of other facets.
-
-        Like `clean` and `restore_image`, it returns None if it needs longer: ask for the `outcome`.
-        """
-        state, facet = self._open(job), incarnation.facet
+        self, job: Job, incarnation: Incarnation, materials: Any, hosts: dict[int, Worker]
+    ) -> Ready | None:
+        """Begin the operation's survey of a facet. `hosts` tell where its neighbours are."""
+        state, operation = self._open(job), job.operation
+        assert isinstance(operation, PerFacet)
 
         def wanted() -> bool:
             current = self._jobs.get(job.id)
             return current is not None and incarnation in current.outcomes
 
-        def work() -> Surveyed:
+        def work() -> Any:
             if not wanted():
                 raise GoneError
-            parts = self._store, self._kept, job, facet, materials, hosts
-            state.cleaners[incarnation] = cleaner = FacetCleaner(*parts, state.threads, wanted)
-            return cleaner.survey()
+            peers = {other: host for other, host in hosts.items() if host != incarnation.host}
+            facet = self._facet(job, incarnation)
+            facet = replace(facet, peers=peers, threads=state.threads.map, is_wanted=wanted)
+            held, report = operation.survey(facet, materials)
+            state.surveyed[incarnation] = facet, held
+            return report
 
-        return self._begin(job.id, incarnation, work)
+        return self._begin(state, incarnation, work)
 
-    @served_by("clean")
-    def clean(self, job: str, incarnation: Incarnation, orders: Orders) -> Cleaned | None:
-        cleaner = _resident(self._state(job).cleaners, incarnation)
-        return self._begin(job, incarnation, lambda: cleaner.clean(orders))
-
-    @served_by("clean")
-    def restore_image(self, job: str, incarnation: Incarnation, noise: float) -> Restored | None:
-        cleaner = _resident(self._state(job).cleaners, incarnation)
-        return self._begin(job, incarnation, lambda: cleaner.restore(noise))
-
-    @served_by("clean")
-    def outcome(self, job: str, incarnation: Incarnation) -> Any:
-        """The result of what was last begun on this facet, or None if it is not ready soon."""
-        return _result_soon(_resident(self._state(job).outcomes, incarnation))
-
-    def _begin(self, job: str, incarnation: Incarnation, work: Callable[[], T]) -> T | None:
+    @served_by("per_facet")
+    def carry_out(self, job: str, incarnation: Incarnation, orders: Any) -> Ready | None:
+        """Begin to finish a facet that has been surveyed."""
         state = self._state(job)
-        state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line
-        state.outcomes[incarnation] = outcome = state.facet_threads.submit(work)
-        return _result_soon(outcome)
+        operation, (facet, held) = state.job.operation, _resident(state.surveyed, incarnation)
+        assert isinstance(operation, PerFacet)
+        return self._begin(state, incarnation, lambda: operation.finish(facet, held, orders))
 
-    # Predict
+    @served_by("per_facet")
+    def poll(self, job: str, incarnation: Incarnation) -> Ready | None:
+        """Return the result of what was last begun on this facet, if it is ready soon."""
+        outcome = _resident(self._state(job).outcomes, incarnation)
+        try:
+            return Ready(outcome.result()) if wait([outcome], POLL_SECONDS).done else None
+        except StoppedError:
+            raise GoneError from None
+
+    def _begin(
+        self, state: _State, incarnation: Incarnation, work: Callable[[], Any]
+    ) -> Ready | None:
+        state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line
+        state.outcomes[incarnation] = state.facet_threads.submit(work)
+        return self.poll(state.job.id, incarnation)
+
+    # Serving a model
 
     def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
         state = self._open(job)
-        reader = FacetReader(self._store, self._kept, job, incarnation.facet, hosts={})
-        pixels = reader.read("model", model, job.layout.facet_region(incarnation.facet))
+        region = job.layout.facet_region(incarnation.facet)
+        pixels = self._facet(job, incarnation).read(model, region, "model")
         facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
         state.models[incarnation] = facet, threading.Lock()
         state.threads.submit(self._prepare, job, incarnation)
@@ -295,16 +286,6 @@ class FacetWorker(Actor[_State]):
             with lock:
                 model.extract(subgrids, [each[index] for each in out])
         return out
-
-
-def _result_soon(outcome: Future[T]) -> T | None:
-    return outcome.result() if wait([outcome], POLL_SECONDS).done else None
-
-
-def _kind_of(job: Job) -> type[Resident[Any]]:
-    if job.solve:
-        return ResidentSolver
-    return ResidentShard if job.kind == "density" else ResidentFacet
 
 
 def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:

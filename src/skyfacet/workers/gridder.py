@@ -12,29 +12,22 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
-from typing import ClassVar
-
-import numpy as np
+from typing import Any, ClassVar
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
+from skyfacet.operations.base import Gridding, Job, Map, Piece, Reduce
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.runtime import served_by
 from skyfacet.scheduler.messages import (
     MAX_WRITING,
     GoneError,
     Gridded,
-    Incarnation,
-    Job,
-    Piece,
     Predicted,
     Released,
     Spent,
-    Worker,
 )
-from skyfacet.science.thermal_noise import NoiseSums, noise_sums
-from skyfacet.science.weighting.density import DensityUnit
-from skyfacet.state.records import Receipt
+from skyfacet.state.artifacts import Receipt
 from skyfacet.state.runs import folder
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import open_source
@@ -44,22 +37,14 @@ from skyfacet.transform import (
     Workspace,
 )
 from skyfacet.workers.actor import Actor
-from skyfacet.workers.griddings import (
-    DensityPatches,
-    Gridding,
-    ImagesAndTerms,
-    Preparation,
-    SubgridImages,
-)
 from skyfacet.workers.model_reader import ModelReader
 from skyfacet.workers.read_ahead import ReadAhead
 from skyfacet.workers.reserve import Reserve
+from skyfacet.workers.unit import GridderUnit, Hosts
 from skyfacet.workers.write_behind import WriteBehind
 
 READ_THREADS = 8
 WRITE_THREADS = 12
-
-Hosts = dict[Worker, list[Incarnation]]
 
 
 @dataclass(frozen=True)
@@ -74,7 +59,8 @@ class _Writes:
 @dataclass
 class _State:
     source: ChunkSource
-    prepare: Preparation
+    cache: dict[str, Any] = field(default_factory=dict)
+    """What the operation keeps from one unit to the next, such as tiles of density."""
     outbox: dict[int, Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
@@ -126,7 +112,7 @@ class Gridder(Actor[_State]):
         if not self._jobs and self._core.acquire(timeout=0.1):
             self._reserve.workspace(job.layout, job.sample_bytes)
             self._core.release()
-        return _State(open_source(self._store, job.observation), Preparation(self._store, job))
+        return _State(open_source(self._store, job.observation))
 
     def grid(
         self,
@@ -138,35 +124,31 @@ class Gridder(Actor[_State]):
     ) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released.
 
-        With `hosts`, the model that they hold is subtracted first, or solved against.
+        `hosts` hold the facets of the operation's model, if it has one.
         """
+        operation = job.operation
+        assert isinstance(operation, Reduce)
         with self._attempt(job, attempt, released) as (state, check):
             opened = list(self._readers.map(state.source.open_member, chunks))
             samplings = [each.sampling for each in opened]
-            visibilities = job.kind not in ("density", "psf")
+            visibilities = operation.READS_VISIBILITIES
             sizes = [(place, each.max_bytes(visibilities)) for place, each in enumerate(opened)]
 
             def read(place: int) -> Chunk:
                 return opened[place].read(visibilities)
 
             with self._ahead.reading(read, sizes) as reads, self._core:
-                turn, waited = _Turn(), 0.0
+                turn = _Turn()
                 self._behind.release()  # the plan has room for reading or writing, not both
                 stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
-                gridding: Gridding
-                if job.kind == "density":
-                    stream = map(state.prepare.corrected, stream)
-                    gridding = DensityPatches(DensityUnit(job.weight_grid, job.weighting, stream))
-                elif hosts:
-                    unit = Unit(job.layout, samplings, "both", workspace, job.sample_bytes, check)
-                    model = ModelReader(job, hosts, unit.subgrids)
-                    gridding = _compare(job, unit, stream, model, state.prepare)
-                    waited = model.waited
-                else:
-                    unit = Unit(job.layout, samplings, "invert", workspace, job.sample_bytes, check)
-                    gridding = _grid(job, unit, map(state.prepare, stream))
-                state.outbox[attempt] = gridding
-                return gridding.report(turn.spent(waited))
+                unit = GridderUnit(
+                    job, stream, samplings, hosts or {}, workspace, check, self._store, state.cache
+                )
+                made = state.outbox[attempt] = operation.grid(unit)
+                spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
+                return Gridded(
+                    made.size, made.facet_bytes, made.subgrids, count, spent, made.report
+                )
 
     @served_by("serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
@@ -194,6 +176,8 @@ class Gridder(Actor[_State]):
         hosts: Hosts,
     ) -> Predicted:
         """Predict a whole unit. Returns as soon as the core is free: ask for the `receipt` next."""
+        operation = job.operation
+        assert isinstance(operation, Map)
         with self._attempt(job, attempt, released) as (state, check):
             samplings = deque(self._readers.map(state.source.sampling, chunks))
             with self._core:
@@ -204,7 +188,7 @@ class Gridder(Actor[_State]):
                 model = ModelReader(job, hosts, unit.subgrids)
                 writes, indices = [], list(map(chunk_index, chunks))
                 arrays = unit.predict(model.images(), turn.waiting()(self._behind.room))
-                for index, visibilities in zip(indices, arrays, strict=True):
+                for index, visibilities in zip(indices, operation.produce(arrays), strict=True):
                     check()
                     writes.append(self._behind.write(_predicted_key(job, index), visibilities))
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
@@ -254,43 +238,12 @@ class Gridder(Actor[_State]):
         """The coordinator leaves room for one job's scratch and tiles of density at a time."""
         for id, other in list(self._jobs.items()):
             if id != job.id:
-                other.prepare.release()
+                other.cache.clear()
         return self._reserve.workspace(job.layout, job.sample_bytes)
 
 
 def _predicted_key(job: Job, index: int) -> str:
     return f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
-
-
-def _grid(job: Job, unit: Unit, chunks: Iterator[Chunk]) -> SubgridImages:
-    images = unit.invert(chunks)
-    return SubgridImages(job.layout, unit.subgrids, images, unit.tally)
-
-
-def _compare(
-    job: Job, unit: Unit, chunks: Iterator[Chunk], model: ModelReader, prepare: Preparation
-) -> Gridding:
-    """Compare data with a model: grid their difference, take the sums for gains, or both."""
-    sums = prepare.new_sums() if job.solve else None
-    noises: list[NoiseSums] = []
-
-    def residuals() -> Iterator[Chunk]:
-        for predicted, stored in zip(unit.predict(model.images()), chunks, strict=True):
-            if sums:  # of the data as stored: new gains replace the old, and do not add to them
-                sums.add(stored, predicted)
-            chunk = prepare(stored)
-            if job.kind == "image":
-                noises.append(noise_sums(chunk, stored.weights, predicted, job.layout.image))
-            if job.kind != "solve":
-                np.subtract(chunk.visibilities, predicted, out=predicted)
-            yield replace(chunk, visibilities=predicted)
-
-    if job.kind == "solve":
-        tally = sum((chunk.tally for chunk in residuals()), Tally())
-        images = SubgridImages(job.layout, [], [], tally)
-    else:
-        images = replace(_grid(job, unit, residuals()), noise=NoiseSums.total(noises))
-    return ImagesAndTerms(images, sums) if sums else images
 
 
 def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.scheduler.messages import Incarnation, Job, Worker
+from skyfacet.operations.base import Job
+from skyfacet.scheduler.messages import Incarnation, Worker
 from skyfacet.transform import Subgrid, join_contributions
 from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetHost, PeerCall
 

@@ -9,8 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet import runtime
+from skyfacet.operations.base import Piece
 from skyfacet.runtime import Method, P, T, TransportError
-from skyfacet.scheduler.messages import Incarnation, Piece, UnreachableError, Worker
+from skyfacet.scheduler.messages import Incarnation, UnreachableError, Worker
 from skyfacet.state.images import Region
 from skyfacet.store import Ref
 from skyfacet.transform import Subgrid

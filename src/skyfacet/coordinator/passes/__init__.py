@@ -1,1 +1,50 @@
-"""The coordinator's side of a pass: thin shells that carry out what a schedule decides."""
+"""The coordinator's side of a pass: one class for each shape of operation.
+
+A pass is a thin shell, which carries out what its schedule decides. None knows any operation.
+"""
+
+import secrets
+from typing import Any
+
+from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
+from skyfacet.coordinator.passes.map import MapPass
+from skyfacet.coordinator.passes.per_facet import PerFacetPass
+from skyfacet.coordinator.passes.reduce import ReducePass
+from skyfacet.operations import operation_of
+from skyfacet.operations.base import Job, Map, PerFacet, Reduce
+from skyfacet.scheduler.predict import PredictSchedule
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.runs import Runs
+
+
+async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any, Any]:
+    """Return the pass for the step that a run is at, resumed from whatever has been committed."""
+    run, store, operation = fenced.run, runs.store, operation_of(fenced.run.step)
+    plan = await retry_until_available(runs.plan, run)
+    job = Job(
+        id=f"{run.id}/{secrets.token_hex(4)}",
+        run=run.id,
+        observation=run.step.observation,
+        layout=plan.layout,
+        slots=plan.slots,
+        unit_count=plan.unit_count,
+        credit_bytes=plan.credit_bytes,
+        facet_credit_bytes=plan.facet_credit_bytes,
+        operation=operation,
+        caches_tiles=run.step.caches_tiles,
+        owner=run.owner,
+        sample_bytes=plan.sample_bytes,
+    )
+    if isinstance(operation, PerFacet):
+        materials = await retry_until_available(operation.prepare, job, store)
+        return PerFacetPass(context, fenced, job, plan, materials)
+    if isinstance(operation, Map):
+        now = context.clock.now()
+        schedule = await retry_until_available(
+            lambda: PredictSchedule(plan, runs.receipts(run), now)
+        )
+        served = await retry_until_available(operation.model.image, store)
+        return MapPass(context, fenced, job, schedule, served)
+    assert isinstance(operation, Reduce)
+    model = await retry_until_available(operation.model.image, store) if operation.model else None
+    return ReducePass(context, fenced, job, plan, model)

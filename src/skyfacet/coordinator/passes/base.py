@@ -2,12 +2,11 @@
 
 import asyncio
 import logging
-import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 from skyfacet.coordinator.fleet import Clock, Fleet, WorkerLostError
 from skyfacet.coordinator.passes.report import Report
@@ -19,11 +18,11 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
+from skyfacet.operations.base import Gathered, Job, Operation
 from skyfacet.runtime import Method
 from skyfacet.scheduler.messages import (
     GoneError,
     Incarnation,
-    Job,
     Released,
     UnreachableError,
     Worker,
@@ -39,13 +38,14 @@ from skyfacet.scheduler.schedule import (
     Schedule,
 )
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import Manifest
 from skyfacet.store import Ref, Store
 from skyfacet.workers.actor import Actor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from skyfacet.workflows import complete_step
 
 S = TypeVar("S", bound=Schedule)
+O = TypeVar("O", bound=Operation)
 T = TypeVar("T")
 P = ParamSpec("P")
 log = logging.getLogger(__name__)
@@ -93,34 +93,16 @@ class Context:
     """Goes with each gridder's next unit, of any run: only then is the room needed."""
 
 
-class Pass(ABC, Generic[S]):
-    def __init__(self, context: Context, fenced: FencedRun, schedule: S) -> None:
-        run, plan = fenced.run, schedule.plan
-        self.schedule = schedule
-        self.job = Job(
-            f"{run.id}/{secrets.token_hex(4)}",
-            run.id,
-            run.step.observation,
-            plan.layout,
-            plan.slots,
-            plan.unit_count,
-            plan.credit_bytes,
-            plan.facet_credit_bytes,
-            run.step.kind,
-            run.step.weighting,
-            run.result_of(run.step.density),
-            run.step.gains if isinstance(run.step.gains, Ref) else run.result_of(run.step.gains),
-            run.step.solve,
-            run.step.may_be_empty,
-            any(step.cleaning for step in run.steps[run.steps_done + 1 :]),
-            run.owner,
-            plan.sample_bytes,
-        )
+class Pass(ABC, Generic[S, O]):
+    """One step of one run, under one coordinator."""
+
+    def __init__(self, context: Context, fenced: FencedRun, job: Job, schedule: S) -> None:
+        self.job, self.schedule, self.operation = job, schedule, cast(O, job.operation)
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released = context.released
         self._store, self._fenced = context.store, fenced
-        self._log = logging.LoggerAdapter(log, {"run": run.id})
+        self._log = logging.LoggerAdapter(log, {"run": job.run})
         self._committing = asyncio.Lock()
         self._report = Report(schedule, self._now())
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
@@ -128,20 +110,16 @@ class Pass(ABC, Generic[S]):
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
-    @abstractmethod
     async def _compute(self, attempt: Attempt) -> None:
         """Have the gridder do the attempt, and tell the schedule if it succeeded."""
+        raise NotImplementedError
 
     @abstractmethod
     async def _load(self, incarnation: Incarnation) -> None: ...
 
     @abstractmethod
-    def _manifest(self) -> Manifest:
-        """Once the schedule is done. It is called off the loop, so it may read the store."""
-
-    def _findings(self) -> dict[str, float]:
-        """Figures of the result, for the step's statistics and for what is decided from them."""
-        return {}
+    def _gathered(self) -> Gathered:
+        """Return what the workers have made, once the schedule is done."""
 
     async def run(self) -> None:
         """Returns when the step is done. However it ends, the workers free what it held."""
@@ -154,13 +132,14 @@ class Pass(ABC, Generic[S]):
             for task in self._tasks:
                 task.cancel()
             peaks = await self._end_job()
-        manifest = await retry_until_available(self._manifest)
+        manifest, findings = await retry_until_available(self.operation.result, self._gathered())
         ref = await retry_until_available(self._fenced.write_manifest, manifest)
-        statistics = self._report.statistics(peaks, self._fleet.gridders, self._now())
-        statistics |= self._findings()
+        statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
         if weight := manifest.counted[0].gridded_weight:
             statistics["gridded_weight"] = float(weight)
-        await self._discard(await retry_until_available(self._fenced.complete, ref, statistics))
+        await self._discard(
+            await retry_until_available(complete_step, self._fenced, ref, statistics)
+        )
         self._log.info("Run %s has finished a pass", self.job.run)
 
     async def _discard(self, garbage: Iterable[Ref]) -> None:

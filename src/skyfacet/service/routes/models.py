@@ -10,7 +10,7 @@ from skyfacet.service.context import Shared
 from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
 from skyfacet.service.views import image_info
-from skyfacet.state.records import StoredImage
+from skyfacet.state.artifacts import StoredImage
 
 _TILE_RECORD_BYTES = 200  # a tile's key, size and checksum in the model's record
 

@@ -14,8 +14,8 @@ from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info
+from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.records import Manifest, Run
 from skyfacet.store import Bytes, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
@@ -26,12 +26,12 @@ Product = Annotated[str, Query(max_length=64, description="One of the run's `pro
 def step_named(context: Context, id: str, product: str) -> str:
     """The step that `product` means now. While a run cleans, `residual` and `model` move on."""
     run = context.runs.get(id)
-    return run.step.name if run.kind in ("predict", "solve") else run.product_meant_by(product)
+    return run.product_meant_by(product)
 
 
 def kept_manifest(context: Context, id: str, product: str) -> Manifest:
     run = context.runs.get(id)
-    if any(step.expired and step.name == product for step in run.steps):
+    if product in run.agenda.expired:
         raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
     return context.runs.manifest(run, product)
 
@@ -94,7 +94,7 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
 @router.get("/predicted")
 def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
     """The chunks that can be read, also while the run is going. The list only ever grows."""
-    return context.runs.predicted(_prediction(context, id))
+    return context.runs.predicted(context.runs.get(id))
 
 
 @router.get("/predicted/{index}", response_class=Response, responses=BINARY_RESPONSE)
@@ -102,7 +102,7 @@ async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> 
     """The whole chunk, in the format of ingest and with weights of 1; or the error `absent`."""
 
     def fetch() -> list[Bytes]:
-        run = _prediction(context, id)
+        run = context.runs.get(id)
         data = context.runs.predicted_chunk(run, index)
         if data is None:
             raise AbsentError(f"Run {id} has not written chunk {index}.")
@@ -112,10 +112,3 @@ async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> 
         return encode_chunk(Chunk(sampling, visibilities, weights))
 
     return Download(context.downloads, CHUNK_COST, fetch)
-
-
-def _prediction(context: Context, id: str) -> Run:
-    run = context.runs.get(id)
-    if run.kind != "predict":
-        raise NotFoundError(f"Run {id} made no visibilities: export it with -o or --gains.")
-    return run

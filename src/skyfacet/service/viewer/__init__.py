@@ -12,8 +12,8 @@ from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.routes.results import Product, kept_manifest, reading, step_named
 from skyfacet.service.transfers import BINARY_RESPONSE
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level
-from skyfacet.state.records import StoredImage
 from skyfacet.state.runs import folder
 from skyfacet.store import checksum
 

@@ -1,0 +1,71 @@
+"""Carrying out a `Map` operation: gridders write each unit's chunks, and receipts name them."""
+
+from skyfacet.coordinator.passes.base import (
+    PATIENCE,
+    SLOWEST_STORE,
+    Context,
+    Pass,
+    retry_until_available,
+)
+from skyfacet.operations.base import Gathered, Job, Map
+from skyfacet.planning.memory import IO_BYTES
+from skyfacet.scheduler.messages import Incarnation
+from skyfacet.scheduler.predict import PredictSchedule
+from skyfacet.scheduler.schedule import Attempt
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.commits import FencedRun
+from skyfacet.workers.facet_worker import FacetWorker
+from skyfacet.workers.gridder import Gridder
+
+WRITING_SECONDS = PATIENCE + IO_BYTES / SLOWEST_STORE
+
+
+class MapPass(Pass[PredictSchedule, Map]):
+    def __init__(
+        self,
+        context: Context,
+        fenced: FencedRun,
+        job: Job,
+        schedule: PredictSchedule,
+        model: StoredImage,
+    ) -> None:
+        super().__init__(context, fenced, job, schedule)
+        self._model = model
+
+    def tick(self) -> None:
+        """Receipts gather between ticks, so commits are few however many gridders there are."""
+        self._commit_soon()
+        super().tick()
+
+    async def _compute(self, attempt: Attempt) -> None:
+        if self.schedule.facets.away:  # since the attempt was chosen
+            return self.schedule.abandoned(attempt)
+        result = await self._call_gridder(attempt, Gridder.predict, self.schedule.facets.by_host())
+        self.schedule.computed(attempt)
+        self._feed(attempt.gridder)
+        receipt = await self._fleet.call(
+            attempt.gridder, WRITING_SECONDS, Gridder.receipt, self.job.id, attempt.id
+        )
+        self.schedule.predicted(attempt, result, receipt, self._now())
+        if self.schedule.all_written:
+            self._commit_soon()
+        return None
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
+        self.schedule.loaded(incarnation)
+
+    def _commit_soon(self) -> None:
+        if self.schedule.uncommitted and not self._committing.locked():
+            self._spawn(self._commit())
+
+    async def _commit(self) -> None:
+        async with self._committing:
+            while batch := self.schedule.batch():
+                await retry_until_available(
+                    self._fenced.name_receipts, batch, self.schedule.share_with(batch)
+                )
+                self.schedule.committed(batch)
+
+    def _gathered(self) -> Gathered:
+        return Gathered(self.job, self._store, [], [], (self.schedule.tally,))

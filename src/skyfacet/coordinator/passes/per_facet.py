@@ -1,0 +1,53 @@
+"""Carrying out a `PerFacet` operation: survey every facet, decide once, and finish every facet."""
+
+import asyncio
+from typing import Any
+
+from skyfacet.coordinator.passes.base import Context, Pass
+from skyfacet.operations.base import Gathered, Job, PerFacet
+from skyfacet.planning import Plan
+from skyfacet.scheduler.messages import Incarnation
+from skyfacet.scheduler.per_facet import FacetSchedule
+from skyfacet.state.commits import FencedRun
+from skyfacet.workers.facet_worker import FacetWorker, Ready
+
+
+class PerFacetPass(Pass[FacetSchedule, PerFacet]):
+    def __init__(
+        self, context: Context, fenced: FencedRun, job: Job, plan: Plan, materials: Any
+    ) -> None:
+        super().__init__(context, fenced, job, FacetSchedule(plan, context.clock.now()))
+        self._materials = materials
+        self._orders: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+
+    def tick(self) -> None:
+        self.schedule.tick(self.operation.OCCUPIES_CORES)
+        super().tick()
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        """Take a facet all the way. If it is lost, its next incarnation begins again from here."""
+        schedule, job = self.schedule, self.job
+        hosts = {facet: each.host for facet, each in schedule.facets.current.items()}
+        arguments = job, incarnation, self._materials, hosts
+        begun = await self._call_host(incarnation, FacetWorker.survey, *arguments)
+        if schedule.surveyed(incarnation, await self._poll(incarnation, begun)):
+            self._orders.set_result(self.operation.decide(job, self._materials, schedule.reports))
+        orders = await asyncio.shield(self._orders)
+        begun = await self._call_host(
+            incarnation, FacetWorker.carry_out, job.id, incarnation, orders
+        )
+        schedule.finished(incarnation, await self._poll(incarnation, begun))
+
+    async def _poll(self, incarnation: Incarnation, answer: Ready | None) -> Any:
+        """Ask a facet's host for its result until it is ready.
+
+        No call lasts long. A long one would hold one of the few threads that all runs share, and
+        at its deadline the worker would be killed, with other users' facets.
+        """
+        while answer is None:
+            answer = await self._call_host(incarnation, FacetWorker.poll, self.job.id, incarnation)
+        return answer.value
+
+    def _gathered(self) -> Gathered:
+        parts = [self.schedule.parts[facet] for facet in range(self.job.layout.facet_count)]
+        return Gathered(self.job, self._store, parts, self.schedule.reports, (), self._materials)

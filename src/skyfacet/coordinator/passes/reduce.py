@@ -1,0 +1,153 @@
+"""Carrying out a `Reduce` operation: units flow from the gridders into checkpointed facets."""
+
+import asyncio
+import pickle
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import count
+from typing import Any
+
+from skyfacet.coordinator.fleet import WorkerLostError
+from skyfacet.coordinator.passes.base import (
+    CONTROL_SECONDS,
+    Context,
+    FacetError,
+    Pass,
+    retry_until_available,
+)
+from skyfacet.errors import DamagedError
+from skyfacet.operations.base import Gathered, Job, Reduce
+from skyfacet.planning import Plan
+from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
+from skyfacet.scheduler.messages import Delivery, Incarnation, Offer, Worker
+from skyfacet.scheduler.residual import ResidualSchedule
+from skyfacet.scheduler.schedule import Attempt
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.commits import FencedRun
+from skyfacet.store import Ref
+from skyfacet.workers.facet_worker import FacetWorker
+from skyfacet.workers.gridder import Gridder
+
+UNPACED_HOSTS = 16
+PERIOD_PER_HOST = 0.04
+"""Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
+Nothing is held back while no unit is being gridded, as at the end of a pass."""
+
+
+class ReducePass(Pass[InvertSchedule, Reduce]):
+    def __init__(
+        self, context: Context, fenced: FencedRun, job: Job, plan: Plan, model: StoredImage | None
+    ) -> None:
+        run, kind = fenced.run, ResidualSchedule if model else InvertSchedule
+        schedule = kind(plan, run.checkpoints, run.checkpoint_seconds, context.clock.now())
+        super().__init__(context, fenced, job, schedule)
+        self._model = model
+        self._reports: dict[int, Any] = {}  # by unit
+        self._collecting: set[Worker] = set()
+        self._gridders_idle = asyncio.Event()
+
+    def tick(self) -> None:
+        self.schedule.tick(self._now())
+        super().tick()
+
+    async def _perform(self, action: object) -> None:
+        match action:
+            case Collect(host):
+                await self._collect(host)
+            case Save(incarnation):
+                await self._tend(incarnation, self._save)
+                self.schedule.saved(incarnation, self._now())
+            case Finish(incarnation):
+                await self._tend(incarnation, self._finish)
+            case _:
+                await super()._perform(action)
+
+    async def _compute(self, attempt: Attempt) -> None:
+        if self._model and self.schedule.facets.away:  # since the attempt was chosen
+            self.schedule.abandoned(attempt)
+            return
+        self._gridders_idle.clear()
+        hosts = self.schedule.facets.by_host() if self._model else {}
+        result = await self._call_gridder(attempt, Gridder.grid, hosts)
+        self._reports[attempt.unit] = result.report
+        self.schedule.gridded(attempt, result, self._now())
+        if not self.schedule.running:
+            self._gridders_idle.set()
+
+    async def _collect(self, host: Worker) -> None:
+        """One call at a time, with all the offers so far: the busier we are, the fewer calls."""
+        if host in self._collecting:
+            return
+        self._collecting.add(host)
+        tickets, unanswered = count(), dict[int, Offer]()
+        with suppress(WorkerLostError):
+            while self.schedule.backlog[host]:
+                period = max(0, len(self._collecting) - UNPACED_HOSTS) * PERIOD_PER_HOST
+                due = asyncio.get_running_loop().time() + period
+                offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
+                unanswered |= offers
+                arguments = self.job.id, pickle.dumps(offers), period / 2
+                call = self._fleet.call(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
+                answers, now = await call, self._now()
+                for ticket, flawed in answers.items():
+                    offer = unanswered.pop(ticket)
+                    self.schedule.delivered(host, flawed or Delivery(offer, [*offer.facets]), now)
+                self.act()
+                with suppress(TimeoutError):
+                    if period:
+                        async with asyncio.timeout_at(due):
+                            await self._gridders_idle.wait()
+        self._collecting.remove(host)
+
+    async def _load(self, incarnation: Incarnation) -> None:
+        if self._model:
+            await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
+        # Once a commit under way has ended, nothing but this incarnation can replace the
+        # checkpoint, so it will not be deleted while it is read.
+        async with self._committing:
+            checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
+        facets = self.job.layout.facet_count
+        for copy in checkpoint.copies if checkpoint else ():
+            try:
+                return await self._restore(incarnation, copy)
+            except FacetError as error:
+                if not isinstance(error.__cause__, DamagedError):
+                    raise
+            async with self._committing:
+                await retry_until_available(
+                    self._fenced.discard_copy, incarnation.facet, copy, facets
+                )
+        return await self._restore(incarnation, None)
+
+    async def _restore(self, incarnation: Incarnation, checkpoint: Ref | None) -> None:
+        ledger = await self._call_host(
+            incarnation, FacetWorker.restore, self.job, incarnation, checkpoint
+        )
+        self.schedule.loaded(incarnation, ledger)
+
+    async def _save(self, incarnation: Incarnation) -> None:
+        """Write the copies, name them, and only then delete those that they replace."""
+        copies, ledger = await self._call_host(
+            incarnation, FacetWorker.save, self.job.id, incarnation
+        )
+        garbage: Sequence[Ref] = copies
+        async with self._committing:
+            if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
+                facet, facets = incarnation.facet, self.job.layout.facet_count
+                garbage = await retry_until_available(
+                    self._fenced.name_checkpoint, facet, checkpoint, facets
+                )
+                self.schedule.counts["checkpoints"] += 1
+        await self._discard(garbage)
+
+    async def _finish(self, incarnation: Incarnation) -> None:
+        tile, tally = await self._call_host(
+            incarnation, FacetWorker.finish, self.job.id, incarnation
+        )
+        self.schedule.finished(incarnation, tile, tally)
+
+    def _gathered(self) -> Gathered:
+        facets = (self.schedule.tiles[facet] for facet in range(self.job.layout.facet_count))
+        parts, tallies = zip(*facets, strict=True)
+        reports = [self._reports[unit] for unit in sorted(self._reports)]
+        return Gathered(self.job, self._store, list(parts), reports, tallies)

@@ -1,0 +1,50 @@
+"""Operations: the things that one step of a run can do. Each is a module of this package.
+
+`base` describes the three shapes of operation, which are all that the coordinator and the workers
+know. To add an operation, write its module and list its class below: see CONTRIBUTING.md.
+"""
+
+from typing import Any
+
+import msgspec
+
+from skyfacet.errors import UnreadableError
+from skyfacet.operations.average import Average
+from skyfacet.operations.base import Operation
+from skyfacet.operations.copy import Copy
+from skyfacet.operations.density import Density
+from skyfacet.operations.invert import Invert, Psf
+from skyfacet.operations.minor_cycle import MinorCycle
+from skyfacet.operations.predict import Predict
+from skyfacet.operations.residual import Residual
+from skyfacet.operations.restore import Restore
+from skyfacet.operations.solve import ResidualAndSolve, Solve
+from skyfacet.state.records import Step
+
+OPERATIONS: list[type[Operation]] = [
+    Average,
+    Copy,
+    Density,
+    Invert,
+    MinorCycle,
+    Predict,
+    Psf,
+    Residual,
+    ResidualAndSolve,
+    Restore,
+    Solve,
+]
+
+
+def describe(operation: Operation) -> dict[str, Any]:
+    """Return an operation as plain values, which is how a step's record holds it."""
+    settings = msgspec.json.decode(msgspec.json.encode(operation))
+    return {"type": type(operation).__name__, **settings}
+
+
+def operation_of(step: Step) -> Operation:
+    """Return the operation that a step's record describes."""
+    for kind in OPERATIONS:
+        if kind.__name__ == step.operation["type"]:
+            return msgspec.convert(step.operation, kind)
+    raise UnreadableError(f"The step {step.name} needs another version of Skyfacet: use that one.")

@@ -1,0 +1,54 @@
+"""Average: the mean of several images, such as those of sub-bands, by their sums of weights."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Dataset, Facet, Gathered, Input, PerFacet, Result
+from skyfacet.operations.density import NOTHING_TO_IMAGE
+from skyfacet.operations.invert import fitted_beam
+from skyfacet.state.images import read_region
+from skyfacet.store import Ref
+
+
+@dataclass(frozen=True, kw_only=True)
+class Average(PerFacet):
+    """Make the image of all the samples of `images`. It counts whatever they counted."""
+
+    images: tuple[Input, ...]
+    of_psfs: bool = False  # if so, a beam is fitted to the mean
+    psf: Input | None = None  # otherwise it gets the beam of this
+
+    @property
+    def kind(self) -> str:
+        return "psf" if self.of_psfs else "image"
+
+    def effort(self, data: Dataset) -> float:
+        return len(self.images) * super().effort(data)
+
+    def finish(self, facet: Facet, state: None, orders: None) -> tuple[Ref, Tally]:
+        y, x = facet.job.layout.facet_region(facet.index)
+        total, tally = np.zeros((y.stop - y.start, x.stop - x.start)), Tally()
+        for manifest in (each.read(facet.store) for each in self.images):
+            assert manifest.image
+            tally += manifest.counted[0]
+            weight = np.float64(manifest.counted[0].gridded_weight)
+            for sums, row in zip(
+                total, read_region(facet.store, manifest.image, y, x), strict=True
+            ):
+                sums += weight * row
+        if not tally.gridded_weight:
+            raise BadInputError(NOTHING_TO_IMAGE)
+        total /= float(tally.gridded_weight)
+        return facet.write_tile(total), tally
+
+    def result(self, gathered: Gathered) -> Result:
+        tiles, tallies = zip(*gathered.parts, strict=True)
+        image, store = gathered.image(tiles), gathered.store
+        if self.of_psfs:
+            image = replace(image, beam=fitted_beam(image, store))
+        elif self.psf:
+            image = replace(image, beam=self.psf.image(store).beam)
+        return Result(replace(gathered, counted=tallies).manifest(image=image), {})

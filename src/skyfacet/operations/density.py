@@ -1,0 +1,132 @@
+"""Density: the sum of the weights in each cell of the uv plane, for uniform and Briggs weights.
+
+The grid is cut into as many shards as there are facets, and each facet holds one.
+"""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import (
+    Accumulator,
+    Dataset,
+    Facet,
+    Gathered,
+    Gridding,
+    Input,
+    Job,
+    Reduce,
+    Result,
+    Unit,
+)
+from skyfacet.science.weighting import Weighting, factors
+from skyfacet.science.weighting.density import DensityShard, DensityUnit
+from skyfacet.science.weighting.weight_grid import WeightGrid
+from skyfacet.state.artifacts import StoredDensity
+from skyfacet.state.gains import open_gains
+from skyfacet.store import Ref, Store, read
+from skyfacet.transform import Subgrid
+
+TILE_WRITERS = 8
+NOTHING_TO_IMAGE = (
+    "No unflagged sample lies on the grid: use a smaller pixel scale, or wider uv limits."
+)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Density(Reduce):
+    """Sum the weights of the samples that the weighting keeps, cell by cell."""
+
+    KIND = "density"
+    MAKES = ("density",)
+    READS_VISIBILITIES = False
+
+    weighting: Weighting
+    gains: Input | None = None  # whose flags take samples away
+    may_be_empty: bool = False
+
+    def effort(self, data: Dataset) -> float:
+        return data.seconds / 4
+
+    def grid(self, unit: Unit) -> Gridding:
+        chunks = map(unit.cached(self._correction), unit.chunks)
+        sums = DensityUnit(_grid_of(unit.job), self.weighting, chunks)
+        return Gridding.empty(sums.tally).with_terms(sums.cut, sums.nbytes, sums.largest_cut_bytes)
+
+    def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
+        return _ShardSums(facet, DensityShard(_grid_of(facet.job), sums))
+
+    def result(self, gathered: Gathered) -> Result:
+        shards: list[_StoredShard] = gathered.parts
+        total, squares = sum(each.total for each in shards), sum(each.squares for each in shards)
+        if not (total or self.may_be_empty):
+            raise BadInputError(NOTHING_TO_IMAGE)
+        tiles = tuple(tile for shard in shards for tile in shard.tiles)
+        mean = squares / total if total else 1
+        density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles)
+        return Result(gathered.manifest(density=density), {})
+
+    def _correction(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+        return gain_correction(self.gains, store)
+
+
+class _StoredShard(NamedTuple):
+    tiles: list[Ref | None]
+    total: float  # sum D
+    squares: float  # sum D^2
+
+
+@dataclass(frozen=True)
+class _ShardSums:
+    facet: Facet
+    shard: DensityShard
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        self.shard.add(subgrids, contributions)
+
+    def snapshot(self) -> NDArray[np.float64]:
+        return self.shard.fold().copy()
+
+    def finish(self, tally: Tally) -> _StoredShard:
+        sums = self.shard.fold()
+        if sums.max() > np.finfo(np.float32).max:
+            raise BadInputError("The sums of the weights overflow: rescale the weights.")
+        with ThreadPoolExecutor(TILE_WRITERS, "tiles") as writers:
+            tiles = list(writers.map(self._write, sums))
+        return _StoredShard(tiles, float(sums.sum()), float(np.vdot(sums, sums)))
+
+    def _write(self, sums: NDArray[np.float64]) -> Ref | None:
+        folder = f"density/{self.facet.index}"
+        return self.facet.write(folder, sums.astype("<f4").data.cast("B")) if sums.any() else None
+
+
+def gain_correction(gains: Input | None, store: Store) -> Callable[[Chunk], Chunk]:
+    """Return a function that divides a chunk by these gains, and flags it where they are."""
+    stored = gains.read(store).gains if gains else None
+    return open_gains(store, stored).correct if stored else lambda chunk: chunk
+
+
+def open_factors(
+    weighting: Weighting, density: Input | None, job: Job, store: Store
+) -> factors.Factors:
+    """Return the factors that turn a chunk's own weights into imaging weights."""
+    stored = density.read(store).density if density else None
+    if stored is None:
+        return factors.Factors(weighting, _grid_of(job), None)
+
+    def tile(index: int) -> NDArray[np.float32]:
+        ref = stored.tiles[index]
+        return np.frombuffer(read(store, ref), "<f4") if ref else np.zeros(1, np.float32)
+
+    grid = WeightGrid(job.layout.image, stored.shards_per_axis)
+    return factors.Factors(weighting, grid, factors.Density(stored.mean, tile))
+
+
+def _grid_of(job: Job) -> WeightGrid:
+    return WeightGrid(job.layout.image, job.layout.facets_per_axis)

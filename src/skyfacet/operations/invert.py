@@ -1,0 +1,124 @@
+"""Invert: the dirty image of weighted visibilities, or of a point source, which is the PSF."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, ClassVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.sky import Beam
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import (
+    Accumulator,
+    CachedAs,
+    Facet,
+    Gathered,
+    Gridding,
+    Input,
+    Job,
+    Reduce,
+    Result,
+    Unit,
+)
+from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_correction, open_factors
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import read_region
+from skyfacet.store import Ref, Store
+from skyfacet.transform import FacetAccumulator, Subgrid
+
+
+@dataclass(frozen=True, kw_only=True)
+class Invert(Reduce):
+    """Make the image I = sum W Re(V exp(-i phase)) / sum W, in Jy/beam."""
+
+    KIND = "image"
+    CACHED_AS: ClassVar[CachedAs | None] = "residual"
+
+    weighting: Weighting = NATURAL
+    density: Input | None = None  # from which uniform and Briggs weights are made
+    gains: Input | None = None  # by which the data are corrected
+    psf: Input | None = None  # whose beam the image is given
+    may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
+
+    def grid(self, unit: Unit) -> Gridding:
+        return unit.invert(map(unit.cached(self.preparation), unit.chunks))
+
+    def preparation(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+        """Return a function that corrects and weights a chunk. It still counts as it was stored."""
+        correct = gain_correction(self.gains, store)
+        if self.weighting == NATURAL:
+            return correct
+        factors = open_factors(self.weighting, self.density, job, store)
+
+        def prepare(stored: Chunk) -> Chunk:
+            chunk = correct(stored)
+            return replace(chunk, weights=factors.weigh(chunk), whole=chunk.tally)
+
+        return prepare
+
+    def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
+        return ImageSums(facet, sums, self.may_be_empty)
+
+    def result(self, gathered: Gathered) -> Result:
+        return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
+
+    def image_of(self, gathered: Gathered, tiles: Iterable[Ref]) -> StoredImage:
+        """Return the image of these tiles, with its beam unless it is blank."""
+        image = gathered.image(tiles)
+        blank = not gathered.counted[0].gridded_weight
+        return image if blank else replace(image, beam=self._beam(image, gathered.store))
+
+    def _beam(self, image: StoredImage, store: Store) -> Beam | None:
+        return self.psf.image(store).beam if self.psf else None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Psf(Invert):
+    """Image 1 Jy at the phase centre with the data's weights, and fit a beam to it."""
+
+    KIND = "psf"
+    CACHED_AS = None
+    READS_VISIBILITIES = False
+
+    def grid(self, unit: Unit) -> Gridding:
+        return unit.invert(map(_of_a_point, map(unit.cached(self.preparation), unit.chunks)))
+
+    def _beam(self, image: StoredImage, store: Store) -> Beam | None:
+        return fitted_beam(image, store)
+
+
+class ImageSums:
+    """The `Accumulator` of one facet's pixels."""
+
+    def __init__(self, facet: Facet, sums: NDArray[np.float64] | None, may_be_empty: bool) -> None:
+        self._facet, self._may_be_empty, job = facet, may_be_empty, facet.job
+        self._sums = FacetAccumulator(job.layout, facet.index, job.slots, sums, facet.spread)
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        self._sums.add(subgrids, contributions)
+
+    def snapshot(self) -> NDArray[np.float64]:
+        return self._sums.fold().copy()
+
+    def finish(self, tally: Tally) -> Ref:
+        if not (tally.gridded_weight or self._may_be_empty):
+            raise BadInputError(NOTHING_TO_IMAGE)
+        return self._facet.write_tile(self._sums.finish(float(tally.gridded_weight or 1)))
+
+
+def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:
+    """Fit an elliptical Gaussian to the main lobe of a stored PSF."""
+    # Importing this is slow, and would delay every new coordinator.
+    from skyfacet.science.deconvolution.beam import CUT_OUT, fit_beam
+
+    size = psf.geometry.size
+    middle = slice(max(size - CUT_OUT, 0) // 2, (size + CUT_OUT) // 2)
+    return fit_beam(read_region(store, psf, middle, middle), psf.geometry.pixel)
+
+
+def _of_a_point(chunk: Chunk) -> Chunk:
+    ones = np.ones(chunk.sampling.shape[1], np.complex64)
+    return replace(chunk, visibilities=np.broadcast_to(ones, chunk.sampling.shape))

@@ -1,0 +1,128 @@
+"""Minor cycle: one round of CLEAN, which adds components to the model down to one threshold."""
+
+import math
+import tempfile
+from dataclasses import dataclass, replace
+from functools import lru_cache, partial
+from typing import NamedTuple
+
+import numpy as np
+
+from skyfacet.errors import BadInputError
+from skyfacet.killable import DeadlineError, ForkServer, call_with_scratch
+from skyfacet.operations.base import Facet, Gathered, Input, Job, Result
+from skyfacet.operations.survey import (
+    FacetBoxes,
+    Materials,
+    Report,
+    Surveying,
+    statistics_of,
+    surveys_in,
+)
+from skyfacet.science.deconvolution import Orders, orders_for
+from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.science.deconvolution.minor_cycles import (
+    Pixels,
+    Scene,
+    damping,
+    far_sidelobe,
+    widest_box,
+)
+from skyfacet.state.images import read_region
+from skyfacet.state.runs import write_document
+from skyfacet.store import Ref, Store, read
+
+MAX_BOX_SECONDS = 1800.0
+"""How long one round of minor cycles may take on one box, before the run fails."""
+
+MINOR_CYCLE_PROCESSES = ForkServer(
+    "skyfacet.science.deconvolution.minor_cycles", "radler", "astropy.io.fits"
+)
+"""radler cannot be interrupted, so each box is cleaned in a process that can be killed."""
+
+
+class _Cleaned(NamedTuple):
+    tile: Ref | None
+    iterations: int
+    reached: bool  # the threshold, in every box
+
+
+@dataclass(frozen=True, kw_only=True)
+class MinorCycle(Surveying):
+    """Clean the residual, and write the model with the components that were found."""
+
+    KIND = "model"
+    CACHED_AS = "model"
+    OCCUPIES_CORES = True
+
+    iterations_done: int = 0  # by earlier rounds, out of `cleaning.niter`
+    noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
+    floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
+
+    def prepare(self, job: Job, store: Store) -> Materials:
+        """The PSF errs by the far sidelobes that it lacks, or by a wide field's shear."""
+        materials, layout = super().prepare(job, store), job.layout
+        side = widest_box(layout.facet_size, layout.image.size)
+        psf, sidelobe = _cut_out(store, job.run, self.psf, side)  # type: ignore[arg-type]
+        return replace(materials, psf=psf, sidelobe=max(sidelobe, damping(layout.image)))
+
+    def decide(self, job: Job, materials: Materials, reports: list[Report]) -> Orders:
+        before = math.inf if self.noise_before is None else self.noise_before
+        surveys, sidelobe = surveys_in(reports), materials.sidelobe
+        orders = orders_for(self.cleaning, surveys, sidelobe, self.iterations_done, before)
+        return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders
+
+    def finish(self, facet: Facet, state: FacetBoxes, orders: Orders) -> _Cleaned:
+        assert state.materials.psf
+        layout = facet.job.layout
+        side = widest_box(layout.facet_size, layout.image.size)
+        psf = np.frombuffer(read(facet.store, state.materials.psf), "<f4").reshape(side, -1).copy()
+        if self.cleaning.negative:
+            psf[side // 2, side // 2] += damping(layout.image)
+        model, total, all_reached = state.model.copy(), 0, True
+        results = state.each(partial(self._clean_box, facet, psf, orders))
+        for place, (components, iterations, reached) in results:
+            model[place] += components
+            total, all_reached = total + iterations, all_reached and reached
+        return _Cleaned(facet.write_tile(model) if model.any() else None, total, all_reached)
+
+    def result(self, gathered: Gathered) -> Result:
+        job, parts, reports = gathered.job, gathered.parts, gathered.reports
+        orders = self.decide(job, gathered.materials, reports)
+        statistics = statistics_of(job, reports) | {
+            "threshold": orders.threshold,
+            "iterations": sum(each.iterations for each in parts),
+            "converged": float(orders.last and all(each.reached for each in parts)),
+            "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
+        }
+        tiles = (each.tile for each in parts)
+        return Result(self.manifest_of(gathered, tiles, beam=None, unit="Jy/pixel"), statistics)
+
+    def _nothing_to_gain(self, job: Job, reports: list[Report]) -> bool:
+        found, pixels = statistics_of(job, reports), job.layout.image.size**2
+        return bool(self.floor and self.floor.is_reached(found["noise"], found["peak"], pixels))
+
+    def _clean_box(
+        self, facet: Facet, psf: Pixels, orders: Orders, scene: Scene
+    ) -> tuple[Pixels, int, bool]:
+        clean = partial(scene.clean, psf, self.cleaning, orders)
+        if not orders.iterations:
+            return clean()
+        try:
+            with tempfile.TemporaryDirectory() as scratch, MINOR_CYCLE_PROCESSES.fork() as child:
+                work = partial(call_with_scratch, scratch, clean)
+                return child.call(work, MAX_BOX_SECONDS, facet.wanted)
+        except DeadlineError:
+            raise BadInputError(
+                f"A round of minor cycles took more than {MAX_BOX_SECONDS / 60:.0f} minutes on one "
+                "part of the image: lower --niter or --mgain, or raise --gain or the threshold."
+            ) from None
+
+
+@lru_cache(maxsize=32)
+def _cut_out(store: Store, run: str, psf: Input, side: int) -> tuple[Ref, float]:
+    """Store the PSF's middle, and find its far sidelobe. Every round of a run wants the same."""
+    image = psf.image(store)
+    middle = slice((image.geometry.size - side) // 2, (image.geometry.size + side) // 2)
+    pixels = read_region(store, image, middle, middle)
+    return write_document(store, run, "psf", pixels.astype("<f4").tobytes()), far_sidelobe(pixels)

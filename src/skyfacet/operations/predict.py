@@ -1,0 +1,23 @@
+"""Predict: the visibilities of a model image."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from skyfacet.operations.base import Dataset, Gathered, Map, Result, Visibilities
+from skyfacet.state.records import VISIBILITY_BYTES
+
+
+@dataclass(frozen=True, kw_only=True)
+class Predict(Map):
+    """Write V = sum I exp(+i phase) for every sample, from a `model` in Jy/pixel."""
+
+    KIND = "predict"
+
+    def result_bytes(self, data: Dataset) -> int:
+        return VISIBILITY_BYTES * data.observation.accepted.visibilities
+
+    def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
+        return predicted
+
+    def result(self, gathered: Gathered) -> Result:
+        return Result(gathered.manifest(), {})

@@ -1,0 +1,47 @@
+"""Restore: the residual plus the model convolved with the beam, and a list of its sources."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from skyfacet.operations.base import Facet, Gathered, Job, Result
+from skyfacet.operations.survey import (
+    FacetBoxes,
+    Materials,
+    Report,
+    Surveying,
+    statistics_of,
+    surveys_in,
+)
+from skyfacet.science.deconvolution import noise_of
+from skyfacet.science.deconvolution.minor_cycles import Pixels, Scene
+from skyfacet.science.deconvolution.restoring import find_sources
+from skyfacet.store import Ref
+
+
+@dataclass(frozen=True, kw_only=True)
+class Restore(Surveying):
+    """Make the restored image in Jy/beam. It has the mask, so its peak compares with a round's."""
+
+    KIND = "restored"
+    MAKES = ("image", "sources")
+
+    def decide(self, job: Job, materials: Materials, reports: list[Report]) -> float:
+        return noise_of(surveys_in(reports))
+
+    def finish(self, facet: Facet, state: FacetBoxes, orders: float) -> tuple[Ref, Ref]:
+        def restore(scene: Scene) -> tuple[Pixels, bytes]:
+            pixels = state.restored(scene)
+            return pixels[scene.box.inner].copy(), find_sources(scene, pixels, orders).tobytes()
+
+        image, rows = np.empty_like(state.model), []
+        for place, (pixels, found) in state.each(restore):
+            image[place] = pixels
+            rows.append(found)
+        return facet.write_tile(image), facet.write("sources", *rows)
+
+    def result(self, gathered: Gathered) -> Result:
+        tiles, sources = zip(*gathered.parts, strict=True)
+        manifest = self.manifest_of(gathered, tiles, beam=gathered.materials.beam)
+        statistics = statistics_of(gathered.job, gathered.reports)
+        return Result(replace(manifest, sources=sources), statistics)

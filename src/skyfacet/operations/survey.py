@@ -1,0 +1,136 @@
+"""What minor cycles and restoring share: each begins by measuring the residual, box by box."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from skyfacet.data.sky import Beam
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import CachedAs, Dataset, Facet, Gathered, Input, Job, PerFacet
+from skyfacet.science.deconvolution import Cleaning, Survey, noise_of
+from skyfacet.science.deconvolution.minor_cycles import Box, Pixels, Region, Scene, boxes, within
+from skyfacet.science.deconvolution.restoring import restore
+from skyfacet.state.artifacts import Manifest, StoredImage
+from skyfacet.state.images import read_region
+from skyfacet.store import Ref, Store
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Materials:
+    """The images that every facet works from."""
+
+    residual: StoredImage
+    model: StoredImage | None
+    mask: StoredImage | None
+    beam: Beam
+    psf: Ref | None = None  # its middle, as a bare float32 square as wide as the widest box
+    sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
+
+
+class Report(NamedTuple):
+    """One facet's measurements."""
+
+    boxes: list[Survey]
+    tiles_read: int  # of the residual and model, because no worker had kept them
+
+
+class FacetBoxes:
+    """One facet's residual and model with their margins, cut into boxes that are cleaned apart."""
+
+    def __init__(self, facet: Facet, materials: Materials) -> None:
+        self.materials, self._facet = materials, facet
+        image, beam = facet.job.layout.image, materials.beam
+        self._box = whole = Box.around(facet.job.layout.facet_region(facet.index), image.size)
+        width = math.sqrt(beam.major * beam.minor) / image.pixel
+        mask = None
+        if materials.mask:
+            mask = read_region(facet.store, materials.mask, *whole.whole) != 0
+        residual = self._read(materials.residual, "residual")
+        model = self._read(materials.model, "model")
+        self.model = model[whole.inner]
+        self._scenes = []  # views, which remember what the survey has worked out
+        for box in boxes(whole.core, image.size):
+            place = within(box.whole, whole.whole)
+            allowed = None if mask is None else mask[place]
+            self._scenes.append(Scene(box, residual[place], model[place], allowed, width))
+
+    def each(self, work: Callable[[Scene], T]) -> Iterator[tuple[Region, T]]:
+        """Apply `work` to every box. Yield each result with the box's place in the facet."""
+        places = (within(scene.box.core, self._box.core) for scene in self._scenes)
+        return zip(places, self._facet.map(work, self._scenes), strict=True)
+
+    def restored(self, scene: Scene) -> Pixels:
+        """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
+        return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
+
+    def _read(self, image: StoredImage | None, cache_as: CachedAs) -> Pixels:
+        if image is None:
+            return np.zeros([side.stop - side.start for side in self._box.whole], np.float32)
+        return self._facet.read(image, self._box.whole, cache_as).astype(np.float32, copy=False)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Surveying(PerFacet):
+    """An operation on a residual and its model. Its statistics describe those two, as they came."""
+
+    READS_CACHED_TILES = True
+
+    cleaning: Cleaning
+    residual: Input
+    psf: Input
+    model: Input | None = None
+    mask: Input | None = None  # an image that is 0 where nothing may be cleaned
+
+    def effort(self, data: Dataset) -> float:
+        return 1e-6 * data.pixels
+
+    def prepare(self, job: Job, store: Store) -> Materials:
+        beam = self.psf.image(store).beam
+        if beam is None:
+            raise BadInputError(
+                "There is no beam to clean with: check the flags and the selection."
+            )
+        model, mask = (each.image(store) if each else None for each in (self.model, self.mask))
+        return Materials(self.residual.image(store), model, mask, beam)
+
+    def survey(self, facet: Facet, materials: Materials) -> tuple[FacetBoxes, Report]:
+        def measure(scene: Scene) -> Survey:
+            core = own.restored(scene)[scene.box.inner]
+            survey = scene.survey(self.cleaning.negative)
+            return replace(survey, brightest=float(core.max()), faintest=float(core.min()))
+
+        own = FacetBoxes(facet, materials)
+        return own, Report([found for _, found in own.each(measure)], facet.tiles_read)
+
+    def manifest_of(
+        self, gathered: Gathered, tiles: Iterable[Ref | None], **labels: object
+    ) -> Manifest:
+        """Return the manifest of a new image, which counts what the residual counted."""
+        side = gathered.job.layout.facet_size
+        image = replace(gathered.materials.residual, tile=side, tiles=tuple(tiles), **labels)
+        return gathered.manifest_like(self.residual, image=image)
+
+
+def surveys_in(reports: list[Report]) -> list[Survey]:
+    """Return the measurements of every box of the image."""
+    return [survey for report in reports for survey in report.boxes]
+
+
+def statistics_of(job: Job, reports: list[Report]) -> dict[str, float]:
+    """Return the figures of the whole image, in Jy/beam, and the flux of its model in Jy."""
+    surveys = surveys_in(reports)
+    noise, brightest = noise_of(surveys), max(each.brightest for each in surveys)
+    return {
+        "noise": noise,
+        "rms": math.sqrt(sum(each.squares for each in surveys)) / job.layout.image.size,
+        "deepest_negative": min(0.0, *(each.faintest for each in surveys)),
+        "dynamic_range": brightest / noise if noise else 0.0,
+        "peak": max(each.peak for each in surveys),
+        "model_flux": sum(each.model_flux for each in surveys),
+        "tiles_read": sum(each.tiles_read for each in reports),
+    }

@@ -1,0 +1,67 @@
+"""The schedule of a pass that has no units: each facet is surveyed, and then finished."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.planning import Plan
+from skyfacet.scheduler.messages import Incarnation
+from skyfacet.scheduler.schedule import Drop, Schedule
+
+
+class FacetSchedule(Schedule):
+    def __init__(self, plan: Plan, now: float) -> None:
+        super().__init__(plan, now)
+        self.parts: dict[int, Any] = {}
+        """What each finished facet has written."""
+        self._reports: dict[int, Any] = {}
+        self._facet_count = plan.layout.facet_count
+
+    @property
+    def reports(self) -> list[Any]:
+        """The first report of each facet that has been surveyed, in order."""
+        return [self._reports[facet] for facet in sorted(self._reports)]
+
+    @property
+    def streamed(self) -> float:
+        return len(self.parts) / self._facet_count
+
+    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+        return np.ones(len(units), bool)
+
+    @property
+    def done(self) -> bool:
+        return len(self.parts) == self._facet_count
+
+    @property
+    def at_rest(self) -> bool:
+        return not self.done and self.facets.current.keys() <= self.facets.away
+
+    def _needs(self, unit: int) -> bool:
+        return False
+
+    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+        """Their work cannot be saved, so they are left to finish where they are."""
+
+    def surveyed(self, incarnation: Incarnation, report: Any) -> bool:
+        """Record a facet's report. Return whether it is the last that was missing."""
+        if self.facets.is_current(incarnation):
+            self.facets.away.discard(incarnation.facet)
+        is_new = incarnation.facet not in self._reports
+        self._reports.setdefault(incarnation.facet, report)
+        return is_new and len(self._reports) == self._facet_count
+
+    def finished(self, incarnation: Incarnation, part: Any) -> None:
+        if self.facets.is_current(incarnation):
+            self.parts[incarnation.facet] = part
+            self.facets.finish(incarnation.facet)
+            self.actions.append(Drop(incarnation))
+
+    def tick(self, occupies_cores: bool) -> None:
+        """Facets that waited for a homeless one could keep it, or a drain, waiting for ever."""
+        if self.facets.homeless and len(self._reports) < self._facet_count:
+            for incarnation in list(self.facets.current.values()):
+                self.evict(incarnation)
+        self.cleaning_cores = occupies_cores * self.plan.slots * len(self.facets.counts())

@@ -1,0 +1,35 @@
+"""Telling when a residual is as good as it will get, so that no pass is spent to find that out."""
+
+import math
+from dataclasses import dataclass
+
+_NEAR = 1.1  # times the lowest noise that can be had
+_NOISE_PEAK_SLACK = 1.0  # sigmas, above the highest that is expected among so many pixels
+_FALLING = 0.7  # a round that finds sky leaves less than this of the peak
+_HARMLESS = 3.0  # times the highest peak of the noise: one that will not fall may stay up to here
+_GAINING = 0.97  # a round that leaves less than this of the noise is worth another
+
+
+@dataclass(frozen=True)
+class NoiseFloor:
+    """What earlier rounds say of the lowest noise that can be had. All figures are in Jy/beam."""
+
+    noise_before: float  # of the residual that the last round began with
+    peak_before: float
+    went_deep: bool  # that round cleaned down to its final threshold, or nearly
+    thermal_noise: float  # 0 if it is not known
+
+    def is_reached(self, noise: float, peak: float, pixels: int) -> bool:
+        """Return whether a residual has the lowest noise, and no peak that cleaning could remove.
+
+        Args:
+            noise: The residual's noise.
+            peak: Its largest absolute value.
+            pixels: The number of pixels in the whole image.
+        """
+        before = self.noise_before
+        settled = self.went_deep and _GAINING * before <= noise <= _NEAR * before
+        if not (settled or noise <= _NEAR * self.thermal_noise):
+            return False
+        by_chance = noise * (math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK)
+        return peak <= by_chance or _FALLING * self.peak_before < peak <= _HARMLESS * by_chance

@@ -1,0 +1,371 @@
+"""From a user's request to its workflow: finding the inputs, checking them and planning passes."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+
+from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal, NewSolve, PlanRequest
+from skyfacet.data.chunks import Tally
+from skyfacet.data.contents import Contents
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.operations import Copy
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
+from skyfacet.operations.solve import Solver
+from skyfacet.planning import Duties, Plan, Resources
+from skyfacet.planning.cleaning import for_cleaning
+from skyfacet.science.calibration import Calibration, Solving, common_antennas, safeguards
+from skyfacet.science.calibration.gain_table import solved_type
+from skyfacet.science.calibration.selfcal import UNCALIBRATED
+from skyfacet.science.calibration.thinning import LEAST_PER_PIXEL, LEAST_THINNING, MAX_THINNING
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.weighting import NATURAL
+from skyfacet.service.context import Context
+from skyfacet.service.inputs import Inputs, Portion, same_centre
+from skyfacet.state.artifacts import ArtifactKind, StoredImage
+from skyfacet.state.gains import gains_of
+from skyfacet.state.records import Observation, Run, Step, encode
+from skyfacet.state.sources import ChunkSource
+from skyfacet.store import checksum
+from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate
+from skyfacet.workflows.base import Documents, Workflow
+from skyfacet.workflows.calibrate import is_usable
+from skyfacet.workflows.image import Band
+from skyfacet.workflows.selfcal import Stage
+
+MIN_MAJOR_CYCLES_TO_THIN = 4
+
+Planner = Callable[[ChunkSource, ImageGeometry, Duties | None, int | None], tuple[Plan, Resources]]
+"""Plans a pass over some chunks, with the request's options or else with so many facets."""
+
+
+def duties_of(new: PlanRequest) -> Duties:
+    """Return what the heaviest step of an invert asks of the workers, beyond a plain one."""
+    return Duties(
+        weighting=new.weighting != NATURAL,
+        subtracting=new.subtract is not None,
+        correcting=new.gains is not None,
+    )
+
+
+class WorkflowBuilder:
+    """Builds the workflow of one run. It stores nothing."""
+
+    observation: Observation
+    """All that the run reads, once `build` has returned."""
+
+    def __init__(self, context: Context, run: str, planner: Planner) -> None:
+        self.documents = Documents(run)
+        self.fingerprints: dict[str, str] = {}
+        """Of the model and the gains, for the run's provenance."""
+        self.warnings: list[str] = []
+        self._context, self._planner = context, planner
+
+    def build(self, new: NewRun) -> Workflow:
+        if isinstance(new, NewPredict):
+            return self._prediction(new)
+        if isinstance(new, NewSolve):
+            return self._calibration(new)
+        inputs = Inputs(self._context, new)
+        self.observation = inputs.whole.observation
+        if isinstance(new, NewSelfcal):
+            return self._selfcal(new, inputs)
+        model = self._model(new.subtract, new.image) if new.subtract else None
+        gains = self._gains(new.gains)
+        if new.cleaning:
+            return self._clean(new, inputs, duties_of(new), [new.cleaning], model, gains)[0]
+        return self._image(new, inputs, self._refer_to(model), gains)
+
+    def _prediction(self, new: NewPredict) -> Prediction:
+        self.observation = observation = self._context.observations.get(new.observation)
+        model, whole = (
+            self._model(new.model),
+            Portion(observation, self._context.source(observation)),
+        )
+        data = self._dataset(whole, model.geometry, None)
+        return Prediction(data=data, model=self.documents.image("model", model))
+
+    def _calibration(self, new: NewSolve) -> Calibrate:
+        self.observation = self._context.observations.get(new.observation)
+        model = self._model(new.model)
+        request = PlanRequest(
+            observation=new.observation, image=model.geometry, selection=new.selection
+        )
+        whole = Inputs(self._context, request).whole
+        self.observation = whole.observation
+        if new.gains and not new.residual:
+            raise BadInputError(
+                "A solve applies earlier gains only to its residual: ask for that too."
+            )
+        solving, gains = self._solving(new.calibration), self._gains(new.gains)
+        duties = Duties(
+            subtracting=True,
+            correcting=bool(gains),
+            solving=solving.intervals,
+            imaging=new.residual,
+        )
+        return Calibrate(
+            data=self._dataset(whole, model.geometry, duties),
+            model=self.documents.image("model", model),
+            solver=self._solver(solving),
+            residual=new.residual,
+            gains=gains,
+        )
+
+    def _image(
+        self, new: NewInvert, inputs: Inputs, model: Input | None, gains: Input | None
+    ) -> Image:
+        selections, duties = inputs.sub_bands(), duties_of(new)
+        names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
+        bands, plans = [], dict[str, list[Plan]]()
+        for number, selection in enumerate(selections):
+            portions = [inputs.portion(each, selection) for each in inputs.stokes]
+            if not all(portion.observation.accepted.chunks for portion in portions):
+                prefix = f"{number:04}-" if selections[1:] else ""
+                raise BadInputError(
+                    f"The selection leaves no data for {prefix}image: "
+                    "widen it, or ask for fewer images."
+                )
+            images = {}
+            for name, portion in zip(names, portions, strict=True):
+                plan = self._planner(portion.source, new.image, duties, None)[0]
+                images[name] = self.documents.dataset(portion.observation, plan, portion.picks)
+                plans.setdefault(name, []).append(plan)
+            weights = images[names[0]]
+            if model and (new.psf or new.weighting.needs_density):
+                weights = self._dataset(portions[0], new.image, replace(duties, subtracting=False))
+            bands.append(Band(images, weights))
+        means = {}
+        for name, stokes in zip(names, inputs.stokes, strict=True) if bands[1:] else ():
+            # A mean counts what its sub-bands did, and so a chunk that straddles two of them twice.
+            accepted = sum((band.images[name].observation.accepted for band in bands), Tally())
+            # Its facets are no smaller than the tiles that they read, which bounds their memory.
+            plan = max(plans[name], key=lambda plan: plan.layout.facet_size)
+            whole, _, picks = inputs.portion(stokes, new.selection)
+            means[name] = self.documents.dataset(replace(whole, accepted=accepted), plan, picks)
+        if means and new.psf:
+            means = {"psf": means[names[0]]} | means
+        return Image(
+            bands=tuple(bands),
+            means=means,
+            weighting=new.weighting,
+            psf=new.psf,
+            model=model,
+            gains=gains,
+        )
+
+    def _clean(
+        self,
+        new: NewInvert | NewSelfcal,
+        inputs: Inputs,
+        duties: Duties,
+        cleanings: list[Cleaning],
+        model: StoredImage | None = None,
+        gains: Input | None = None,
+    ) -> tuple[Clean, Plan]:
+        """Return the workflow that ends with the first of `cleanings`, and its passes' plan."""
+        observation, source, picks = inputs.whole
+        mask = self._find_image(new.mask, new.image) if new.mask else None
+        duties = replace(duties, subtracting=True, keeping=True)
+        plan, resources = self._planner(source, new.image, duties, None)
+        tiles = (tile.size for image in (model, mask) if image for tile in image.tiles if tile)
+        multiscale = any(each.multiscale for each in cleanings)
+        on_facets = for_cleaning(plan, resources, multiscale, max(tiles, default=0))
+        workflow = Clean(
+            data=self.documents.dataset(observation, plan, picks),
+            cleaning_plan=self.documents.add("plan", on_facets.encode()),
+            cleaning=cleanings[0],
+            weighting=new.weighting,
+            mask=self._refer_to(mask, "mask"),
+            model=self._refer_to(model),
+            gains=gains,
+        )
+        return workflow, plan
+
+    def _selfcal(self, new: NewSelfcal, inputs: Inputs) -> SelfCalibrate:
+        solvings = [self._solving(each.calibration) for each in new.cycles]
+        solvings = [
+            replace(solving, centred=cycle.centres(len(solving.intervals.antennas)))
+            for cycle, solving in zip(new.cycles, solvings, strict=True)
+        ]
+        duties = replace(duties_of(new), correcting=True, centring=any(s.centred for s in solvings))
+        if solvings:  # one plan serves every pass, so it needs room for the finest intervals
+            finest = max((each.intervals for each in solvings), key=len)
+            bands = max((each.intervals.bands for each in solvings), key=len)
+            duties = replace(duties, solving=replace(finest, bands=bands))
+        parent = self._context.runs.get(new.parent.run) if new.parent else None
+        cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
+        clean, plan = self._clean(new, inputs, duties, cleanings)
+        thinned, comparison, first = None, None, new.parent.cycle + 1 if new.parent else 1
+        if sample := _sample_for_cycles(new, inputs, solvings):
+            duties = replace(duties, subtracting=True)
+            plan = self._planner(sample.source, new.image, duties, plan.layout.facet_count)[0]
+            thinned = self.documents.dataset(sample.observation, plan, sample.picks, thin=True)
+        stages = [
+            Stage(str(number), cycle, self._solver(solving))
+            for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), first)
+        ]
+        if stages and not parent and all(each.calibration.cautious for each in new.cycles):
+            comparison = Stage(UNCALIBRATED, replace(new.cycles[-1], thin=False), stages[-1].solver)
+        if thinned and new.cycles[-1].thin:  # a deep model cannot follow a late shift of the sky
+            solver = self._solver(replace(solvings[-1], centred=False))
+            cycle = replace(new.cycles[-1], thin=False)
+            stages.append(Stage(str(first + len(stages)), cycle, solver, closing=True))
+        return SelfCalibrate(
+            **vars(clean),
+            stages=tuple(stages),
+            thinned=thinned,
+            comparison=comparison,
+            branch=str(first - 1) if parent else None,
+            copies=self._copies(new, parent, str(first - 1), clean.data) if parent else {},
+        )
+
+    def _copies(
+        self, new: NewSelfcal, parent: Run, series: str, data: Dataset
+    ) -> dict[str, tuple[Copy, Dataset]]:
+        """Return the steps that copy what the parent had by the end of a series.
+
+        Other weights need their own density, PSF and dirty image. The model and gains still hold.
+        """
+        if parent.kind != "selfcal":
+            raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
+        sound = parent.sound_steps
+        own = [step for step in sound if step.series == series]
+        if not own or any(each.series == series for each in parent.all_steps[parent.steps_done :]):
+            raise ConflictError(
+                f"Run {parent.id} has not finished a cycle {series}: `skyfacet status` lists those."
+            )
+        before = NewSelfcal.model_validate(parent.provenance.settings)
+        ours, theirs = (
+            [member.id for member in each.members or [each]]
+            for each in (data.observation, parent.observation)
+        )
+        if (theirs, before.image, before.selection) != (ours, new.image, new.selection):
+            raise BadInputError(
+                f"A branch needs the observations, selection, size and scale of run {parent.id}: "
+                f"`skyfacet settings {parent.id}` shows them."
+            )
+
+        def copy(step: Step, artifact: ArtifactKind, kind: str) -> tuple[Copy, Dataset]:
+            """It counts what the original did, whose data may have been thinned otherwise."""
+            assert step.manifest
+            original = self.documents.result(step.manifest)
+            size = 0 if artifact == "gains" else PIXEL_BYTES * data.pixels
+            observation = replace(data.observation, accepted=step.observation.accepted)
+            operation = Copy(original=original, artifact=artifact, original_kind=kind, size=size)
+            return operation, replace(data, observation=observation)
+
+        backwards = sound[: sound.index(own[-1]) + 1][::-1]
+        model = next(step for step in backwards if step.kind == "model")
+        copies = {f"model-{series}": copy(model, "image", "model")}
+        tables = (s for s in backwards if "gains" in s.makes and is_usable(s.statistics))
+        gains = next(tables, None)
+        if gains and (not gains.reads_data or safeguards.worth_applying(gains.statistics)):
+            copies[f"gains-{series}"] = copy(gains, "gains", "solve")
+        for step in sound if before.weighting == new.weighting else ():
+            if step.name in ("density", "psf", "dirty"):
+                copies[step.name] = copy(step, step.makes[0], step.kind)
+        return copies
+
+    # Inputs
+
+    def _dataset(self, portion: Portion, image: ImageGeometry, duties: Duties | None) -> Dataset:
+        plan = self._planner(portion.source, image, duties, None)[0]
+        return self.documents.dataset(portion.observation, plan, portion.picks)
+
+    def _refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
+        return self.documents.image(name, image) if image else None
+
+    def _model(self, id: str, geometry: ImageGeometry | None = None) -> StoredImage:
+        """A run's dirty image may serve as a model, since predict is the adjoint of invert."""
+        model = self._find_image(id, geometry)
+        tiles = [tile and tile.checksum for tile in model.tiles]
+        self.fingerprints[f"model {id}"] = checksum(encode(tiles))
+        if model.unit != "Jy/pixel":
+            self.warnings.append(
+                "The model is a dirty image in Jy/beam, whose pixels are taken as Jy/pixel: "
+                "for the sky's visibilities, name a run that has cleaned."
+            )
+        return model
+
+    def _find_image(self, id: str, geometry: ImageGeometry | None) -> StoredImage:
+        """Return an upload or a run's image, if it suits the observation and has these pixels."""
+        model, runs, observation = (
+            self._context.models.find(id),
+            self._context.runs,
+            self.observation,
+        )
+        if model is None:
+            with suppress(NotFoundError):
+                run = runs.complete(id)
+                model = runs.manifest(run, "model" if run.cleans else "image").image
+        if model is None:
+            raise NotFoundError(
+                f"There is no model {id}: name a FITS file or a complete invert run."
+            )
+        if model.pointing.stokes != (stokes := observation.pointing.stokes):
+            raise BadInputError(
+                f"The model is of Stokes {model.pointing.stokes}: give one of {stokes}."
+            )
+        if not same_centre(model.pointing, observation.pointing, model.geometry.pixel):
+            raise BadInputError(
+                f"The model is not centred on the phase centre of {observation.name}: "
+                "use one that is."
+            )
+        if geometry:
+            geometry.require_pixels_of(model.geometry)
+        return model
+
+    def _gains(self, id: str | None) -> Input | None:
+        """Return this run's last gains, if they suit the observation."""
+        if id is None:
+            return None
+        run, observation = self._context.runs.complete(id), self.observation
+        name, gains = gains_of(self._context.runs, run)
+        intervals, contents = gains.solving.intervals, self._contents()
+        if intervals.antennas != common_antennas(contents):
+            raise BadInputError(
+                f"The gains of run {id} are not for the antennas of {observation.name}: "
+                "name a run that solved on these data."
+            )
+        if not all(intervals.cover(each, observation.selection) for each in contents):
+            raise BadInputError(
+                f"The gains of run {id} do not cover all these times and channels: "
+                "select only what it solved on."
+            )
+        if gains.summary.flagged == gains.summary.solutions:
+            raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")
+        manifest = run.result_of(name)
+        assert manifest
+        self.fingerprints["gains"] = manifest.checksum
+        return self.documents.result(manifest)
+
+    def _solving(self, calibration: Calibration) -> Solving:
+        """Return the intervals that cover what is selected of the observation."""
+        return Solving.of(calibration, self._contents(), self.observation.selection)
+
+    def _solver(self, solving: Solving) -> Solver:
+        size = solving.intervals.solutions * solved_type(solving.centred).itemsize
+        return Solver(self.documents.add("solve", encode(solving)), size)
+
+    def _contents(self) -> list[Contents]:
+        members = self.observation.members or [self.observation]
+        return [self._context.source(each).contents for each in members]
+
+
+def _sample_for_cycles(new: NewSelfcal, inputs: Inputs, solvings: list[Solving]) -> Portion | None:
+    """Return the thinned data, or None if thinning would save too little.
+
+    They keep the weights that they have among all the data, and so need no density of their own.
+    """
+    chosen = [pair for pair in zip(new.cycles, solvings, strict=True) if pair[0].thin]
+    visibilities = inputs.whole.observation.accepted.visibilities
+    factor = min(MAX_THINNING, visibilities // (LEAST_PER_PIXEL * new.image.size**2))
+    major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
+    if factor < LEAST_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
+        return None
+    bands = {band for _, solving in chosen for band in solving.intervals.bands}
+    sample = inputs.thinned(bands, factor)
+    kept = sample.observation.accepted
+    worthwhile = kept.weight_sum and round(visibilities / kept.visibilities) >= LEAST_THINNING
+    return sample if worthwhile else None

@@ -1,0 +1,102 @@
+"""Artifacts: the immutable results that steps make, and the one rule by which they are kept.
+
+An artifact is a small description that names its objects in the store, each with its checksum. A
+step's manifest holds its artifacts, and a run's record names its manifests. An object is kept for
+as long as it can be reached from a record in this way: see `Runs.reachable`.
+
+Visibilities are too many for a manifest. They are named by the step's receipts in the catalog.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, is_dataclass, replace
+from typing import Literal, Self
+
+from skyfacet.data.chunks import Tally
+from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.science.calibration import GainSummary, Solving
+from skyfacet.store import Ref
+
+ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities"]
+
+
+@dataclass(frozen=True)
+class StoredImage:
+    """An image of one or more planes, as square tiles: plane by plane, and then row by row.
+
+    A tile is a bare little-endian [y, x] array, padded with zeros to the full tile size, so it is
+    also a Zarr chunk. None is a tile of zeros. Readers of pixels take the first plane.
+    """
+
+    geometry: ImageGeometry
+    pointing: Pointing
+    tile: int
+    dtype: Literal["float32", "float64"]
+    tiles: tuple[Ref | None, ...]
+    beam: Beam | None = None  # fitted to the PSF, if the run made one
+    unit: str = "Jy/beam"
+
+    @property
+    def planes(self) -> int:
+        return -(-len(self.tiles) // self._tiles_per_plane)
+
+    def plane(self, index: int) -> Self:
+        """Return one plane, as an image of its own."""
+        count = self._tiles_per_plane
+        return replace(self, tiles=self.tiles[index * count : (index + 1) * count])
+
+    @property
+    def _tiles_per_plane(self) -> int:
+        return (-(-self.geometry.size // self.tile)) ** 2
+
+
+@dataclass(frozen=True)
+class StoredDensity:
+    """A `WeightGrid`'s tiles in order, as bare little-endian float32. None is a tile of zeros."""
+
+    shards_per_axis: int
+    mean: float  # sum D^2 / sum D
+    tiles: tuple[Ref | None, ...]
+
+
+@dataclass(frozen=True)
+class StoredGains:
+    """Tiles of whole intervals in order, each a bare [interval, antenna] array of `solved_type`."""
+
+    solving: Solving
+    summary: GainSummary
+    tiles: tuple[Ref, ...]
+    amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The predicted chunks of one unit, in the unit's order. Only these may be read."""
+
+    chunks: tuple[int, ...]  # a chunk that is cut is named once for each part that the unit has
+    refs: tuple[Ref, ...]  # each a bare little-endian complex64 [row, channel] array
+    tally: Tally
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """A finished step's artifacts, with the proof that it counted every chunk exactly once."""
+
+    accepted: Tally  # by ingest
+    counted: tuple[Tally, ...]  # by each facet; or for visibilities, one over all receipts
+    image: StoredImage | None = None
+    density: StoredDensity | None = None
+    gains: StoredGains | None = None
+    sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
+
+
+def refs_in(value: object) -> Iterator[Ref]:
+    """Yield every object that a record, a manifest or an operation's description names."""
+    if isinstance(value, Ref):
+        yield value
+    elif isinstance(value, dict) and value.keys() == {"key", "size", "checksum"}:
+        yield Ref(**value)
+    elif is_dataclass(value):
+        yield from refs_in(vars(value))
+    elif isinstance(value, tuple | list | dict):
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from refs_in(each)

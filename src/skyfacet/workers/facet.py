@@ -1,0 +1,84 @@
+"""What a facet worker offers to an operation for one facet: reading, writing and threads."""
+
+import secrets
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import CachedAs, Job, Pixels, T, U
+from skyfacet.scheduler.messages import GoneError, UnreachableError, Worker
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import Region, assemble, read_tile, write_tile
+from skyfacet.state.runs import folder
+from skyfacet.store import Bytes, Ref, Store, read, write
+from skyfacet.transform.facets import Spread
+from skyfacet.workers.peers import MESSAGE_BYTES, FacetHost, PeerCall
+from skyfacet.workers.tile_cache import TileCache
+
+
+@dataclass
+class WorkerFacet:
+    """The `Facet` of `operations.base`, which documents its methods."""
+
+    store: Store
+    job: Job
+    index: int
+    cache: TileCache = field(default_factory=TileCache)
+    spread: Spread = map
+    peers: Mapping[int, Worker] = field(default_factory=dict)
+    """The hosts of the facets that are on other workers, as far as they are known."""
+    threads: Callable[..., Iterable[Any]] = map
+    is_wanted: Callable[[], bool] = lambda: True
+    tiles_read: int = 0
+
+    def read(self, image: StoredImage, region: Region, cache_as: CachedAs) -> Pixels:
+        by_facet = image.tile == self.job.layout.facet_size and image.dtype == "float32"
+
+        def piece(index: int, ref: Ref, part: Region) -> Pixels:
+            if by_facet and (pixels := self._find(index, ref, part)) is not None:
+                return pixels
+            tile = read_tile(self.store, ref, image.tile, image.dtype)
+            self.tiles_read += 1
+            if by_facet and index == self.index:
+                self.cache.keep(self.job, index, cache_as, tile)
+            return tile.pixels[part]
+
+        return assemble(image, region, piece)
+
+    def write_tile(self, pixels: Pixels) -> Ref:
+        job, side, largest = self.job, self.job.layout.facet_size, np.finfo(np.float32).max
+        if not -largest <= pixels.min() <= pixels.max() <= largest:  # which NaN fails too
+            raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
+        ref = write_tile(self.store, f"{folder(job.run)}tiles", pixels, side, "float32")
+        del pixels  # reading the tile back needs its memory
+        tile = read_tile(self.store, ref, side, "float32")
+        self.cache.keep(job, self.index, job.operation.CACHED_AS, tile)
+        return ref
+
+    def write(self, name: str, *parts: Bytes) -> Ref:
+        ref = write(self.store, f"{folder(self.job.run)}{name}/{secrets.token_hex(12)}", *parts)
+        read(self.store, ref)
+        return ref
+
+    def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
+        def if_wanted(item: T) -> U:
+            if not self.wanted():
+                raise GoneError
+            return work(item)
+
+        return iter(self.threads(if_wanted, items))
+
+    def wanted(self) -> bool:
+        return self.is_wanted()
+
+    def _find(self, facet: int, ref: Ref, part: Region) -> Pixels | None:
+        if (host := self.peers.get(facet)) is None:
+            return self.cache.cut(ref, part)
+        try:
+            return PeerCall(host, MESSAGE_BYTES, FacetHost.margin, ref, part).result()
+        except UnreachableError:  # which took a while to find, so it is not asked again
+            self.peers = {other: peer for other, peer in self.peers.items() if peer != host}
+            return None

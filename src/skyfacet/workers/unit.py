@@ -1,0 +1,69 @@
+"""One unit on a gridder, as an operation sees it: its chunks, and the transform."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, Literal, TypeVar
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.operations.base import Gridding, Job, Piece, Visibilities
+from skyfacet.scheduler.messages import Incarnation, Worker
+from skyfacet.store import Store
+from skyfacet.transform import Unit, Workspace, cut_contributions
+from skyfacet.workers.model_reader import ModelReader
+from skyfacet.workers.peers import MESSAGE_BYTES
+
+T = TypeVar("T")
+
+Hosts = dict[Worker, list[Incarnation]]
+
+
+@dataclass
+class GridderUnit:
+    """The gridder's implementation of `operations.base.Unit`."""
+
+    job: Job
+    chunks: Iterator[Chunk]
+    samplings: list[Sampling]
+    hosts: Hosts  # of the model's facets, if there is a model
+    workspace: Workspace
+    check: Callable[[], None]  # raises once the unit is no longer wanted
+    store: Store
+    cache: dict[str, Any]  # of the job
+    awaiting_facets: float = 0.0  # seconds
+
+    def cached(self, make: Callable[[Job, Store], T]) -> T:
+        if (name := make.__qualname__) not in self.cache:
+            self.cache[name] = make(self.job, self.store)
+        value: T = self.cache[name]
+        return value
+
+    def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
+        transform = self._transform
+        model = ModelReader(self.job, self.hosts, transform.subgrids)
+        for predicted, chunk in zip(transform.predict(model.images()), self.chunks, strict=True):
+            self.awaiting_facets = model.waited
+            yield chunk, predicted
+
+    @cached_property
+    def _transform(self) -> Unit:
+        layout, memory = self.job.layout, self.job.sample_bytes
+        direction: Literal["both", "invert"] = "both" if self.hosts else "invert"
+        return Unit(layout, self.samplings, direction, self.workspace, memory, self.check)
+
+    def invert(self, chunks: Iterable[Chunk]) -> Gridding:
+        images = self._transform.invert(chunks)
+        layout, subgrids, tally = self.job.layout, self._transform.subgrids, self._transform.tally
+
+        def cut(facets: Sequence[int], start: int) -> Piece:
+            contributions, size, stop = [], 0, start
+            while stop < len(subgrids) and size < MESSAGE_BYTES:
+                contributions.append(
+                    cut_contributions(layout, subgrids[stop], images[stop], facets)
+                )
+                size += contributions[-1].nbytes
+                stop += 1
+            return Piece(subgrids[start:stop], contributions, tally, last=stop == len(subgrids))
+
+        for_a_facet = sum(map(layout.contribution_bytes, subgrids))
+        return Gridding(cut, tally, sum(each.nbytes for each in images), for_a_facet, len(images))

@@ -1,0 +1,53 @@
+"""Workflows: which steps a run takes. Each kind of run has a module of this package.
+
+A workflow is pure, so every coordinator decides alike: see `base`. This module stores workflows,
+and joins them to the commit protocol, which knows nothing of them.
+"""
+
+from typing import Any
+
+import msgspec
+
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.records import Run, Ticket, decode, encode
+from skyfacet.state.runs import Submission
+from skyfacet.store import Ref, Store, read
+from skyfacet.workflows.base import Documents, Workflow
+from skyfacet.workflows.calibrate import Calibrate
+from skyfacet.workflows.clean import Clean
+from skyfacet.workflows.image import Image
+from skyfacet.workflows.predict import Prediction
+from skyfacet.workflows.selfcal import SelfCalibrate
+
+WORKFLOWS: list[type[Workflow]] = [Calibrate, Clean, Image, Prediction, SelfCalibrate]
+
+
+def new_submission(workflow: Workflow, documents: Documents, **fields: Any) -> Submission:
+    """Return a run at the first step of its workflow. `fields` are the rest of its record."""
+    history = workflow.replay(())
+    document = documents.add(
+        "workflow", encode([type(workflow).__name__, encode(workflow).decode()])
+    )
+    stored_bytes = workflow.max_bytes(history.forecast)
+    agenda = workflow.agenda(())
+    run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
+    effort = sum(each.chance * each.effort for each in history.forecast)
+    ticket = Ticket(run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort)
+    return Submission(run, ticket, documents.contents, documents.max_facets)
+
+
+def workflow_of(store: Store, run: Run) -> Workflow:
+    """Read a run's workflow from the store."""
+    name, settings = msgspec.json.decode(read(store, run.workflow))
+    return decode({kind.__name__: kind for kind in WORKFLOWS}[name], settings.encode())
+
+
+def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
+    """Commit the step under way, and with it the step that the workflow wants next.
+
+    Returns:
+        The objects that the run no longer names, for `FencedRun.delete`.
+    """
+    finished = fenced.finished_step(manifest, statistics)
+    workflow = workflow_of(fenced.store, fenced.run)
+    return fenced.complete(workflow.agenda((*fenced.run.steps[:-1], finished)))

@@ -1,0 +1,220 @@
+"""How a workflow, which is written as an ordinary loop, decides a run's next step.
+
+A workflow calls `history.run(...)` for each step, and looks at the statistics that come back. It
+is never kept waiting. Whenever a step has finished, the workflow is replayed from its beginning,
+and each call is answered from the steps that are on record. The first call with no record is the
+next step. The calls after it, which get no statistics, are a forecast of the rest of the run, from
+which progress and quotas are estimated. So a workflow decides only `if step.finished`.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import ConflictError
+from skyfacet.operations import describe
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet
+from skyfacet.planning import Plan
+from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
+from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
+from skyfacet.state.runs import document_ref, folders_of
+from skyfacet.store import Ref
+
+_NOT_YET = Ref("", 0, "")
+
+
+@dataclass(eq=False)
+class Outcome:
+    """One step, as its workflow sees it."""
+
+    name: str
+    operation: Operation
+    data: Dataset
+    series: str  # the cycle that it belongs to, if any
+    chance: float  # that the run comes to this step, for estimates
+    record: Step | None  # None until it has finished
+    discarded: bool = False  # it stays readable, but nothing builds on it
+    expired: bool = False  # its image is deleted
+
+    @property
+    def finished(self) -> bool:
+        return self.record is not None
+
+    @property
+    def statistics(self) -> dict[str, float]:
+        assert self.record, "A workflow may look only at a step that has finished."
+        return self.record.statistics
+
+    @property
+    def result(self) -> Input:
+        """The input by which a later operation reads what this one has made."""
+        return Input(self.name, (self.record and self.record.manifest) or _NOT_YET)
+
+    @property
+    def kind(self) -> str:
+        return self.operation.kind
+
+    @property
+    def effort(self) -> float:
+        return self.operation.effort(self.data)
+
+    @property
+    def stored_bytes(self) -> int:
+        freed = PIXEL_BYTES * self.data.pixels if self.expired else 0
+        return self.operation.result_bytes(self.data) - freed
+
+
+class History:
+    """The steps of one replay of a workflow, and its verdicts on them."""
+
+    def __init__(self, records: Sequence[Step]) -> None:
+        self.outcomes: list[Outcome] = []
+        self.warnings: list[str] = []
+        self._records = records
+
+    def run(
+        self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
+    ) -> Outcome:
+        """Take a step. Its name must be its own, and is how users ask for its result."""
+        place = len(self.outcomes)
+        record = self._records[place] if place < len(self._records) else None
+        if record and (record.operation["type"], record.series) != (
+            type(operation).__name__,
+            series,
+        ):
+            raise ConflictError("Another version of Skyfacet began this run: submit it again.")
+        self.outcomes.append(Outcome(name, operation, data, series, chance, record))
+        return self.outcomes[-1]
+
+    @property
+    def forecast(self) -> list[Outcome]:
+        """The next step, and those that would follow if no result ended anything early."""
+        return self.outcomes[len(self._records) :]
+
+    @property
+    def sound(self) -> list[Outcome]:
+        """The steps that have finished, and have not been discarded."""
+        return [each for each in self.outcomes if each.finished and not each.discarded]
+
+    def latest(self, kind: str) -> Outcome | None:
+        """Return the last step of this kind that has not been discarded."""
+        alike = (each for each in reversed(self.outcomes) if each.kind == kind)
+        return next((each for each in alike if not each.discarded), None)
+
+    def discard_from(self, first: Outcome) -> None:
+        """Go back to before this step."""
+        for each in self.outcomes[self.outcomes.index(first) :]:
+            each.discarded = True
+
+
+@dataclass(frozen=True, kw_only=True)
+class Workflow(ABC):
+    """A request, with its inputs found and its passes planned."""
+
+    @abstractmethod
+    def steps(self, history: History) -> None:
+        """Call `history.run` for each step, in order."""
+
+    def aliases(self, history: History) -> dict[str, str]:
+        """Return the steps that general names, such as `image` and `gains`, stand for now."""
+        return {}
+
+    def max_bytes(self, forecast: list[Outcome]) -> int:
+        """Return the room that a new run takes from its owner's quota."""
+        return sum(each.stored_bytes for each in forecast)
+
+    def replay(self, finished: Sequence[Step]) -> History:
+        history = History(finished)
+        self.steps(history)
+        return history
+
+    def agenda(self, finished: Sequence[Step]) -> Agenda:
+        """Return a run's steps after these have finished: one more, unless the run is over.
+
+        The rest of the run's progress is shared among the steps to come by their expected effort.
+        """
+        history = self.replay(finished)
+        done, ahead = history.outcomes[: len(finished)], history.forecast
+        steps = [replace(step, name=each.name) for step, each in zip(finished, done, strict=True)]
+        efforts = [each.effort * _chance_after(ahead[0], each) for each in ahead]
+        left = max(1 - sum(step.share for step in finished), 0.0)
+        forecast = [
+            Forecast(
+                each.name, each.kind, left * effort / sum(efforts), each.series, each.data.thin
+            )
+            for each, effort in zip(ahead, efforts, strict=True)
+        ]
+        if ahead:
+            steps.append(_step_for(ahead[0], forecast.pop(0).share, later=ahead[1:]))
+        return Agenda(
+            steps=tuple(steps),
+            done=len(finished),
+            forecast=tuple(forecast),
+            discarded=tuple(each.name for each in done if each.discarded),
+            expired=tuple(each.name for each in done if each.expired),
+            aliases=self.aliases(history),
+            warnings=tuple(history.warnings),
+            held_bytes=sum(each.stored_bytes for each in done),
+            future_bytes=sum(each.stored_bytes for each in ahead),
+        )
+
+
+def _chance_after(first: Outcome, later: Outcome) -> float:
+    """Once a cycle has come to some step, its later steps are that much more likely."""
+    return min(later.chance / first.chance, 1.0) if later.series == first.series else later.chance
+
+
+def _step_for(outcome: Outcome, share: float, later: list[Outcome]) -> Step:
+    operation, data = outcome.operation, outcome.data
+    readers = (each.operation for each in later if isinstance(each.operation, PerFacet))
+    return Step(
+        name=outcome.name,
+        kind=operation.kind,
+        observation=data.observation,
+        plan=data.plan,
+        operation=describe(operation),
+        makes=operation.makes,
+        inputs=operation.inputs,
+        share=share,
+        series=outcome.series,
+        thin=data.thin,
+        reads_data=not isinstance(operation, PerFacet),
+        caches_tiles=any(each.READS_CACHED_TILES for each in readers),
+    )
+
+
+@dataclass
+class Documents:
+    """What a new workflow refers to. Nothing is stored until the run has been accepted."""
+
+    run: str
+    contents: dict[Ref, bytes] = field(default_factory=dict)
+    needs: set[str] = field(default_factory=set)
+    """The folders of other things in the store, which must not be deleted until the run ends."""
+    max_facets: int = 0
+
+    def add(self, name: str, data: bytes) -> Ref:
+        self.contents[ref := document_ref(self.run, name, data)] = data
+        return ref
+
+    def dataset(
+        self, observation: Observation, plan: Plan, picks: bytes | None = None, thin: bool = False
+    ) -> Dataset:
+        """Refer to planned data. If the observation is a view, `picks` are its chunks."""
+        if picks:
+            observation = replace(observation, table=self.add("picks", picks))
+        self.needs |= folders_of(observation)
+        self.max_facets = max(self.max_facets, plan.layout.facet_count)
+        seconds, pixels = float(plan.costs.sum()), plan.layout.image.size**2
+        return Dataset(observation, self.add("plan", plan.encode()), seconds, pixels, thin)
+
+    def image(self, name: str, image: StoredImage) -> Input:
+        """Refer to an image that was uploaded, or that another run has made."""
+        self.needs |= folders_of(*refs_in(image))
+        return Input(None, self.add(name, encode(Manifest(Tally(), (), image))))
+
+    def result(self, manifest: Ref) -> Input:
+        """Refer to the result of another run's step."""
+        self.needs |= folders_of(manifest)
+        return Input(None, manifest)

@@ -1,0 +1,46 @@
+"""The workflow of `skyfacet solve`, and what the statistics of a solve mean."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from skyfacet.operations import ResidualAndSolve, Solve
+from skyfacet.operations.base import Dataset, Input
+from skyfacet.operations.solve import Solver
+from skyfacet.workflows.base import History, Workflow
+
+MAX_FLAGGED = 0.5
+"""The share of its gains that a solve may flag, if the rest are to be applied."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Calibrate(Workflow):
+    """Solve for gains against a model. With `residual`, image the data minus the model too."""
+
+    data: Dataset
+    model: Input
+    solver: Solver
+    residual: bool = False
+    gains: Input | None = None  # which correct the residual
+
+    def steps(self, history: History) -> None:
+        if self.residual:
+            both = ResidualAndSolve(model=self.model, solver=self.solver, gains=self.gains)
+            solve = history.run("image", both, self.data)
+        else:
+            solve = history.run("gains", Solve(model=self.model, solver=self.solver), self.data)
+        if solve.finished and not is_usable(solve.statistics):
+            advice = f"Try longer intervals or a better model: {flagging(solve.statistics)}."
+            history.warnings.append(advice)
+
+    def aliases(self, history: History) -> dict[str, str]:
+        return {"gains": history.sound[-1].name} if history.sound else {}
+
+
+def is_usable(solve: Mapping[str, float]) -> bool:
+    """Return whether a solve has left enough gains unflagged. A copy, with no figures, has."""
+    return solve.get("flagged_fraction", 0) <= MAX_FLAGGED
+
+
+def flagging(solve: Mapping[str, float]) -> str:
+    """Say how much a solve has flagged, as part of a warning."""
+    return f"the solve flagged {solve['flagged_fraction']:.0%} of its gains"

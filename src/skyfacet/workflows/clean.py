@@ -1,0 +1,198 @@
+"""The workflow of CLEAN: major cycles of a minor cycle and a residual pass, and then restoring."""
+
+from dataclasses import dataclass, replace
+
+from skyfacet.operations import Density, Invert, MinorCycle, Psf, Restore
+from skyfacet.operations.base import Dataset, Input, Operation
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.store import Ref
+from skyfacet.workflows.base import History, Outcome, Workflow
+from skyfacet.workflows.image import subtracting
+
+DIVERGED = 2.0
+"""A major cycle has diverged if it leaves a peak this many times the one that it began with."""
+
+CHANCE_OF_ANOTHER = 0.8
+"""That a major cycle is followed by another. It serves only to estimate progress."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Clean(Workflow):
+    """Deconvolve one image. One plan serves every pass, so all residuals have the same tiles."""
+
+    data: Dataset
+    cleaning_plan: Ref  # for the steps that clean and restore
+    cleaning: Cleaning
+    weighting: Weighting = NATURAL
+    mask: Input | None = None
+    model: Input | None = None  # to begin with
+    gains: Input | None = None
+
+    def steps(self, history: History) -> None:
+        cleaner = Cleaner(self, history)
+        cleaner.begin()
+        cleaner.major_cycles("cleaning")
+        cleaner.restore()
+
+    def aliases(self, history: History) -> dict[str, str]:
+        roles = {"model": "model", "image": "residual"}
+        return {roles[each.kind]: each.name for each in history.sound if each.kind in roles}
+
+
+class Cleaner:
+    """The state of one replay of cleaning. Self-calibration extends it."""
+
+    def __init__(self, settings: Clean, history: History) -> None:
+        self.settings, self.history = settings, history
+        self.gains = settings.gains
+        """Those by which the next residual is corrected."""
+        self.density: Input | None = None
+        self.psfs: dict[bool, Outcome] = {}
+        """The latest PSF of all the data (False), and of the thinned data (True)."""
+
+    def begin(self) -> None:
+        """Make the weights, the PSF and the dirty image."""
+        settings, data = self.settings, self.settings.data
+        if settings.weighting.needs_density:
+            density = Density(weighting=settings.weighting, gains=self.gains)
+            self.density = self.run("density", density, data).result
+        self.make_psf("psf", data, self.gains)
+        self.run("dirty", self.imaging(data), data)
+
+    def major_cycles(self, series: str, chance: float = 1.0) -> None:
+        """Clean all the data with fixed gains, until the residual converges or diverges."""
+        cleaning, data = self.settings.cleaning, self.settings.data
+        for place in range(cleaning.nmiter):
+            label = f"{series}-{place + 1}".removeprefix("cleaning-")
+            likelihood = chance * CHANCE_OF_ANOTHER**place
+            self.update_psf(series)
+            round = self.minor_cycle(label, cleaning, series, likelihood)
+            if round.finished and self.needs_no_residual(round):
+                return
+            self.run(f"residual-{label}", self.imaging(data), data, series, likelihood)
+            if round.finished and self.is_conclusive(round) and round.statistics["converged"]:
+                return
+
+    def needs_no_residual(self, round: Outcome) -> bool:
+        """Return whether the last residual stands, since the round was in vain or has diverged."""
+        if round.statistics.get("nothing_to_gain"):
+            return True
+        if round.data.thin:  # this series has yet to see its own data
+            return False
+        before = self.rounds_like(round)[-2:][0]
+        if self.discard_if_diverged(before, round):
+            return True
+        return not round.statistics["iterations"] and gains_of(self.residual) == self.gains
+
+    def is_conclusive(self, round: Outcome) -> bool:
+        """Return whether a round has seen the kind of residual that its series makes."""
+        return True
+
+    def restore(self) -> Outcome:
+        """Restore. That measures the last major cycle: if it diverged, restore the one before."""
+        self.update_psf(None)
+        restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning)
+        image = self.run("image", restore, self._on_facets())
+        last = next(each for each in reversed(self.history.outcomes) if each.kind == "model")
+        measured = image.finished and not (last.discarded or last.data.thin)
+        if measured and self.discard_if_diverged(last, image):
+            image.name = "diverged-image"
+            return self.restore()
+        return image
+
+    def discard_if_diverged(self, round: Outcome, after: Outcome) -> bool:
+        """Discard a round if the step that next measured the residual found a far higher peak."""
+        diverged = after.statistics["peak"] > DIVERGED * round.statistics["peak"]
+        if diverged:
+            self.history.discard_from(round)
+            self.history.warnings.append(
+                f"Cleaning diverged at {round.name}, which is left out: try a lower --mgain."
+            )
+        return diverged
+
+    # Single steps
+
+    def run(
+        self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
+    ) -> Outcome:
+        return self.history.run(name, operation, data, series, chance)
+
+    def make_psf(self, name: str, data: Dataset, gains: Input | None, series: str = "") -> None:
+        psf = Psf(weighting=self.settings.weighting, density=self.density, gains=gains)
+        self.psfs[data.thin] = self.run(name, psf, data, series)
+
+    def update_psf(self, series: str | None) -> None:
+        """Make the PSF again before this series' next round, or before restoring, if need be."""
+
+    def imaging(self, data: Dataset) -> Invert:
+        """Return the operation that images these data, with the present model and gains."""
+        weighting, psf = self.settings.weighting, self.psfs[data.thin].result
+        invert = Invert(weighting=weighting, density=self.density, gains=self.gains, psf=psf)
+        return subtracting(self.model, invert)
+
+    def minor_cycle(
+        self, label: str, cleaning: Cleaning, series: str, chance: float, lag: int = 0
+    ) -> Outcome:
+        """Clean the latest residual.
+
+        Args:
+            lag: After how many major cycles new gains show in the residual; 0 if none are found.
+        """
+        # A model that is made afresh is shallow, so its noise settles at a level of its own.
+        alike = [each for each in self.rounds if cleaning_of(each).afresh == cleaning.afresh]
+        own, back = (each for each in self.rounds if each.series == series), max(lag, 1)
+        operation = MinorCycle(
+            **self._survey_of_residual(),
+            cleaning=cleaning,
+            iterations_done=int(sum(each.statistics["iterations"] for each in own)),
+            noise_before=alike[-back].statistics["noise"] if len(alike) >= back else None,
+            floor=self.noise_floor(cleaning, series, solves=bool(lag)),
+        )
+        return self.run(f"model-{label}", operation, self._on_facets(), series, chance)
+
+    def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
+        """Return the level at which the next round may be skipped, if any."""
+        return None
+
+    # What has been made so far
+
+    @property
+    def model(self) -> Input | None:
+        latest = self.history.latest("model")
+        return latest.result if latest else self.settings.model
+
+    @property
+    def residual(self) -> Outcome:
+        latest = self.history.latest("image")
+        assert latest
+        return latest
+
+    @property
+    def rounds(self) -> list[Outcome]:
+        """The sound minor cycles so far. Each has measured the residual before it."""
+        return [each for each in self.history.sound if isinstance(each.operation, MinorCycle)]
+
+    def rounds_like(self, round: Outcome) -> list[Outcome]:
+        """Return the sound rounds of the same series that saw as much of the data."""
+        key = round.series, round.data.thin
+        return [each for each in self.rounds if (each.series, each.data.thin) == key]
+
+    def _survey_of_residual(self) -> dict:
+        residual, psf = self.residual.result, self.psfs[self.residual.data.thin].result
+        return {"residual": residual, "psf": psf, "model": self.model, "mask": self.settings.mask}
+
+    def _on_facets(self) -> Dataset:
+        return replace(self.residual.data, plan=self.settings.cleaning_plan)
+
+
+def gains_of(step: Outcome) -> Input | None:
+    """Return the gains by which a residual or a PSF was corrected."""
+    return step.operation.gains if isinstance(step.operation, Invert) else None
+
+
+def cleaning_of(round: Outcome) -> Cleaning:
+    """Return the settings of a round of minor cycles."""
+    assert isinstance(round.operation, MinorCycle)
+    return round.operation.cleaning

@@ -1,0 +1,67 @@
+"""The workflow of `skyfacet invert` without cleaning: one image, or several sub-bands and Stokes.
+
+Products have WSClean's names, such as 0000-image, Q-image, 0001-psf and MFS-V-image. As there,
+each sub-band is weighted by itself, and its first parameter gives the density and the PSF for all.
+"""
+
+from dataclasses import dataclass, field, replace
+
+from skyfacet.operations import Average, Density, Invert, Psf, Residual
+from skyfacet.operations.base import Dataset, Input
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.workflows.base import History, Workflow
+
+
+@dataclass(frozen=True)
+class Band:
+    """The data of one sub-band, or of the whole band."""
+
+    images: dict[str, Dataset]  # by the product's name without the sub-band's, such as Q-image
+    weights: Dataset  # for the density and the PSF
+
+
+@dataclass(frozen=True, kw_only=True)
+class Image(Workflow):
+    """Image each sub-band in turn, and then average them, which reads no visibilities."""
+
+    bands: tuple[Band, ...]
+    means: dict[str, Dataset] = field(default_factory=dict)  # by name, if there are several bands
+    weighting: Weighting = NATURAL
+    psf: bool = False
+    model: Input | None = None  # to subtract
+    gains: Input | None = None
+
+    def steps(self, history: History) -> None:
+        several = len(self.bands) > 1
+        made = [
+            self._image(history, band, f"{number:04}-" if several else "")
+            for number, band in enumerate(self.bands)
+        ]
+        psf = None
+        for name, data in self.means.items():
+            average = Average(images=tuple(each[name] for each in made), of_psfs=name == "psf")
+            mean = history.run(f"MFS-{name}", replace(average, psf=psf), data)
+            psf = mean.result if name == "psf" else psf
+
+    def aliases(self, history: History) -> dict[str, str]:
+        prefix, first = "MFS-" if self.means else "", next(iter(self.bands[0].images))
+        return {"image": prefix + first} | ({"psf": f"{prefix}psf"} if self.psf else {})
+
+    def _image(self, history: History, band: Band, prefix: str) -> dict[str, Input]:
+        invert = Invert(weighting=self.weighting, gains=self.gains, may_be_empty=bool(prefix))
+        made = {}
+        if self.weighting.needs_density:
+            density = Density(weighting=self.weighting, gains=self.gains, may_be_empty=bool(prefix))
+            summed = history.run(f"{prefix}density", density, band.weights)
+            invert = replace(invert, density=summed.result)
+        if self.psf:
+            made["psf"] = history.run(f"{prefix}psf", Psf(**vars(invert)), band.weights).result
+            invert = replace(invert, psf=made["psf"])
+        for name, data in band.images.items():
+            made[name] = history.run(prefix + name, subtracting(self.model, invert), data).result
+        return made
+
+
+def subtracting(model: Input | None, invert: Invert) -> Invert:
+    """Return the operation that images the data as `invert` does, less a model if there is one."""
+    return Residual(**vars(replace(invert, model=model))) if model else invert

@@ -1,0 +1,110 @@
+"""What follows each round of cleaning and each solve."""
+
+import pytest
+
+from skyfacet.errors import ConflictError
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.workflows import Clean, SelfCalibrate
+from tests.support.workflows import REF, WHOLE, Stepped, gains_in, stage
+
+
+def after(*rounds: dict[str, float]) -> Stepped:
+    """A run of up to three major cycles, once these rounds of minor cycles have ended."""
+    state = Stepped(Clean(data=WHOLE, cleaning_plan=REF, cleaning=Cleaning(nmiter=3)))
+    for number, found in enumerate(rounds, 1):
+        state = state.until(f"model-{number}").end(**found)
+    return state
+
+
+@pytest.mark.parametrize(
+    ("rounds", "to_come", "model", "residual"),
+    [
+        ([{}, {}], "residual-2 model-3 residual-3 image", "model-2", "residual-1"),
+        ([{}, {"converged": 1}], "residual-2 image", "model-2", "residual-1"),
+        ([{}, {"iterations": 0}], "image", "model-2", "residual-1"),
+        ([{}, {"peak": 0.2}, {"peak": 0.5}], "image", "model-1", "residual-1"),
+    ],
+    ids=["going on", "converged", "nothing found", "diverged"],
+)
+def test_what_follows_a_round_of_minor_cycles(rounds, to_come, model, residual):
+    state = after(*rounds)
+    run = state.run
+    assert state.to_come == to_come.split()
+    assert (run.product_meant_by("model"), run.product_meant_by("residual")) == (model, residual)
+    assert sum(step.share for step in run.all_steps) == pytest.approx(1)
+    assert bool(run.warnings) == (model == "model-1")
+
+
+def test_a_last_major_cycle_that_diverges_is_restored_again_without_it():
+    state = after({}, {"converged": 1}).end().end(peak=2.5)
+    assert state.to_come == ["image"]
+    assert state.run.product_meant_by("model") == "model-1"
+    assert sum(step.share for step in state.run.all_steps) == pytest.approx(1)
+    state = state.end(peak=1.0)
+    assert state.over and len(state.run.warnings) == 1
+
+
+def test_a_run_that_other_code_began_is_not_continued():
+    with pytest.raises(ConflictError, match="Another version"):
+        selfcal().workflow.agenda(after({}).finished)
+
+
+def selfcal(first: Cleaning | None = None) -> Stepped:
+    """Two fused cycles of two major cycles each, and the final clean, after the first model."""
+    two = Cleaning(nmiter=2)
+    stages = stage("1", first or two), stage("2", two)
+    workflow = SelfCalibrate(data=WHOLE, cleaning_plan=REF, cleaning=two, stages=stages)
+    return Stepped(workflow).until("residual-1-1")
+
+
+def test_rising_noise_goes_back_to_the_quietest_residual_and_the_gains_that_made_it():
+    state = selfcal()
+    for noise in (0.5, 0.1, 0.25):
+        state = state.end().end(noise=noise)
+    assert not state.run.warnings and gains_in(state.operation) == "residual-2-1"
+    state = selfcal()
+    for noise in (0.5, 0.1, 0.35):
+        state = state.end().end(noise=noise)
+    run = state.run
+    assert "diverged" in run.warnings[0] and state.name == "model-final-1"
+    assert run.product_meant_by("model") == "model-1-2"
+    assert run.product_meant_by("residual") == "residual-1-2"
+    last_residual = state.history.outcomes[-2].operation
+    assert gains_in(last_residual) == run.product_meant_by("gains") == "residual-1-1"
+
+
+@pytest.mark.parametrize(
+    ("found", "gains", "pooling"),
+    [
+        ({}, "residual-1-1", 1),
+        ({"snr": 4, "flagged_fraction": 0.3}, "residual-1-1", 2),
+        ({"snr": 2, "flagged_fraction": 0.8}, None, 7),
+        ({"snr": 6, "phase_significance": 1.1}, None, 1),
+    ],
+    ids=["strong", "weak", "mostly flagged", "only noise"],
+)
+def test_what_a_solve_leaves_to_the_next(found, gains, pooling):
+    state = selfcal().end(**found).end()
+    solve = state.operation
+    assert (gains_in(solve), solve.solver.pooling, state.run.warnings) == (gains, pooling, ())
+
+
+def test_a_flagged_solve_stops_the_cycles_once_its_intervals_cannot_grow():
+    state = selfcal().end(snr=2, flagged_fraction=0.8, times=1)
+    assert "flagged 80%" in state.run.warnings[0] and state.name == "model-final-1"
+
+
+@pytest.mark.parametrize(
+    ("afresh", "noises", "peaks", "ends"),
+    [
+        (False, (1, 0.97, 0.95), (9, 3, 1), True),
+        (False, (1, 1.3, 0.95), (1, 1, 1), False),
+        (True, (1, 1.3, 0.95), (1, 1, 1), True),
+        (True, (1, 1, 1), (9, 3, 1), False),
+    ],
+)
+def test_a_cycle_ends_when_it_stalls(afresh, noises, peaks, ends):
+    state = Stepped(selfcal(Cleaning(nmiter=4, afresh=afresh)).workflow).until("model-1-1")
+    for noise, peak in zip(noises, peaks, strict=True):
+        state = state.end(noise=noise, peak=peak).end()
+    assert (state.run.step.series == "2") == ends
