@@ -40,7 +40,7 @@ def peak_bytes(work: Callable[[], object]) -> int:
 @pytest.fixture(scope="module", params=SHRUNKEN)
 def planned(request):
     simulation = Simulation(request.param, 1, **SHRUNKEN[request.param])
-    resources = Resources(4, 2, 600 * 2**20, GIB)
+    resources = Resources(4, 2, 650 * 2**20, GIB)
     return simulation, make_plan(simulation.image, simulation.footprints(), resources)
 
 

@@ -35,6 +35,9 @@ MAX_CHUNK_ROWS = 2**15
 # A group is halved while a chunk's size, times its width as a share of the longest baseline,
 # exceeds this. Every chunk has a fixed cost, and wide ones make units overlap.
 _MAX_SIZE_TIMES_WIDTH = 2**14
+# Many channels imply a large image, in which the same share is many more cells. So beyond this
+# width, the size is reduced in proportion once more, or a chunk could outgrow a gridder's memory.
+_WIDE_SHARE_TIMES_CHANNELS = 50
 _ROW_SIZE = 16  # what a row's coordinates cost a pass, in visibilities
 
 # A key is the octave of the radius, followed by these bits of the radius within its octave (r), the
@@ -220,7 +223,8 @@ class RowLimit:
     def at_width(self, metres: NDArray[np.float64]) -> NDArray[np.float64]:
         share = np.minimum(metres / self.longest_baseline, 1)
         rows_times_width = _MAX_SIZE_TIMES_WIDTH / (self.channels + _ROW_SIZE)
-        return (rows_times_width / share).clip(1, self.max_rows)
+        narrowing = np.minimum(_WIDE_SHARE_TIMES_CHANNELS / self.channels / share, 1)
+        return (narrowing * rows_times_width / share).clip(1, self.max_rows)
 
 
 def longest_baseline(keys: NDArray[np.uint32]) -> float:

@@ -1,104 +1,210 @@
-"""Chunks and units as the planner sees them: boxes on the grid, with counts of what is inside."""
+"""Chunks and units as the planner sees them: regions of the grid, with counts of what is inside.
 
-from dataclasses import dataclass, fields
+A region is bounded twice over, by a box in (u, v, w) and by a box in polar coordinates. The first
+fits a broad unit of sparse data, and the second a narrow wedge that runs diagonally.
+"""
+
+from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import MAX_CHANNELS
 from skyfacet.errors import BadInputError
-from skyfacet.transform._native import TILE
+from skyfacet.transform._native import BLOCK, TILE
 from skyfacet.transform.layout import Lattice
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
 from skyfacet.transform.rays import END_STEPS, OVERSAMPLING
+from skyfacet.transform.rows import MAX_JOINED_SAMPLES
 
 MAX_SLABS = 2**16
 
+U, V, SLAB, RADIUS, DIRECTION, SLOPE = range(6)
+"""The axes of a region. All are in cells, but for slabs of w, the direction of
+`chunks.polar_coordinates`, and the slope, which is in slabs for each cell of radius."""
+
+AXES = 6
+
 Floats = NDArray[np.float64]
 
-_BLOCK = 2**18  # footprints converted at a time, so that a vast table needs little scratch
+_COUNTS = 7
+_BLOCK = 2**16  # footprints converted at a time, so that a vast table needs little scratch
+_STEEPEST = 1e4
 
 
 @dataclass(frozen=True)
 class Boxes:
-    """Arrays whose last axis is the box. `samples` and `runs` are bounds."""
+    """Regions with their contents. The last axis of every array is the region.
 
-    low: NDArray[np.int32]  # [(cell of u, cell of v, slab), box], inclusive
-    high: NDArray[np.int32]
-    visibilities: NDArray[np.float32]
-    rows: NDArray[np.float32]
-    samples: NDArray[np.float32]  # channels, or as many of a ray's steps as cost the same
-    runs: NDArray[np.float32]
+    Merging regions takes the greatest of their `bounds`, and the sum of their `counts`.
+    """
+
+    bounds: NDArray[np.floating]  # [2 * AXES, box]: `-low` and then `high`
+    counts: NDArray[np.floating]  # [count, box], as the properties below name them
 
     def __len__(self) -> int:
-        return len(self.rows)
+        return self.bounds.shape[-1]
 
     @property
-    def sides(self) -> NDArray[np.float64]:
-        return self.high - self.low + 1.0
+    def low(self) -> NDArray[np.floating]:
+        """[axis, box]. Cells and slabs are whole numbers, and both ends are included."""
+        return -self.bounds[:AXES]
+
+    @property
+    def high(self) -> NDArray[np.floating]:
+        return self.bounds[AXES:]
+
+    @property
+    def spans(self) -> NDArray[np.floating]:
+        """[axis, box]: `high - low`."""
+        return self.bounds[AXES:] + self.bounds[:AXES]
+
+    @property
+    def visibilities(self) -> NDArray[np.floating]:
+        return self.counts[0]
+
+    @property
+    def rows(self) -> NDArray[np.floating]:
+        """A row counts once for each chunk that it is in."""
+        return self.counts[1]
+
+    @property
+    def points(self) -> NDArray[np.floating]:
+        """The samples that are expected to be gridded one by one."""
+        return self.counts[2]
+
+    @property
+    def steps(self) -> NDArray[np.floating]:
+        """The steps that the other rows' rays are expected to have."""
+        return self.counts[3]
+
+    @property
+    def track_cells(self) -> NDArray[np.floating]:
+        """The sum over rows of |du| + |dv| from the first channel to the last."""
+        return self.counts[4]
+
+    @property
+    def chunk_area(self) -> NDArray[np.floating]:
+        """The cells of the uv plane that the typical row's chunk covers."""
+        return self.counts[5] / np.maximum(self.rows, 1)
+
+    @property
+    def chunks(self) -> NDArray[np.floating]:
+        return self.counts[6]
+
+    @property
+    def may_have_rays(self) -> NDArray[np.bool_]:
+        """Even where none are expected, short rows or joined sub-bands can make some."""
+        return (self.steps > 0) | (self.visibilities > 4 * self.rows)
+
+    def middles(self, axis: int) -> NDArray[np.floating]:
+        return (self.bounds[AXES + axis] - self.bounds[axis]) / 2
 
     def take(self, indices: NDArray[np.integer]) -> Self:
-        return type(self)(*(getattr(self, f.name).take(indices, axis=-1) for f in fields(self)))
+        return type(self)(self.bounds.take(indices, axis=-1), self.counts.take(indices, axis=-1))
 
     def thinned(self, most: int) -> Self:
         """Evenly spaced boxes, each with the contents of those that it stands for."""
         sample = self.take(np.linspace(0, len(self) - 1, min(most, len(self))).astype(int))
         return sample.scaled(len(self) / len(sample))
 
-    def scaled(self, factors: NDArray[np.float64] | float) -> Self:
+    def scaled(self, factors: Floats | float) -> Self:
         """The same boxes, with so many times as much in them."""
-        counts = (getattr(self, f.name) * factors for f in fields(self)[2:])
-        return type(self)(self.low, self.high, *counts)
+        return type(self)(self.bounds, self.counts * factors)
 
     def merged(self, order: NDArray[np.integer], starts: NDArray[np.integer]) -> Self:
         """One box around each group, the groups being those of `order` from each start on."""
-        reducers = [np.minimum, np.maximum] + [np.add] * 4
-        return type(self)(
-            *(
-                reducer.reduceat(getattr(self, f.name).take(order, axis=-1), starts, axis=-1)
-                for reducer, f in zip(reducers, fields(self), strict=True)
-            )
-        )
+        bounds = [np.maximum.reduceat(row.take(order), starts) for row in self.bounds]
+        counts = [np.add.reduceat(row.take(order), starts, dtype=float) for row in self.counts]
+        return type(self)(np.array(bounds, float), np.array(counts))
 
 
-def chunk_boxes(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
+def chunk_boxes(
+    lattice: Lattice, footprints: NDArray[np.void], chunks: NDArray[np.integer] | None = None
+) -> Boxes:
+    """Place footprints on a lattice's grid.
+
+    Args:
+        lattice: The grid.
+        footprints: [box] of `FOOTPRINT`.
+        chunks: [box], how many chunks each stands for, if not one.
+    """
     count = len(footprints)
-    boxes = Boxes(*np.empty((2, 3, count), np.int32), *np.empty((4, count), np.float32))
+    boxes = Boxes(np.empty((2 * AXES, count), np.float32), np.empty((_COUNTS, count), np.float32))
     for first in range(0, count, _BLOCK):
-        block = _convert(lattice, footprints[first : first + _BLOCK])
-        for f in fields(boxes):
-            getattr(boxes, f.name)[..., first : first + _BLOCK] = getattr(block, f.name)
+        own = slice(first, first + _BLOCK)
+        block = _convert(lattice, footprints[own], 1 if chunks is None else chunks[own])
+        boxes.bounds[:, own], boxes.counts[:, own] = block.bounds, block.counts
     return boxes
 
 
-def _convert(lattice: Lattice, footprints: NDArray[np.void]) -> Boxes:
-    ends = np.stack([footprints["low"].T, footprints["high"].T]).astype(np.float64)
+def slope_across(directions: NDArray[np.floating]) -> NDArray[np.floating]:
+    """The cells by which a ray moves across its radial axis for each cell along it, from 0 to 1."""
+    return np.abs(directions - 2 * np.rint(directions / 2))
+
+
+def steps_per_cell(
+    lattice: Lattice, directions: NDArray[np.floating], slopes: NDArray[np.floating]
+) -> Floats:
+    """Estimate how finely the transform resamples a ray."""
+    rate = (1.04 + slope_across(directions)) / lattice.kernel.oversampling
+    rate = rate + 2 * np.minimum(np.abs(slopes), 1) / lattice.w_oversampling
+    return np.maximum(OVERSAMPLING * rate + BLOCK / TILE / 2, 1)  # it is rounded up
+
+
+def _joined(footprints: NDArray[np.void]) -> Floats:
+    """Estimate how many sub-bands of each chunk's rows will share a ray.
+
+    Consecutive chunks with the same bounds on direction and slope have the same rows. A cut between
+    units parts some of them.
+    """
+    directions, slopes = footprints["directions"][:, 0], footprints["slopes"][:, 1]
+    differs = (directions[1:] != directions[:-1]) | (slopes[1:] != slopes[:-1])
+    runs = np.r_[0, differs.cumsum()]
+    fitting = MAX_JOINED_SAMPLES / (footprints["rows"] * footprints["channels"].astype(float))
+    return np.minimum(np.bincount(runs)[runs], fitting).clip(1) ** 0.7
+
+
+def _convert(
+    lattice: Lattice, footprints: NDArray[np.void], chunks: NDArray[np.integer] | int
+) -> Boxes:
+    ends = np.stack([footprints["low"].T, footprints["high"].T]).astype(np.float64, order="C")
     if not np.isfinite(ends).all():
         raise BadInputError("Some uvw coordinates are not finite: repair or remove those rows.")
-    ends *= lattice.cells_per_wavelength[:, None]
-    ends[:, 2] += 0.5
-    low, high = np.floor(ends.min(axis=0) - 1e-6), np.floor(ends.max(axis=0) + 1e-6)
+    scales = lattice.cells_per_wavelength
+    ends *= scales[:, None]
+    ends[:, SLAB] += 0.5
+    low, high = np.floor(np.minimum(*ends) - 1e-6), np.floor(np.maximum(*ends) + 1e-6)
     edge = lattice.cells // 2 + 1
     # With an odd number of cells, the grid begins in the middle of the cell at -edge.
     on_grid = ((low[:2] < edge) & (high[:2] >= -((lattice.cells + 1) // 2))).all(axis=0)
     low, high = low * on_grid, high * on_grid
-    if max(-low[2].min(), high[2].max()) > MAX_SLABS:
+    if max(-low[SLAB].min(), high[SLAB].max()) > MAX_SLABS:
         raise BadInputError(
             "The baselines reach too far in w for a field this wide: "
             "image a smaller field, or check the uvw coordinates."
         )
     low[:2], high[:2] = low[:2].clip(-edge, edge), high[:2].clip(-edge, edge)
+    inner = np.maximum(low[:2], -high[:2] - 1).max(axis=0).clip(0)
+    outer = np.maximum(-low[:2], high[:2] + 1).max(axis=0)
+    directions = footprints["directions"].T * on_grid
+    slopes = (footprints["slopes"].T * (scales[SLAB] / scales[U])).clip(-_STEEPEST, _STEEPEST)
+    slopes *= on_grid
 
     rows, channels = footprints["rows"].astype(float), footprints["channels"].astype(float)
-    blocks = np.ceil(channels / MAX_CHANNELS)
-    across = footprints["track"] * lattice.cells_per_wavelength[0]  # cells, along a mean row
-    longest = np.abs(ends).max(axis=0) * footprints["span"]  # a bound on any row's, along each axis
-    up = longest[2]
-
-    steps = OVERSAMPLING * (across / lattice.kernel.oversampling + up) + 2 * END_STEPS
-    nodes = np.minimum(channels, steps / MAX_STEPS_PER_CHANNEL)
-    nodes = nodes * on_grid
-    runs = np.minimum(nodes, blocks + 3 + across / TILE + up + nodes / 16)
-    counts = (rows * np.array([channels, blocks, nodes, runs])).astype(np.float32)
-    return Boxes(low.astype(np.int32), high.astype(np.int32), *counts)
+    track = np.minimum(footprints["track"] * scales[U], 2 * outer) * on_grid
+    direction, slope = directions.mean(axis=0), slopes.mean(axis=0)
+    along = track / (1 + slope_across(direction))
+    end_steps = 2 * END_STEPS / _joined(footprints)
+    steps = along * steps_per_cell(lattice, direction, slope) + end_steps
+    # Rows' lengths vary within a chunk, so near the limit it has some of each kind.
+    rays = (2.5 * (1.2 - steps / (MAX_STEPS_PER_CHANNEL * channels))).clip(0, 1)
+    rays *= end_steps <= MAX_STEPS_PER_CHANNEL * channels
+    area = np.minimum(
+        (high[:2] - low[:2] + 1).prod(axis=0),
+        (outer - inner) * ((directions[1] - directions[0]) * (outer + inner) / 2 + TILE),
+    )
+    contents = [(1 - rays) * channels * on_grid, rays * steps * on_grid, track, area]
+    counts = rows * np.array([channels, np.ones_like(rows), *contents])
+    lows, highs = [*low, inner, directions[0], slopes[0]], [*high, outer, directions[1], slopes[1]]
+    return Boxes(np.vstack([np.negative(lows), highs]), np.vstack([counts, rows * 0 + chunks]))

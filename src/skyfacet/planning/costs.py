@@ -1,106 +1,192 @@
-"""Estimated core-seconds and bytes of exchange, for choosing a layout and cutting equal units.
+"""Estimated core-seconds and bytes of exchange, for choosing a layout and cutting units.
 
-The constants were fitted to units that eight AVX-512 cores gridded side by side.
-Only their ratios shape a plan.
+A unit's seconds are a sum of terms, whose factors `python -m benchmarks.unit_costs` fits to real
+units. Only their ratios shape a plan.
 """
 
+import math
 from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.planning import shapes
 from skyfacet.planning.boxes import Boxes, Floats
-from skyfacet.transform._native import GROUP, TILE
+from skyfacet.transform import lattices
+from skyfacet.transform._native import BLOCK, GROUP
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
+from skyfacet.transform.units import LATTICE_SHARE
 
-VISIBILITY = 11e-9  # read, checksum and weigh
-SAMPLE = 55e-9  # for each that the planner's bound allows, which is about 1.1 for each real one
-TAP = 0.6e-9  # for each cell of u and v that a sample touches
-RUN = 25e-9
-FFT_POINT = 2.3e-9  # of a layer along one axis, with the copies on either side
-FOLD_POINT = 12e-9  # of a facet, likewise
-REACHED_CELL = 7e-9  # of a layer
-LAYER = 3e-6
+
+class Work(NamedTuple):
+    """What units have to do, as an array for each term, or the seconds for one of each."""
+
+    chunks: Any
+    rows: Any
+    visibilities: Any  # weighted and resampled
+    points: Any  # gridded one by one
+    point_taps: Any  # the cells of u and v that those touch
+    steps: Any  # of rays that go to towers
+    step_taps: Any  # the cells across that those touch
+    merged_steps: Any  # of rays that go to a lattice
+    lattice_points: Any
+    fft_points: Any  # of a layer along one axis, with the copies on either side
+    fft_traffic: Any  # the same, times the megapixels of the tower, as it outgrows the caches
+    layer_points: Any  # of a subgrid's image, once for each layer
+    reached_cells: Any  # of layers
+    image_points: Any  # once for each batch that reaches the tower
+    exchanged_bins: Any
+    contributions: Any
+
+
+TRANSFORM_SECONDS = Work(
+    chunks=150e-6,
+    rows=400e-9,
+    visibilities=2.5e-9,
+    points=55e-9,
+    point_taps=0.6e-9,
+    steps=15e-9,
+    step_taps=1e-9,
+    merged_steps=9e-9,
+    lattice_points=25e-9,
+    fft_points=1.0e-9,
+    fft_traffic=0.5e-9,
+    layer_points=0.5e-9,
+    reached_cells=3e-9,
+    image_points=20e-9,
+    exchanged_bins=30e-9,
+    contributions=30e-6,
+)
+
+_SERVICE_SECONDS = Work(*[0.0] * len(Work._fields))._replace(
+    chunks=150e-6,
+    visibilities=1.5e-9,  # read from the page cache, and checked
+    exchanged_bins=40e-9,  # the wire, and the facet's sum
+    contributions=50e-6,
+)
+
+SECONDS_FOR_EACH = Work(*np.add(TRANSFORM_SECONDS, _SERVICE_SECONDS).tolist())
+
+UNIT = 10e-3  # for handing it out, and for the calls that fetch its contributions
+FOLD_POINT = 12e-9  # of a facet along one axis
 SCREEN_POINT = 20e-9
-FRESH_BYTE = 1e-9  # of scratch, which each gridder faults in once in a pass
-EXCHANGED_BIN = 90e-9  # two FFTs, the wire and the sum
-CONTRIBUTION = 80e-6
+FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
 
-# The cells of layers for which one sample of a track accounts, in a tower that is nearly empty.
+STEP_BYTES = 16  # or a point of a lattice
+POINT_BYTES = 24
+
+# The cells of layers for which one sample accounts, in a tower that is nearly empty.
 _CELLS_REACHED = 20
 _CELLS_TRANSFORMED = 3000
+_BATCH_RAGGEDNESS = 0.3  # a run of chunks along a space-filling curve is not a box
 
 
 @dataclass(frozen=True)
-class Towers:
-    """The towers that would fill each box, if none of it were empty."""
+class CostModel:
+    """The costs of units in one pass.
 
-    per_plane: Floats
-    planes: Floats
-    layers: Floats  # over all planes
-    cells: Floats  # [(u, v), box]: across one tower
-    orders: Floats  # [(u, v), box], before rounding up to a fast size
+    Attributes:
+        layout: The grid.
+        sample_bytes: What a unit may hold in lattices and waiting samples.
+        lattice_copies: 2 if the pass goes in both directions at once, and otherwise 1.
+    """
 
-    @property
-    def count(self) -> Floats:
-        return self.per_plane * self.planes
+    layout: Layout
+    sample_bytes: float
+    lattice_copies: int = 1
+
+    def seconds(self, units: Boxes, any_lattice_fits: bool = False) -> Floats:
+        """Estimate each unit's core-seconds, those of the facets that it feeds included."""
+        work = self.work(units, any_lattice_fits)
+        terms = (amount * each for amount, each in zip(work, SECONDS_FOR_EACH, strict=True))
+        return sum(terms, np.full(len(units), UNIT))
+
+    def exchange_bytes(self, units: Boxes) -> Floats:
+        return 16 * self.work(units).exchanged_bins
+
+    def wanted_bytes(self, units: Boxes) -> Floats:
+        """Estimate the memory with which each unit would need only one batch."""
+        points, merged = self._lattices(units, any_lattice_fits=False)
+        waiting = np.minimum(_ray_bytes(units), 4 * STEP_BYTES * points)
+        in_lattices = self.lattice_copies * STEP_BYTES * points + waiting
+        return np.where(merged, in_lattices, _ray_bytes(units)) + POINT_BYTES * units.points
+
+    def batches(self, units: Boxes) -> Floats:
+        """Estimate how many times each unit runs its towers."""
+        return self._batches(units, self._lattices(units, any_lattice_fits=False)[1])
+
+    def work(self, units: Boxes, any_lattice_fits: bool = False) -> Work:
+        layout = self.layout
+        lattice_points, merged = self._lattices(units, any_lattice_fits)
+        towers = shapes.towers(layout, units, merged)
+        orders = towers.orders + 0.5
+        lengths, image_sides = orders * layout.period, orders * layout.covered_quanta
+        cells, image = towers.cells.prod(axis=0), image_sides.prod(axis=0)
+
+        # Each batch is a compact part of the unit, but no smaller than a chunk or the kernel in w.
+        area_share = np.minimum(1, units.chunk_area / np.maximum(towers.area, 1))
+        depth_share = np.minimum(1, 1.5 * GROUP / (towers.layers * towers.planes))
+        least = np.cbrt(area_share * depth_share)
+        least += _BATCH_RAGGEDNESS * (1 - least)
+        batches = self._batches(units, merged)
+        repeats = batches * (least + (1 - least) / np.cbrt(batches)) ** 3
+        layers = towers.count * towers.layers * repeats
+
+        density = (units.points + units.steps / 4) / np.maximum(layers * cells, 1)
+        reached, transformed = (
+            np.where(merged, 1, -np.expm1(-density * each))
+            for each in (_CELLS_REACHED, _CELLS_TRANSFORMED)
+        )
+        fft_points = towers.cells[0] * lengths[1] + image_sides[1] * lengths[0]
+        contributions = towers.count * layout.facet_count
+        return Work(
+            chunks=units.chunks,
+            rows=units.rows,
+            visibilities=units.visibilities,
+            points=units.points,
+            point_taps=units.points * layout.support**2,
+            steps=units.steps * ~merged,
+            step_taps=units.steps * ~merged * layout.support,
+            merged_steps=units.steps * merged,
+            lattice_points=lattice_points * merged,
+            fft_points=layers * transformed * fft_points,
+            fft_traffic=layers * transformed * fft_points * image / 1e6,
+            layer_points=layers * image,
+            reached_cells=layers * reached * cells,
+            image_points=towers.count * repeats * image,
+            exchanged_bins=contributions * PADDED_QUANTA**2 * orders.prod(axis=0),
+            contributions=contributions,
+        )
+
+    def _lattices(self, units: Boxes, any_lattice_fits: bool) -> tuple[Floats, NDArray[np.bool_]]:
+        """Return the points of each unit's lattices, and whether the transform will use them."""
+        points = shapes.lattice_points(self.layout, units)
+        room = math.inf if any_lattice_fits else LATTICE_SHARE * self.sample_bytes
+        fits = self.lattice_copies * STEP_BYTES * points <= 0.9 * room
+        return points, fits & (lattices.estimated_saving(units.steps, points) > 0)
+
+    def _batches(self, units: Boxes, merged: NDArray[np.bool_]) -> Floats:
+        waiting = _ray_bytes(units) * ~merged + POINT_BYTES * units.points
+        return np.maximum(1, waiting / self.sample_bytes)
 
 
-def plane_range(layout: Layout, boxes: Boxes) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
-    """The first and last plane of each box."""
-    first, last = (
-        (end[2] - layout.low[2]) // layout.plane_slabs for end in (boxes.low, boxes.high)
+def least_seconds(chunks: Boxes) -> float:
+    """Estimate the core-seconds of a whole pass without its towers, which need a layout."""
+    each = SECONDS_FOR_EACH
+    return float(
+        chunks.visibilities.sum(dtype=float) * each.visibilities
+        + chunks.steps.sum(dtype=float) * each.steps
+        + chunks.points.sum(dtype=float) * each.points
     )
-    return first, last
-
-
-def towers(layout: Layout, boxes: Boxes) -> Towers:
-    tiles = boxes.high[:2] // TILE - boxes.low[:2] // TILE + 1
-    subgrids = np.ceil(tiles / layout.subgrid_tiles)
-    cells = np.ceil(tiles / subgrids) * TILE
-    first, last = plane_range(layout, boxes)
-    height = layout.plane_height(0) + first * layout.plane_slabs
-    reach = np.maximum(boxes.high[2] - height, height - boxes.low[2]) + 0.5
-    reach = np.minimum(reach, layout.plane_slabs / 2)
-    orders = (cells + 2 * layout.bleed(reach) + 2) / layout.period
-    planes = last - first + 1.0
-    layers = boxes.sides[2] + 1.25 * GROUP * planes  # the kernel's, and whole vectors
-    return Towers(subgrids.prod(axis=0), planes, layers, cells + layout.support - 1, orders)
-
-
-def sample_seconds(layout: Layout, boxes: Boxes) -> Floats:
-    sample = SAMPLE + TAP * layout.support**2
-    return (boxes.visibilities * VISIBILITY + boxes.samples * sample + boxes.runs * RUN).astype(
-        float
-    )
-
-
-def tower_seconds(layout: Layout, boxes: Boxes) -> Floats:
-    found = towers(layout, boxes)
-    orders = found.orders + 0.5
-    lengths, points = orders * layout.period, orders * layout.covered_quanta
-    cells = found.cells.prod(axis=0)
-    density = boxes.samples / (found.per_plane * found.layers * cells)
-    reached, transformed = (-np.expm1(-density * n) for n in (_CELLS_REACHED, _CELLS_TRANSFORMED))
-    fft_points = found.cells[0] * lengths[1] + points[1] * lengths[0]
-    layer = transformed * (fft_points * FFT_POINT + LAYER) + reached * cells * REACHED_CELL
-    contribution = PADDED_QUANTA**2 * orders.prod(axis=0) * EXCHANGED_BIN + CONTRIBUTION
-    tower = points.prod(axis=0) * SCREEN_POINT + layout.facet_count * contribution
-    return found.per_plane * found.layers * layer + np.minimum(found.count, boxes.runs) * tower
-
-
-def unit_seconds(layout: Layout, units: Boxes) -> Floats:
-    return sample_seconds(layout, units) + tower_seconds(layout, units)
 
 
 def fold_seconds(layout: Layout) -> float:
-    """Of one plane, on all the facets."""
+    """Estimate the core-seconds to fold one plane, on all the facets."""
     rows, _ = layout.spectrum_shape
     points = (rows + layout.facet_size) * layout.padded_size
     return layout.facet_count * (points * FOLD_POINT + layout.facet_size**2 * SCREEN_POINT)
 
 
-def exchange_bytes(layout: Layout, units: Boxes) -> float:
-    found = towers(layout, units)
-    bins = PADDED_QUANTA**2 * (found.orders + 0.5).prod(axis=0)
-    return float(16 * layout.facet_count * (np.minimum(found.count, units.runs) * bins).sum())
+def _ray_bytes(units: Boxes) -> Floats:
+    return STEP_BYTES * (units.steps + BLOCK * units.rows * (units.steps > 0))

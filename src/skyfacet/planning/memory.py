@@ -7,13 +7,15 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.planning import costs
+from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
 from skyfacet.science.calibration.gain_sums import term_type
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
-from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
+from skyfacet.transform.layout import PADDED_QUANTA, Layout
+from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
+from skyfacet.transform.rows import max_joined_samples
 from skyfacet.transform.towers import largest_tower, scratch_bytes
 
 MIB = 2**20
@@ -36,9 +38,10 @@ MAX_SCRATCH = 640 * MIB
 SLACK = 0.92
 """The share of a cap that a plan may use."""
 
-_SAMPLE = 48  # three steps of a ray
-_ROW = 48 * 2 + 24 + 32  # a track in an array that may grow, its bookkeeping, and the next unit's
-_RUN = 8
+# Bytes for a row: its coordinates, the next unit's, and its geometry. A ray is copied to be sorted.
+_ROW = 180
+_RAY = 220
+_CHUNK = 3000
 _SPARE = 24 * MIB  # what the allocator keeps
 _WEIGHING = 4 * MIB  # the scratch for a tile
 _INTERVALS = 32 * MIB  # their axes, if there are as many as may be
@@ -47,14 +50,29 @@ _PEER = MIB // 4  # a connection to another worker
 
 
 def image_bytes(layout: Layout, units: Boxes) -> Floats:
-    """All the subgrid images of each unit."""
-    found = costs.towers(layout, units)
-    each = 16 * layout.covered_quanta**2 * fast_size(found.orders).prod(axis=0)
-    return np.minimum(found.count, np.ceil(units.runs)) * each
+    """Bound all the subgrid images of each unit."""
+    towers = shapes.largest_towers(layout, units)
+    orders = 1.04 * (towers.orders + 1)  # each is rounded up to a fast size
+    return 16 * layout.covered_quanta**2 * towers.count * orders.prod(axis=0)
 
 
-def track_bytes(units: Boxes) -> Floats:
-    return units.samples.astype(float) * _SAMPLE + units.rows * _ROW + units.runs * _RUN
+def row_bytes(units: Boxes) -> Floats:
+    """Bound what each unit holds of its rows, beside their samples."""
+    return units.rows * np.where(units.may_have_rays, _ROW + _RAY, _ROW) + units.chunks * float(
+        _CHUNK
+    )
+
+
+def joined_bytes(sample_bytes: float) -> int:
+    """Bound the chunks that an invert holds until the last of their rows' sub-bands has come."""
+    return 12 * max_joined_samples(sample_bytes)
+
+
+def chunk_sample_bytes(chunks: Boxes) -> Floats:
+    """Bound the samples of each chunk, which a unit holds however little memory it is given."""
+    most = MAX_STEPS_PER_CHANNEL * costs.STEP_BYTES
+    each = 2 * costs.STEP_BYTES * chunks.steps + most * chunks.points
+    return np.minimum(each, most * chunks.visibilities.clip(max=LARGEST_CHUNK))
 
 
 def tower_bytes(layout: Layout) -> int:

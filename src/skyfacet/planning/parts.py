@@ -6,34 +6,45 @@ once for each unit with a part of it. That is right, but slow for a large observ
 be regrouped instead.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
+from operator import add
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling, footprints
+from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, footprints
 from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart, upper_half
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES
+from skyfacet.planning import memory
+from skyfacet.planning.boxes import MAX_SLABS, Floats, chunk_boxes
+from skyfacet.planning.groups import batches
+from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
+from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
 from skyfacet.planning.request import Options, Resources
 from skyfacet.planning.strays import trim_outlier_rows
+from skyfacet.transform.layout import Layout
 
 MAX_PARTS = 1_000_000
 """In one plan. Finding so many takes minutes, and reading them would take far longer."""
 
-# What `too_large` allows for.
-_SHARE = 0.2  # of a gridder's room, for one chunk's subgrid images, and as much for its samples
+# What `too_large` allows for, as shares of a gridder's room.
+_IMAGE_SHARE = 0.2
+_SAMPLE_SHARE = 0.35
 _LEAST_ROOM = 64 * MIB
-_CELL_BYTES, _MARGIN_CELLS, _PLANE_SLABS = 24, 128, 64
-_ROW_BYTES, _SAMPLE_BYTES = 200, 18
+_TRIAL_LAYOUTS = ((16, 33), (32, 65))  # tiles across a subgrid, and slabs in a plane
 
-_JUDGED_AT_ONCE = 2**18
+# Generous figures, with which nearly all chunks are passed at a glance.
+_CELL_BYTES, _MARGIN_CELLS, _PLANE_SLABS = 48, 256, 64
+_ROW_BYTES, _SAMPLE_BYTES = 500, 48
+
+_JUDGED_AT_ONCE = 2**15
 _READERS = 8
 _CHUNKS_AT_ONCE = 32
 _W_COST = 0.25  # depth in w costs less than breadth in u and v
@@ -44,7 +55,7 @@ TooLarge = Callable[[NDArray[np.void]], NDArray[np.bool_]]
 
 def plan_with_parts(
     image: ImageGeometry,
-    whole: NDArray[np.void],
+    whole: NDArray[np.void] | Iterable[NDArray[np.void]],
     resources: Resources,
     options: Options,
     sampling: Callable[[ChunkOrPart], Sampling],
@@ -53,17 +64,34 @@ def plan_with_parts(
     """Make the plan for a pass over chunks of any shape.
 
     Args:
-        whole: FOOTPRINT [chunk].
+        whole: FOOTPRINT [chunk], or its pages in order, which are not all held at once.
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
     """
-    whole = trim_outlier_rows(image, whole, sampling, weights)
-    split = SplitChunks.cut(whole, sampling, lambda some: too_large(some, image, resources))
-    members = split.footprints
-    if len(split.parts):  # their footprints are of all their rows, outliers included
-        member_weights = (lambda number: weights(split[number])) if weights else None
-        members = trim_outlier_rows(image, members, lambda i: sampling(split[i]), member_weights)
-    return split.named_in(make_plan(image, members, resources, options))
+    numbering = _PartNumbering()
+
+    def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
+        own_weights = (lambda number: weights(member(number))) if weights else None
+        return trim_outlier_rows(image, found, lambda i: sampling(member(i)), own_weights)
+
+    def members() -> Iterator[NDArray[np.void]]:
+        """Yield every chunk's footprint or its leading part's, and then those of the others."""
+        others = []
+        for batch in batches([whole] if isinstance(whole, np.ndarray) else whole):
+            first = numbering.chunk_count
+            found = trimmed(batch, partial(add, first))
+            split = SplitChunks.cut(
+                found, sampling, lambda f: too_large(f, image, resources), first
+            )
+            if len(split.parts):  # their footprints are of all their rows, outliers included
+                found = trimmed(split.footprints, split.__getitem__)
+            numbering.add(split, len(batch))
+            others.append(found[len(batch) :].copy())
+            yield found[: len(batch)]
+        yield from others
+
+    plan = make_plan(image, members(), resources, options)
+    return numbering.joined().named_in(plan)
 
 
 def too_large(
@@ -71,21 +99,43 @@ def too_large(
 ) -> NDArray[np.bool_]:
     """Say which of these footprints would take too much of a gridder's memory, even alone.
 
-    This comes before the choice of a layout, so it assumes the greatest oversampling.
+    This comes before the choice of a layout, so it asks whether either of two modest ones would do.
     """
-    room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, _LEAST_ROOM)
-    edge, out = 0.5 / image.pixel, np.empty(len(found), bool)
+    room = max(SLACK * resources.gridder_memory - PROCESS_BYTES - IO_BYTES, _LEAST_ROOM)
+    out = np.empty(len(found), bool)
     for first in range(0, len(found), _JUDGED_AT_ONCE):
         some = found[first : first + _JUDGED_AT_ONCE]
-        low, high = some["low"].astype(float), some["high"].astype(float)
-        sides = high[:, :2].clip(-edge, edge) - low[:, :2].clip(-edge, edge)
-        on_grid = ((low[:, :2] < edge) & (high[:, :2] > -edge)).all(axis=1)
-        cells = (2 * image.size * image.pixel * sides + _MARGIN_CELLS).prod(axis=1)
-        planes = 1 + 2 * image.depth * (high[:, 2] - low[:, 2]) / _PLANE_SLABS
-        images = _CELL_BYTES * cells * planes * on_grid
+        u, v, w = (some["high"][:, axis] - some["low"][:, axis].astype(float) for axis in range(3))
+        cells = image.size * image.pixel
+        area = (cells * u + _MARGIN_CELLS) * (cells * v + _MARGIN_CELLS)
+        images = _CELL_BYTES * area * (1 + 2 * image.depth * w / _PLANE_SLABS)
         samples = some["rows"] * (_ROW_BYTES + _SAMPLE_BYTES * some["channels"].astype(float))
-        out[first : first + _JUDGED_AT_ONCE] = np.maximum(images, samples) > _SHARE * room
+        suspect = (images > _IMAGE_SHARE * room) | (samples > _SAMPLE_SHARE * room)
+        out[first : first + _JUDGED_AT_ONCE] = suspect
+    if out.any():
+        out[out] = _needs(found[out], image, resources) > room
     return out
+
+
+def _needs(found: NDArray[np.void], image: ImageGeometry, resources: Resources) -> Floats:
+    """Find the room that a gridder must have for each footprint, which may be overwritten."""
+    lattice = next(candidate_lattices(image, resources, Options()))
+    lattice = with_support(lattice, SUPPORTS[-1], Options().accuracy)
+    deepest = 0.9 * MAX_SLABS / lattice.cells_per_wavelength[2]  # rows beyond may be flagged
+    for side in ("low", "high"):
+        found[side][:, 2] = found[side][:, 2].clip(-deepest, deepest)
+    boxes, corner = chunk_boxes(lattice, found), (lattice.cells, lattice.cells, MAX_SLABS)
+    images = [
+        memory.image_bytes(
+            Layout(
+                **vars(lattice), low=(0, 0, 0), high=corner, subgrid_tiles=tiles, plane_slabs=slabs
+            ),
+            boxes,
+        )
+        for tiles, slabs in _TRIAL_LAYOUTS
+    ]
+    samples = memory.row_bytes(boxes) + memory.chunk_sample_bytes(boxes)
+    return np.maximum(np.min(images, axis=0) / _IMAGE_SHARE, samples / _SAMPLE_SHARE)
 
 
 @dataclass(frozen=True)
@@ -98,10 +148,15 @@ class SplitChunks:
     footprints: NDArray[np.void]  # [member]
     parts: NDArray[np.void]  # PART [part], in the order of `numbers`
     numbers: NDArray[np.int64]  # [part], ascending: which member each is
+    first_chunk: int = 0  # the index of member 0
 
     @classmethod
     def cut(
-        cls, whole: NDArray[np.void], sampling: Callable[[int], Sampling], too_large: TooLarge
+        cls,
+        whole: NDArray[np.void],
+        sampling: Callable[[int], Sampling],
+        too_large: TooLarge,
+        first_chunk: int = 0,
     ) -> Self:
         """Cut the chunks that are too large, and read only their coordinates.
 
@@ -109,14 +164,15 @@ class SplitChunks:
             whole: FOOTPRINT [chunk].
             sampling: reads a chunk's coordinates. Several threads call it at once.
             too_large: judges chunks and parts alike.
+            first_chunk: the index of the first of `whole`, if that is one batch of a longer table.
         """
         wide = np.flatnonzero(too_large(whole)).tolist()
         if not wide:
-            return cls(whole, np.empty(0, PART), np.empty(0, np.int64))
+            return cls(whole, np.empty(0, PART), np.empty(0, np.int64), first_chunk)
         tables, outlines, count = [], [], 0
         with ThreadPoolExecutor(_READERS, "coordinates") as readers:
             for first in range(0, len(wide), _CHUNKS_AT_ONCE):
-                indices = wide[first : first + _CHUNKS_AT_ONCE]
+                indices = [first_chunk + each for each in wide[first : first + _CHUNKS_AT_ONCE]]
                 roots = list(map(_Node.whole, indices, readers.map(sampling, indices)))
                 nodes, found = zip(*_leaves(roots, too_large), strict=True)
                 tables.append(np.array([node.as_row() for node in nodes], PART))
@@ -130,25 +186,52 @@ class SplitChunks:
         every = np.concatenate([whole, outlined[others]])
         every[wide] = outlined[leading]
         numbers = np.concatenate([wide, np.arange(len(whole), len(every))])
-        return cls(every, parts[np.concatenate([leading, others])], numbers)
+        return cls(every, parts[np.concatenate([leading, others])], numbers, first_chunk)
 
     def __getitem__(self, number: int) -> ChunkOrPart:
         place = int(self.numbers.searchsorted(number))
         is_part = place < len(self.numbers) and self.numbers[place] == number
-        return ChunkPart.from_row(self.parts[place]) if is_part else number
+        return ChunkPart.from_row(self.parts[place]) if is_part else self.first_chunk + number
 
     def named_in(self, plan: Plan) -> Plan:
         """Turn a plan that was made for `footprints` into one that names chunks and their parts."""
         if not len(self.parts):
             return plan
-        chunk_of = np.arange(len(self.footprints), dtype=np.uint32)
-        chunk_of[self.numbers] = self.parts["chunk"]
-        # A unit's parts of one chunk come together, so that the chunk is read once for them all.
-        units = np.arange(plan.unit_count).repeat(np.diff(plan.edges))
-        members = plan.chunks[np.lexsort((chunk_of[plan.chunks], units))]
-        places = np.flatnonzero(np.isin(members, self.numbers))
-        chunks, parts = chunk_of[members], self.parts[self.numbers.searchsorted(members[places])]
+        chunks, places = plan.chunks.copy(), np.flatnonzero(np.isin(plan.chunks, self.numbers))
+        parts = self.parts[self.numbers.searchsorted(chunks[places])]
+        # A unit's parts come together at its end, so that a chunk is read once for all of its own.
+        units = plan.edges.searchsorted(places, side="right") - 1
+        parts = parts[np.lexsort((parts["chunk"], units))]
+        for unit, first, count in zip(
+            *np.unique(units, return_index=True, return_counts=True), strict=True
+        ):
+            start, stop = plan.edges[unit : unit + 2]
+            own = places[first : first + count]
+            chunks[start : stop - count] = np.delete(chunks[start:stop], own - start)
+            own[:] = np.arange(stop - count, stop)
+        chunks[places] = parts["chunk"]
         return replace(plan, chunks=chunks, parts=parts, part_places=places)
+
+
+class _PartNumbering:
+    """The parts of a table that is cut a batch at a time, numbered as if it were cut at once."""
+
+    def __init__(self) -> None:
+        self.chunk_count = 0
+        self._parts, self._leading = [np.empty(0, PART)], [np.empty(0, np.int64)]
+
+    def add(self, batch: SplitChunks, chunks: int) -> None:
+        self._parts.append(batch.parts)
+        self._leading.append(self.chunk_count + batch.numbers[batch.numbers < chunks])
+        self.chunk_count += chunks
+        _require_few_enough(sum(map(len, self._parts)), sum(map(len, self._leading)))
+
+    def joined(self) -> SplitChunks:
+        """Return the whole table's parts, without its footprints."""
+        parts, leading = np.concatenate(self._parts), np.concatenate(self._leading)
+        numbers = np.r_[leading, self.chunk_count + np.arange(len(parts) - len(leading))]
+        parts = parts[np.argsort(~parts["leading"], kind="stable")]
+        return SplitChunks(np.empty(0, FOOTPRINT), parts, numbers)
 
 
 def _require_few_enough(parts: int, chunks: int) -> None:

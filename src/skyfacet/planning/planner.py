@@ -1,52 +1,75 @@
 """Choose the cheapest layout that fits in memory, and cut the observation into units for it."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import fields, replace
 from functools import cache, partial
 from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import costs, memory
-from skyfacet.planning.boxes import Boxes, chunk_boxes
+from skyfacet.planning import costs, memory, shapes
+from skyfacet.planning.boxes import AXES, SLAB, Boxes, chunk_boxes
+from skyfacet.planning.costs import CostModel
+from skyfacet.planning.groups import ChunkGroups, curve_keys
 from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Duties, Options, Resources
-from skyfacet.planning.sheaves import Sheaves
 from skyfacet.planning.units import Cutter, Partition
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Lattice, Layout
 
-_SUBGRID_TILES = (8, 16, 24, 32, 40, 48, 64)
+_SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
 _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
-_TRIAL_CHUNKS = 10_000
-_VAST = 200_000
+_TRIAL_CHUNKS = 4000
+_TRIAL_UNITS = 300
+_MAX_CUTS = 3
+_WORTH_RECUTTING = 0.98
 
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
 _IMAGE_SHARE = 0.12
 
+_MIN_SAMPLE_BYTES = 8 * MIB
+# Memory for samples must be faulted in anew in each pass. A short one gets this much, and a long
+# one as much as takes this share of its time.
+_SHORT_PASS_SAMPLE_BYTES = 256 * MIB
+_FAULTING_SHARE = 0.04
+_READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close upon another
+
 
 def make_plan(
     image: ImageGeometry,
-    footprints: NDArray[np.void],
+    footprints: NDArray[np.void] | Iterable[NDArray[np.void]],
     resources: Resources,
     options: Options = Options(),  # noqa: B008 (frozen)
 ) -> Plan:
-    """The plan for a pass, in either direction, over chunks with these footprints."""
-    if not len(footprints):
+    """Plan a pass, in either direction.
+
+    Args:
+        image: The image or model.
+        footprints: [chunk] of `FOOTPRINT`, or its pages in order, which are not all held at once.
+        resources: The workers, and the memory of each.
+        options: The accuracy, and what else the pass must do.
+
+    Raises:
+        BadInputError: If it cannot fit in that memory. The message says how much would do.
+    """
+    groups = ChunkGroups.merge(
+        image, [footprints] if isinstance(footprints, np.ndarray) else footprints
+    )
+    if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
-    sheaves = Sheaves.tie(footprints)
-    fit = partial(_nearest_fit, image, sheaves.footprints, _visibilities(footprints), options)
+    fit = partial(_nearest_fit, image, groups, options)
     plan = fit(resources)
     if _excess(plan, resources) <= 1:
-        units = sheaves.untie(Partition(plan.chunks, np.diff(plan.edges)))
-        return replace(plan, chunks=units.order, edges=units.edges)
+        sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
+        return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
     # A plan grows with the room that it has, so find caps that the next plan really fits.
     enough = resources
     while _excess(plan, enough) > 1:
@@ -60,16 +83,12 @@ def make_plan(
 
 
 def _nearest_fit(
-    image: ImageGeometry,
-    footprints: NDArray[np.void],
-    visibilities: int,
-    options: Options,
-    resources: Resources,
+    image: ImageGeometry, groups: ChunkGroups, options: Options, resources: Resources
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
     for lattice in candidate_lattices(image, resources, options):
-        plan = _plan_on(lattice, footprints, visibilities, options, resources)
+        plan = _plan_on(lattice, groups, options, resources)
         if _excess(plan, resources) <= 1:
             return plan
         if best and _excess(plan, resources) > 0.98 * _excess(best, resources):
@@ -79,59 +98,97 @@ def _nearest_fit(
     return best
 
 
-def _plan_on(
-    lattice: Lattice,
-    footprints: NDArray[np.void],
-    visibilities: int,
-    options: Options,
-    resources: Resources,
-) -> Plan:
-    """Layout and units depend on each other, so guess one, cut the other, and choose again."""
+def _plan_on(lattice: Lattice, groups: ChunkGroups, options: Options, resources: Resources) -> Plan:
+    """Layout and units depend on each other, so guess one, cut the other, and choose again.
+
+    The plan's `chunks` are the numbers of groups.
+    """
 
     @cache
     def search(support: int) -> _Search:
-        kind = with_support(lattice, support, options.accuracy)
-        return _Search(kind, footprints, resources, options)
+        return _Search(with_support(lattice, support, options.accuracy), groups, resources, options)
 
-    whole, guess = Partition.whole(len(footprints)), search(SUPPORTS[-1]).guess()
-    units = search(guess.support).cut(guess, whole)
-    _, layout = min((search(support).best(units) for support in SUPPORTS), key=itemgetter(0))
-    if len(footprints) > _VAST:  # cutting it afresh would take too long
-        units = search(layout.support).cut(layout, units)
-    elif layout != guess:
-        units = search(layout.support).cut(layout, whole)
-    return search(layout.support).plan(layout, units, visibilities)
+    supports = SUPPORTS if options.support is None else (options.support,)
+    layout = search(supports[-1]).guess()
+    plans: dict[Layout, Plan] = {}
+    while layout not in plans and len(plans) < _MAX_CUTS:
+        units = search(layout.support).cut(layout)
+        plans[layout] = plan = search(layout.support).plan(layout, units)
+        ranks = (search(support).best(units) for support in supports)
+        (*_, seconds), layout = min(ranks, key=itemgetter(0))
+        if (
+            seconds > _WORTH_RECUTTING * _core_seconds(plan, resources)
+            and _excess(plan, resources) <= 1
+        ):
+            break
+    return min(
+        plans.values(), key=lambda p: (max(1, _excess(p, resources)), _core_seconds(p, resources))
+    )
+
+
+def _core_seconds(plan: Plan, resources: Resources) -> float:
+    faulting = _faulting_seconds(plan.layout, min(plan.unit_count, resources.gridders))
+    return float(plan.costs.sum()) + plan.fold_seconds + faulting
+
+
+def _faulting_seconds(layout: Layout, gridders: int) -> float:
+    """Estimate what it costs to fault in the towers' scratch, beyond what gridders keep ready."""
+    return gridders * max(0, memory.tower_bytes(layout) - _READY_SCRATCH) * costs.FRESH_BYTE
+
+
+class _Budget(NamedTuple):
+    """What one unit may take of a gridder's memory, in bytes."""
+
+    rows: float
+    images: float
+    costs: CostModel  # which has the bytes for its samples
+    excess: float  # the least that a gridder needs on this layout, over what it has
 
 
 class _Search:
+    """The choice of a layout and of units, on one lattice."""
+
     def __init__(
-        self,
-        lattice: Lattice,
-        footprints: NDArray[np.void],
-        resources: Resources,
-        options: Options,
+        self, lattice: Lattice, groups: ChunkGroups, resources: Resources, options: Options
     ) -> None:
         self._lattice, self._resources, self._subgrids = lattice, resources, options.subgrids
-        self._chunks = chunk_boxes(lattice, footprints)
+        self._groups = groups
+        self._chunks = chunks = chunk_boxes(lattice, groups.footprints, groups.sizes)
+        self._widest = _widest(chunks, 256)
         self._facets_each = math.ceil(lattice.facet_count / resources.facet_workers)
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES
-        self._fixed += memory.duty_bytes(lattice.image, self._chunks, self._duties)
-        self._terms = memory.term_bytes(footprints, self._duties)
-        self._fixed += memory.calibration_bytes(self._chunks, self._duties, self._terms)
+        self._fixed += memory.duty_bytes(lattice.image, chunks, self._duties)
+        self._terms = memory.term_bytes(groups.footprints, self._duties)
+        self._fixed += memory.calibration_bytes(chunks, self._duties, self._terms)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
+        # With few channels, a row's coordinates take more memory than its samples.
+        rows = memory.row_bytes(chunks).sum()
+        samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()
+        self._row_share = float(np.clip(1.5 * rows / (rows + samples), 0.25, 0.9))
+        self._min_samples = max(_MIN_SAMPLE_BYTES, memory.chunk_sample_bytes(chunks).max())
+        self._min_rows = memory.row_bytes(chunks).max()
+        seconds = costs.least_seconds(chunks) / resources.gridders
+        self._max_samples = max(
+            _SHORT_PASS_SAMPLE_BYTES,
+            self._min_samples,
+            _FAULTING_SHARE * seconds / costs.FRESH_BYTE,
+        )
 
     def guess(self) -> Layout:
-        """The layout that would be best if every chunk were a unit."""
-        return self._best(self._chunks.thinned(_TRIAL_CHUNKS))[1]
+        """Choose the layout that would be best if every chunk were a unit."""
+        return self._best(self._chunks.thinned(_TRIAL_CHUNKS), refolding=False)[1]
 
-    def cut(self, layout: Layout, start: Partition) -> Partition:
-        return self._cutter(layout).cut(start)
+    def cut(self, layout: Layout) -> Partition:
+        budget, gridders = self._budget(layout), self._resources.gridders
+        return Cutter(
+            budget.costs, self._chunks, gridders, budget.rows, budget.images, self._terms
+        ).cut(Partition.whole(len(self._chunks)))
 
-    def best(self, units: Partition) -> tuple[float, Layout]:
+    def best(self, units: Partition) -> tuple[tuple[float, ...], Layout]:
         return self._best(units.boxes(self._chunks))
 
-    def plan(self, layout: Layout, units: Partition, visibilities: int) -> Plan:
+    def plan(self, layout: Layout, units: Partition) -> Plan:
         boxes = units.boxes(self._chunks)
         each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
         images = math.ceil((each + terms).max())
@@ -141,18 +198,24 @@ class _Search:
         overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
         overhead += memory.solver_bytes(self._duties)
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
+
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        sample_bytes = int(memory.track_bytes(boxes).max())
-        working += sample_bytes
+        working += int(memory.row_bytes(boxes).max()) + self._duties.subtracting * images
+        spare = self._room - working - 2 * images
+        spare -= memory.joined_bytes(max(spare, 0))
+        spare = min(max(spare, self._min_samples), self._max_samples)
+        model = CostModel(layout, spare, 1 + self._duties.subtracting)
+        samples = int(min(spare, 1.5 * model.wanted_bytes(boxes).max() + self._min_samples))
+        working += samples + memory.joined_bytes(samples)
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
         facet = memory.facet_bytes(layout, slots, self._duties)
         return Plan(
             layout=layout,
             slots=slots,
-            visibilities=visibilities,
+            visibilities=self._groups.visibilities,
             fold_seconds=folds * costs.fold_seconds(layout),
-            exchange_bytes=int(costs.exchange_bytes(layout, boxes)),
-            sample_bytes=sample_bytes,
+            exchange_bytes=int(model.exchange_bytes(boxes).sum()),
+            sample_bytes=samples,
             unit_image_bytes=images,
             outbox_bytes=outbox,
             credit_bytes=credit,
@@ -161,17 +224,32 @@ class _Search:
             overhead_bytes=overhead,
             gridder_bytes=int(self._fixed + working + outbox),
             facet_worker_bytes=memory.PROCESS_BYTES + overhead + self._facets_each * facet,
-            chunks=units.order,
+            chunks=self._reading_order(units, model.batches(boxes) > 1),
             edges=units.edges,
-            costs=costs.unit_seconds(layout, boxes),
+            costs=model.seconds(boxes),
             sizes=boxes.visibilities.astype(np.int64),
         )
+
+    def _reading_order(self, units: Partition, batched: NDArray[np.bool_]) -> NDArray[np.uint32]:
+        """Order each unit's chunks as they are stored, unless it runs its towers several times.
+
+        Then they follow a space-filling curve, so that each batch fills only a part of the towers.
+        The sub-bands of the same rows stay together and in order, so that their rays can be joined.
+        """
+        owners = units.owners
+        order = units.order[np.lexsort((units.order, owners))]
+        if not batched.any():
+            return order
+        directions = self._groups.footprints["directions"][order, 0]
+        starts = np.r_[True, (np.diff(directions) != 0) | (np.diff(order) != 1)]
+        keys = curve_keys(self._lattice.image, self._groups.footprints.take(order[starts]))
+        return order[np.lexsort((keys[starts.cumsum() - 1] * batched[owners], owners))]
 
     def _layouts(self) -> Iterator[Layout]:
         """Each width of subgrid with each thickness of plane."""
         shared = {f.name: getattr(self._lattice, f.name) for f in fields(Lattice)}
-        u, v, slab = self._chunks.low.min(axis=1).tolist()
-        high = tuple(self._chunks.high.max(axis=1).tolist())
+        bounds = self._chunks.bounds.max(axis=1).astype(int)
+        (u, v, slab), high = (-bounds[:3]).tolist(), tuple(bounds[AXES : AXES + 3].tolist())
         slabs = high[2] - slab + 1
         widths: tuple[int, ...] = _SUBGRID_TILES
         if self._subgrids is not None:
@@ -187,49 +265,58 @@ class _Search:
                     subgrid_tiles=tiles,
                 )
 
-    def _best(self, units: Boxes) -> tuple[float, Layout]:
-        """The cheapest layout for these units, with its core-seconds,
-        among those that fit or come nearest to fitting."""
-        widest, trial = _widest(self._chunks, 64), units.thinned(300)
+    def _best(self, units: Boxes, refolding: bool = True) -> tuple[tuple[float, ...], Layout]:
+        """Find the cheapest layout for these units, with its rank, which ends in its core-seconds.
 
-        def rank(layout: Layout) -> tuple[float, float]:
-            lone_chunk = memory.image_bytes(layout, widest).max() / (2 * _IMAGE_SHARE * self._room)
-            seconds = costs.tower_seconds(layout, trial).mean() * len(units)
-            seconds += costs.sample_seconds(layout, units).sum()
-            seconds += self._slots_and_folds(layout, units)[1] * costs.fold_seconds(layout)
-            gridders = min(len(units), self._resources.gridders)
+        Only those that fit in memory are considered, or failing that, those that come nearest.
+        With `refolding`, count the planes that facets fold again for want of slots.
+        """
+        trial = units.take(
+            np.linspace(0, len(units) - 1, min(len(units), _TRIAL_UNITS)).astype(int)
+        )
+
+        def rank(layout: Layout) -> tuple[float, float, float]:
+            budget = self._budget(layout)
+            seconds = budget.costs.seconds(trial).mean() * len(units)
+            folds = self._slots_and_folds(layout, units)[1] if refolding else layout.plane_count
+            seconds += folds * costs.fold_seconds(layout)
             scratch = memory.tower_bytes(layout)
-            seconds += gridders * scratch * costs.FRESH_BYTE
+            seconds += _faulting_seconds(layout, min(len(units), self._resources.gridders))
             excess = scratch / min(_TOWER_SHARE * self._room, memory.MAX_SCRATCH)
-            return max(1, excess, lone_chunk), seconds
+            return max(1, budget.excess), max(1, excess), seconds
 
-        ranked = ((rank(layout), layout) for layout in self._layouts())
-        (_, seconds), best = min(ranked, key=itemgetter(0))
-        return seconds, best
+        return min(((rank(layout), layout) for layout in self._layouts()), key=itemgetter(0))
 
-    def _cutter(self, layout: Layout) -> Cutter:
-        # Units must leave room for the images of the largest chunk, which cannot be divided.
-        lone_chunk = memory.image_bytes(layout, _widest(self._chunks, 4096)).max()
-        lone_chunk += float(self._chunks.rows.max()) * self._terms
+    def _budget(self, layout: Layout) -> _Budget:
+        """Share a gridder's memory between a unit's rows, its images and its samples."""
+        # Units must leave room for the largest chunk, which cannot be divided.
+        lone_chunk = memory.image_bytes(layout, self._widest).max()
+        lone_chunk += float(self._chunks.rows.max()) * self._terms if self._terms else 0
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
         credit = memory.credit_bytes(layout, images, images if self._terms else 0)
-        overhead = memory.overhead_bytes(credit)
-        tracks = self._room - memory.tower_bytes(layout) - overhead - 2 * images
-        tracks = max(tracks, self._room / 16)
-        return Cutter(layout, self._chunks, self._resources.gridders, tracks, images, self._terms)
+        taken: float = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
+        taken += (2 + self._duties.subtracting) * images
+        taken += memory.joined_bytes(self._min_samples)
+        least = self._min_samples + max(self._min_rows, self._room / 32)
+        rest = max(self._room - taken - least, 0)
+        rest -= memory.joined_bytes(rest)
+        samples = min(self._min_samples + (1 - self._row_share) * rest, self._max_samples)
+        model = CostModel(layout, samples, 1 + self._duties.subtracting)
+        return _Budget(least + rest - samples, images, model, (taken + least) / self._room)
 
     def _slots_and_folds(
         self, layout: Layout, units: Boxes, overhead: int = 0
     ) -> tuple[int, float]:
         """How many spectra a facet should hold, and how many folds that comes to."""
-        first, last = costs.plane_range(layout, units)
+        first, last = shapes.plane_range(layout, units)
         order = np.argsort(first + last, kind="stable")
         if layout.plane_count <= 2:
             first, last = np.zeros_like(first), np.full_like(last, layout.plane_count - 1)
         in_flight = min(len(order), 2 * self._resources.gridders - 1)
         highest = np.maximum.accumulate(last[order])[in_flight - 1 :]
         lowest = np.minimum.accumulate(first[order][::-1])[::-1][: len(highest)]
-        wanted = int((highest - lowest).max()) + 1 if len(order) > 1 else 1
+        live = highest - lowest + 1 if len(order) > 1 else np.ones(1, int)
+        wanted = int(live.max())
 
         # Leave a quarter of the room, for other runs and for the facets of a worker that is lost.
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
@@ -238,8 +325,8 @@ class _Search:
         useful = min(layout.plane_count, wanted + wanted // 2)  # units do not end in order
         slots = int(np.clip(each // (one - bare), 1, useful))
         visits = float((last - first + 1).sum())
-        missed = max(0, 1 - slots / wanted)
-        return slots, min(visits, layout.plane_count + missed * visits)
+        missed = np.maximum(0, 1 - slots / live).mean()
+        return slots, min(visits, layout.plane_count + float(missed) * visits)
 
 
 def _side_of(subgrids: int) -> int:
@@ -251,13 +338,12 @@ def _side_of(subgrids: int) -> int:
     return side
 
 
-def _visibilities(footprints: NDArray[np.void]) -> int:
-    return int(np.multiply(footprints["rows"], footprints["channels"], dtype=np.int64).sum())
-
-
 def _widest(boxes: Boxes, count: int) -> Boxes:
-    area = np.prod(boxes.high[:2] - boxes.low[:2] + 1, axis=0, dtype=np.float32)
-    return boxes.take(np.flatnonzero(area >= np.sort(area)[-count:][0])[: 4 * count])
+    """Pick those that are likely to have the largest images."""
+    chosen = []
+    for size in (boxes.chunk_area, boxes.chunk_area * (boxes.spans[SLAB] + 8)):
+        chosen.append(np.argsort(size, kind="stable")[-count:])
+    return boxes.take(np.union1d(*chosen))
 
 
 def _excess(plan: Plan, resources: Resources) -> float:

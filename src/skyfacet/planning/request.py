@@ -40,3 +40,4 @@ class Options:
     facets: int | None = None  # in all, so a square number; None lets the planner choose
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
     duties: Duties = field(default_factory=Duties)
+    support: int | None = None  # of the kernel, 8 or 10 cells; None lets the planner choose

@@ -6,16 +6,16 @@ units, which are handed out first, and dense ones are cut small, to even out the
 """
 
 from dataclasses import dataclass
-from itertools import pairwise
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.planning import costs, memory
-from skyfacet.planning.boxes import Boxes, Floats
+from skyfacet.planning import memory, shapes
+from skyfacet.planning.boxes import AXES, RADIUS, SLAB, Boxes, Floats
+from skyfacet.planning.costs import CostModel
 from skyfacet.transform._native import TILE
-from skyfacet.transform.layout import Layout
+from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from skyfacet.transform.towers import MAX_TO_SORT
 
 SHORTEST_UNIT = 0.1  # seconds
@@ -25,17 +25,24 @@ UNITS_PER_GRIDDER = 0.8  # at any price
 
 # A unit is halved if it takes longer than this share of one gridder's work, or than these seconds,
 # and its halves together take less than this many times as long.
-_WORTH_HALVING = ((0.75, np.inf, 1.7), (0.4, 60, 1.15), (0.1, 20, 1.04), (0, 0, 0.95))
+_WORTH_HALVING = ((0.75, np.inf, 1.7), (0.4, 60, 1.15), (0.1, 20, 1.04), (0, 0, 0.97))
 
-_PARTS = (0.25, 0.5, 0.75)  # where cuts are tried, along each axis
+_BINS = 10  # along each axis; a cut is tried between each two
 _BALANCE = 0.3  # how much a cut is marked down for its larger half
-_TRIAL_CHUNKS = 50_000  # cuts are tried on a sample of about this many, and at least 12 of a unit
+_TRIAL_CHUNKS = 16_000  # cuts are tried on a sample of about this many
+_MIN_TRIAL_CHUNKS = 48  # of each unit
+_UNITS_AT_ONCE = 512
+
+_ARRIVAL = AXES
+"""One more axis to cut along: the chunks' numbers, which follow time, and are all different."""
 
 Indices = NDArray[np.int64]
 
 
 @dataclass(frozen=True)
 class Partition:
+    """Some chunks, divided into units."""
+
     order: NDArray[np.uint32]  # chunk indices, unit after unit
     sizes: Indices
 
@@ -51,123 +58,216 @@ class Partition:
     def edges(self) -> Indices:
         return np.concatenate([[0], self.sizes.cumsum()])
 
+    @property
+    def owners(self) -> Indices:
+        """The unit of each of `order`."""
+        return np.arange(len(self.sizes)).repeat(self.sizes)
+
     def boxes(self, chunks: Boxes) -> Boxes:
         return chunks.merged(self.order, self.edges[:-1])
 
     def only(self, chosen: NDArray[np.bool_]) -> Self:
         return type(self)(self.order[chosen.repeat(self.sizes)], self.sizes[chosen])
 
-    def cut_at(self, parts: Floats | float) -> Self:
-        """Each unit, of two chunks or more, as two."""
-        first = np.clip(np.rint(self.sizes * parts).astype(int), 1, self.sizes - 1)
-        return type(self)(self.order, np.column_stack([first, self.sizes - first]).ravel())
+    def take(self, units: Indices) -> Self:
+        """These units, in this order."""
+        sizes = self.sizes[units]
+        shifts = self.edges[units] - (sizes.cumsum() - sizes)
+        return type(self)(self.order[shifts.repeat(sizes) + np.arange(sizes.sum())], sizes)
 
-    def thinned(self, most: int) -> Self:
-        """Evenly spaced chunks of each unit."""
+    def halved(self, upper: NDArray[np.bool_]) -> Self:
+        """Each unit as two: first its chunks that are not `upper`, and then those that are."""
+        halves = 2 * self.owners + upper
+        sizes = np.bincount(halves, minlength=2 * len(self.sizes))
+        return type(self)(self.order[np.argsort(halves, kind="stable")], sizes)
+
+    def sampled(self, most: int) -> Self:
+        """At most so many chunks of each unit, from all over it."""
+        if self.sizes.max() <= most:
+            return self
         sizes = np.minimum(self.sizes, most)
         rank = np.arange(sizes.sum()) - (sizes.cumsum() - sizes).repeat(sizes)
-        offsets = rank * self.sizes.repeat(sizes) // sizes.repeat(sizes)
+        whole, few = self.sizes.repeat(sizes), sizes.repeat(sizes)
+        start, stop = rank * whole // few, (rank + 1) * whole // few
+        # An even stride could fall in step with the sub-bands, and see only one of them.
+        offsets = start + (rank * 0.618034 % 1 * (stop - start)).astype(np.int64)
         return type(self)(self.order[self.edges[:-1].repeat(sizes) + offsets], sizes)
-
-    def sorted_along(self, chunks: Boxes, axes: Indices) -> Self:
-        """The chunks of each unit, by their middles along that unit's axis."""
-        order, edges = np.empty_like(self.order), self.edges
-        # A few units at a time, so that a vast table needs little scratch.
-        firsts = np.searchsorted(edges, np.arange(0, len(order), 2**14))
-        for first, stop in pairwise(np.union1d(firsts, [len(axes)])):
-            members = self.order[edges[first] : edges[stop]]
-            owners = np.arange(first, stop).repeat(self.sizes[first:stop])
-            at = axes[owners] * len(chunks) + members
-            middles = chunks.low.take(at) + chunks.high.take(at)
-            ranks = np.argsort((owners << 32) + middles, kind="stable")
-            order[edges[first] : edges[stop]] = members[ranks]
-        return type(self)(order, self.sizes)
 
 
 @dataclass(frozen=True)
 class Cutter:
-    """A k-d tree over the chunks, grown a level at a time until no leaf is worth halving."""
+    """A k-d tree over the chunks, grown a level at a time until no leaf is worth halving.
 
-    layout: Layout
+    Attributes:
+        costs: The layout, and what units cost on it.
+        chunks: Every chunk.
+        gridders: How many will share the units.
+        row_bytes: The most that a unit may need for its rows' coordinates.
+        image_bytes: The same for its subgrid images, with its terms for gains.
+        term_bytes: What each row adds to those terms.
+    """
+
+    costs: CostModel
     chunks: Boxes
     gridders: int
-    track_bytes: float  # the most that a unit may need
-    image_bytes: float  # with its terms
-    term_bytes: int  # for each row
+    row_bytes: float
+    image_bytes: float
+    term_bytes: int
 
     def cut(self, start: Partition) -> Partition:
-        """Units in the order to hand them out."""
+        """Cut these units further, and put them in the order to hand them out."""
         finished: list[Partition] = []
         finished_seconds = 0.0
         units, boxes = start, start.boxes(self.chunks)
+        seconds = self.costs.seconds(boxes)
         while len(boxes):
-            seconds = costs.unit_seconds(self.layout, boxes)
-            halve = units.sizes > 1
-            if halve.any():
-                halves = self._best_halves(units.only(halve))
-                half_boxes = halves.boxes(self.chunks)
-                both = costs.unit_seconds(self.layout, half_boxes).reshape(-1, 2).sum(axis=1)
-                total = finished_seconds + seconds.sum()
-                worth = self._worth_halving(seconds[halve], both, total)
-                halve[halve] = worth = worth | self._too_large(boxes)[halve]
+            share = (finished_seconds + seconds.sum()) / self.gridders
+            forced = self._too_large(boxes)
+            halve = (units.sizes > 1) & (forced | (seconds > 2 * self._shortest(share)))
+            if not halve.any():
+                finished.append(units)
+                break
+            halves = self._best_halves(units.only(halve))
+            half_boxes = halves.boxes(self.chunks)
+            half_seconds = self.costs.seconds(half_boxes)
+            # A lattice that is too large for both halves may still fit their halves.
+            hoped = np.minimum(half_seconds, 1.1 * self.costs.seconds(half_boxes, True))
+            worth = self._worth_halving(seconds[halve], hoped[0::2] + hoped[1::2], share)
+            halve[halve] = worth = worth | forced[halve]
             finished.append(units.only(~halve))
             finished_seconds += seconds[~halve].sum()
-            if not halve.any():
-                break
-            units, boxes = (
-                halves.only(worth.repeat(2)),
-                half_boxes.take(worth.repeat(2).nonzero()[0]),
-            )
-        return self._in_order(Partition.joined(finished))
+            kept = worth.repeat(2)
+            units, boxes = halves.only(kept), half_boxes.take(np.flatnonzero(kept))
+            seconds = half_seconds[kept]
+        return self._evened_out(Partition.joined(finished))
 
     def _outbox_bytes(self, units: Boxes) -> Floats:
-        return memory.image_bytes(self.layout, units) + units.rows * float(self.term_bytes)
+        return memory.image_bytes(self.costs.layout, units) + units.rows * float(self.term_bytes)
 
     def _too_large(self, units: Boxes) -> NDArray[np.bool_]:
-        tiles = (units.sides[:2] / TILE + 2).prod(axis=0)
-        slabs = units.sides[2] + 2 * self.layout.plane_slabs
+        tiles = ((units.spans[:2] + 2 * MARGIN_CELLS) / TILE + 2).prod(axis=0)
+        slabs = units.spans[SLAB] + 2 * (self.costs.layout.plane_slabs + MARGIN_SLABS)
         return (
-            (memory.track_bytes(units) > self.track_bytes)
+            (memory.row_bytes(units) > self.row_bytes)
             | (self._outbox_bytes(units) > self.image_bytes)
-            | (units.rows * tiles * slabs > MAX_TO_SORT)
+            | ((units.rows + units.points / 128) * tiles * slabs > MAX_TO_SORT)
         )
 
-    def _worth_halving(self, seconds: Floats, halved: Floats, total: float) -> NDArray[np.bool_]:
-        share = total / self.gridders if self.gridders > 1 else 1e9
+    def _shortest(self, share: float) -> float:
+        """The seconds below which units would come too often for the coordinator."""
+        crowd = self.gridders - UNHURRIED_GRIDDERS
+        return max(SHORTEST_UNIT, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
+
+    def _worth_halving(self, seconds: Floats, halved: Floats, share: float) -> NDArray[np.bool_]:
+        share = share if self.gridders > 1 else 1e9
         worth = seconds > share / UNITS_PER_GRIDDER
-        sweeps = 2 if self.layout.plane_count > 2 else 1
+        sweeps = 2 if self.costs.layout.plane_count > 2 else 1
         for part, longest, price in _WORTH_HALVING:
             worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
-        crowd = self.gridders - UNHURRIED_GRIDDERS
-        shortest = max(SHORTEST_UNIT, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
-        return worth & (seconds > 2 * shortest)
+        return worth
 
     def _best_halves(self, units: Partition) -> Partition:
+        """Halve each unit, which must have two chunks or more, where that costs least."""
         count = len(units.sizes)
-        sample = units.thinned(max(12, _TRIAL_CHUNKS // count))
-        stands_for = (units.sizes / sample.sizes).repeat(2)
-        scores = np.empty((3, len(_PARTS), count))
-        for axis in range(3):
-            along = sample.sorted_along(self.chunks, np.full(count, axis))
-            for index, part in enumerate(_PARTS):
-                halves = along.cut_at(part).boxes(self.chunks).scaled(stands_for)
-                # A half that is still too broad will need more cuts, each with its price.
-                excess = self._outbox_bytes(halves) / self.image_bytes
-                seconds = costs.unit_seconds(self.layout, halves) * np.maximum(excess, 1) ** 0.5
-                seconds = seconds.reshape(-1, 2)
-                scores[axis, index] = seconds.sum(axis=1) + _BALANCE * seconds.max(axis=1)
-        axes, parts = np.divmod(scores.reshape(-1, count).argmin(axis=0), len(_PARTS))
-        return units.sorted_along(self.chunks, axes).cut_at(np.take(_PARTS, parts))
+        sample = units.sampled(max(_MIN_TRIAL_CHUNKS, _TRIAL_CHUNKS // count))
+        stands_for = units.sizes / sample.sizes
+        batches = np.array_split(np.arange(count), -(-count // _UNITS_AT_ONCE))
+        cuts = [self._best_cuts(sample.take(own), stands_for[own]) for own in batches]
+        axes, places = (
+            np.concatenate(each).repeat(units.sizes) for each in zip(*cuts, strict=True)
+        )
+        upper = np.empty(len(units.order), bool)
+        for axis in range(_ARRIVAL + 1):
+            own = np.flatnonzero(axes == axis)
+            upper[own] = self._positions(units.order[own], axis) >= places[own]
+        return units.halved(upper)
 
-    def _in_order(self, units: Partition) -> Partition:
-        """Plane by plane, so that facets need few spectra at once, and the costliest first.
+    def _positions(self, chunks: NDArray[np.uint32], axis: int) -> Floats:
+        if axis == _ARRIVAL:
+            return chunks.astype(float)
+        bounds = self.chunks.bounds
+        twice = bounds[AXES + axis].take(chunks).astype(float) - bounds[axis].take(chunks)
+        # The bits of a float rise with its logarithm, and are the same on every processor.
+        return (twice + 1).view(np.int64) * 2.0**-52 if axis == RADIUS else twice / 2
 
+    def _best_cuts(self, sample: Partition, stands_for: Floats) -> tuple[Indices, Floats]:
+        """Choose an axis and a place on it for each unit, by sorting its chunks into bins.
+
+        Bins are powers of two wide, so that cuts in direction fall on the edges that ingest made.
+        """
+        count, starts, owners = len(sample.sizes), sample.edges[:-1], sample.owners
+        chunks = self.chunks.take(sample.order)
+        shape = _ARRIVAL + 1, count, _BINS
+        bounds = np.full((len(chunks.bounds), *shape), -np.inf)
+        counts, places = np.zeros((len(chunks.counts), *shape)), np.empty(shape)
+        for axis in range(_ARRIVAL + 1):
+            positions = self._positions(sample.order, axis)
+            low, high = (each.reduceat(positions, starts) for each in (np.minimum, np.maximum))
+            width = np.ldexp(1.0, np.frexp(np.maximum(high - low, 1e-6) / (_BINS - 1))[1])
+            first = np.floor(low / width)
+            places[axis] = (first[:, None] + 1 + np.arange(_BINS)) * width[:, None]
+            bins = (np.floor(positions / width[owners]) - first[owners]).astype(np.int64)
+            bins = (owners * _BINS + bins).astype(np.uint16)
+            order = np.argsort(bins, kind="stable")
+            firsts = np.flatnonzero(np.diff(bins[order], prepend=-1))
+            unit, place = np.divmod(bins[order[firsts]], _BINS)
+            for out, values, reducer in (
+                (bounds, chunks.bounds, np.maximum),
+                (counts, chunks.counts, np.add),
+            ):
+                out[:, axis, unit, place] = reducer.reduceat(values.take(order, 1), firsts, axis=1)
+
+        # A cut follows each bin that has chunks, but for the last of them.
+        occupied = Boxes(bounds, counts).chunks > 0
+        possible = occupied & (occupied.cumsum(axis=2) < occupied.sum(axis=2, keepdims=True))
+        cuts = np.flatnonzero(possible)
+        counts *= stands_for[:, None]
+        halves = Boxes(_either_side(np.maximum, bounds, cuts), _either_side(np.add, counts, cuts))
+        # A half that is still too broad will need more cuts, each with its price.
+        excess = np.maximum(self._outbox_bytes(halves) / self.image_bytes, 1)
+        seconds = (self.costs.seconds(halves, any_lattice_fits=True) * excess**0.5).reshape(2, -1)
+        scores = np.full(shape, np.inf)
+        scores.flat[cuts] = seconds.sum(axis=0) + _BALANCE * seconds.max(axis=0)
+        axes, bins = np.divmod(scores.swapaxes(0, 1).reshape(count, -1).argmin(axis=1), _BINS)
+        return axes, places[axes, np.arange(count), bins]
+
+    def _evened_out(self, units: Partition) -> Partition:
+        """Put units in order, and halve those that would still be running when the rest had ended.
+
+        Units go plane by plane, so that facets need few spectra at once, and the costliest first.
         Planes are swept towards w = 0 from below and then from above, to end where data are dense.
         """
-        layout, boxes = self.layout, units.boxes(self.chunks)
-        middles = np.add(*costs.plane_range(layout, boxes)) * (layout.plane_count > 2)
-        above = middles > 2 * (-layout.low[2] // layout.plane_slabs)
-        seconds = costs.unit_seconds(layout, boxes)
-        ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
-        members = np.split(units.order, units.edges[1:-1])
-        return Partition(np.concatenate([members[rank] for rank in ranks]), units.sizes[ranks])
+        layout = self.costs.layout
+        for rounds_left in range(3, -1, -1):
+            boxes = units.boxes(self.chunks)
+            middles = np.add(*shapes.plane_range(layout, boxes)) * (layout.plane_count > 2)
+            above = middles > 2 * (-layout.low[SLAB] // layout.plane_slabs)
+            seconds = self.costs.seconds(boxes)
+            ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
+            units, seconds = units.take(ranks), seconds[ranks]
+            share = seconds.sum() / self.gridders
+            # Gridders are halfway through their units, on average, when another one begins.
+            left = seconds[::-1].cumsum()[::-1] / self.gridders
+            before = np.r_[0, seconds.cumsum()]
+            recent = before[:-1] - before[np.maximum(np.arange(len(left)) - self.gridders, 0)]
+            overrun = seconds - left - recent / self.gridders / 2
+            late = (overrun > 0.03 * share) & (units.sizes > 1) & (seconds > 2 * SHORTEST_UNIT)
+            if not (rounds_left and late.any()):
+                break
+            halves = self._best_halves(units.only(late))
+            both = self.costs.seconds(halves.boxes(self.chunks)).reshape(-1, 2)
+            saved = np.minimum(overrun[late], seconds[late] - both.max(axis=1))
+            price = (both.sum(axis=1) - seconds[late]) * late.sum() / self.gridders
+            late[late] = worth = price < saved
+            units = Partition.joined([units.only(~late), halves.only(worth.repeat(2))])
+        return units
+
+
+def _either_side(reducer: np.ufunc, bins: Floats, cuts: Indices) -> Floats:
+    """Reduce [field, ..., bin] up to each cut, and then likewise beyond each.
+
+    A cut is the flat index of the bin before it. Returns [field, 2 * cut].
+    """
+    below = reducer.accumulate(bins, axis=-1).reshape(len(bins), -1)
+    above = reducer.accumulate(bins[..., ::-1], axis=-1)[..., ::-1].reshape(len(bins), -1)
+    return np.hstack([below.take(cuts, axis=1), above.take(cuts + 1, axis=1)])

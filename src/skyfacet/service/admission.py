@@ -91,7 +91,6 @@ def _plan(
     """
     weights_only = partial(source.chunk, visibilities=False)
     chunk = weights_only if duties and not duties.subtracting else None
-    footprints = source.footprints()
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = [node for node in all_nodes(context.catalog) if node.cores]
@@ -101,7 +100,8 @@ def _plan(
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, Resources]:
         resources = _resources(nodes)
-        plan = plan_with_parts(image, footprints, resources, options, source.sampling, chunk)
+        pages = source.footprint_pages()
+        plan = plan_with_parts(image, pages, resources, options, source.sampling, chunk)
         return plan, resources
 
     if 0 < len(live) < len(known):

@@ -64,7 +64,10 @@ class Blocks:
     def rows(self, group: int) -> NDArray[np.int64]:
         """The row numbers of a group, in ascending order."""
         block = int(self._first_groups.searchsorted(group, side="right")) - 1
-        group -= int(self._first_groups[block])
+        return self.rows_in_block(block, group - int(self._first_groups[block]))
+
+    def rows_in_block(self, block: int, group: int) -> NDArray[np.int64]:
+        """The same for a group that is numbered within its block, without counting the others."""
         if self._looks_up:
             return self._look_up(block, group)
         return self.span(block).start + self.groups(block)[group]

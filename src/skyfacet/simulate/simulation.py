@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import SUMMARY, Chunk, Sampling, Tally, group_extents, spread_over_bands
 from skyfacet.data.contents import Contents, Window
-from skyfacet.data.ordering import channel_blocks, max_group_rows
+from skyfacet.data.ordering import RowGroups, channel_blocks, max_group_rows
 from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
@@ -111,12 +111,26 @@ class Simulation:
         group, band = divmod(int(index), len(self._bands))
         return self._sample(self._blocks.rows(group), self._bands[band])
 
+    def block_sampling(self, block: int, index: int) -> Sampling:
+        """The sampling of a chunk that is numbered within its block, as in `block_summaries`."""
+        group, band = divmod(index, len(self._bands))
+        return self._sample(self._blocks.rows_in_block(block, group), self._bands[band])
+
     def chunk(self, index: int) -> Chunk:
         return self.observe(self.sampling(index))
 
     def footprints(self) -> NDArray[np.void]:
         """Every chunk's FOOTPRINT, without generating any."""
-        return np.concatenate([summaries["footprint"] for summaries in self.summaries()])
+        return np.concatenate(list(map(self.block_footprints, range(self.block_count))))
+
+    def block_footprints(self, block: int) -> NDArray[np.void]:
+        """The FOOTPRINT of each chunk of one block."""
+        columns, bands = self._blocks.uvw(block).T, [self.frequencies[b] for b in self._bands]
+        extents = [
+            group_extents(columns.take(rows, axis=1).T, edges)
+            for rows, edges in _some_groups(self._blocks.groups(block))
+        ]
+        return spread_over_bands(np.concatenate(extents), bands).ravel()
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
         """Every chunk's SUMMARY, likewise, a block at a time."""
@@ -125,21 +139,18 @@ class Simulation:
     def block_summaries(self, block: int) -> NDArray[np.void]:
         """The SUMMARY of each chunk of one block."""
         groups, first_row = self._blocks.groups(block), self._blocks.span(block).start
-        columns, bands = self._blocks.uvw(block).T, [self.frequencies[b] for b in self._bands]
-        out = np.zeros((len(groups), len(bands)), SUMMARY)
+        out = np.zeros((len(groups), len(self._bands)), SUMMARY)
+        out["footprint"] = self.block_footprints(block).reshape(out.shape)
         out["first_channel"] = [band.start for band in self._bands]
         ends = groups.order[np.column_stack([groups.edges[:-1], groups.edges[1:] - 1])]
         dumps, _ = self.tracks.locate(first_row + ends.astype(np.int64))
         out["times"] = self._times[dumps[:, None]]
-        # A few groups at a time, so that their rows stay in the processor's cache.
-        firsts = groups.edges.searchsorted(np.arange(0, len(groups.order), _ROWS_AT_ONCE))
-        for first, stop in pairwise(np.union1d(firsts, [len(groups)])):
-            edges = groups.edges[first : stop + 1]
-            rows, edges = groups.order[edges[0] : edges[-1]].astype(np.int64), edges - edges[0]
-            extents = group_extents(columns.take(rows, axis=1).T, edges)
-            own = out[first:stop]
-            own["footprint"] = spread_over_bands(extents, bands)
-            own["weight_sum"] = self.receivers.weight_sums(first_row + rows, edges)
+        out["weight_sum"] = np.concatenate(
+            [
+                self.receivers.weight_sums(first_row + rows, edges)
+                for rows, edges in _some_groups(groups)
+            ]
+        )
         return out.ravel()
 
     def tally(self) -> Tally:
@@ -233,6 +244,14 @@ class Simulation:
         self._gains.corrupt(values, sampling)  # before the noise, which is not the sky's
         self.receivers.corrupt(values, weights, sampling.rows, band)
         return Chunk(sampling, values, weights)
+
+
+def _some_groups(groups: RowGroups) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
+    """Yield the rows and edges of a few groups at a time, which stay in the processor's cache."""
+    firsts = groups.edges.searchsorted(np.arange(0, len(groups.order), _ROWS_AT_ONCE))
+    for first, stop in pairwise(np.union1d(firsts, [len(groups)])):
+        edges = groups.edges[first : stop + 1]
+        yield groups.order[edges[0] : edges[-1]].astype(np.int64), edges - edges[0]
 
 
 def _centres(count: int) -> NDArray[np.float64]:

@@ -18,7 +18,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import FOOTPRINT, SUMMARY, Chunk, footprints
+from skyfacet.data.chunks import SUMMARY, Chunk, footprints
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
@@ -141,12 +141,6 @@ class ChunkTable:
         """Yield the key of each object of chunks, and each page's after those that it names."""
         for number, page in enumerate(self._pages):
             yield from keys_in_page(self._store, observation_id, page, number)
-
-    def footprints(self) -> NDArray[np.void]:
-        out = np.empty(self._length, FOOTPRINT)
-        for number, summaries in enumerate(self.summaries()):
-            out[number * PAGE_ROWS : (number + 1) * PAGE_ROWS] = summaries["footprint"]
-        return out
 
 
 def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:

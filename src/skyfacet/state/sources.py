@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling
 from skyfacet.data.contents import Contents
 from skyfacet.data.parts import ChunkOrPart, ChunkPart
 from skyfacet.errors import BadInputError, ConflictError
@@ -54,7 +54,19 @@ class ChunkSource(ABC):
     """Chunks 0 to n - 1, checksummed or generated. Safe to share between threads."""
 
     @abstractmethod
-    def footprints(self) -> NDArray[np.void]: ...
+    def footprint_pages(self) -> Iterator[NDArray[np.void]]:
+        """Yield every chunk's `FOOTPRINT` in order, some thousands at a time."""
+
+    def footprints(self, chosen: NDArray[np.integer] | None = None) -> NDArray[np.void]:
+        """Return the footprints of the chosen chunks, or of all, which may take gigabytes."""
+        if chosen is None:
+            return np.concatenate([np.empty(0, FOOTPRINT), *self.footprint_pages()])
+        out, first = np.empty(len(chosen), FOOTPRINT), 0
+        for page in self.footprint_pages():
+            own = (first <= chosen) & (chosen < first + len(page))
+            out[own] = page[chosen[own] - first]
+            first += len(page)
+        return out
 
     @abstractmethod
     def open(self, index: int) -> OpenChunk:
@@ -126,6 +138,9 @@ class WholeSource(ChunkSource):
     def encoded(self, index: int) -> list[Bytes]:
         """Return a chunk's encoded parts. If it was sent to us, they are the very bytes sent."""
         return encode_chunk(self.chunk(index))
+
+    def footprint_pages(self) -> Iterator[NDArray[np.void]]:
+        return (summaries["footprint"] for summaries in self.summaries())
 
 
 def whole_source(store: Store, observation: Observation) -> WholeSource:
@@ -213,9 +228,6 @@ class _Stored(WholeSource):
     def summaries(self) -> Iterator[NDArray[np.void]]:
         return self._table.summaries()
 
-    def footprints(self) -> NDArray[np.void]:
-        return self._table.footprints()
-
     def open(self, index: int) -> OpenChunk:
         return OpenStoredChunk.open(self._store, self._locate(index))
 
@@ -242,8 +254,8 @@ class _Generated(WholeSource):
     def summaries(self) -> Iterator[NDArray[np.void]]:
         return self._simulation.summaries()
 
-    def footprints(self) -> NDArray[np.void]:
-        return self._simulation.footprints()
+    def footprint_pages(self) -> Iterator[NDArray[np.void]]:
+        return map(self._simulation.block_footprints, range(self._simulation.block_count))
 
     def open(self, index: int) -> OpenChunk:
         return _OpenGeneratedChunk(self._simulation, self._simulation.sampling(index))

@@ -15,7 +15,7 @@ from itertools import accumulate
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, Tally, tally_of
+from skyfacet.data.chunks import Chunk, Sampling, Tally, tally_of
 from skyfacet.data.contents import Contents, band
 from skyfacet.data.cuts import Cut
 from skyfacet.data.selection import Selection
@@ -105,13 +105,10 @@ class View(ChunkSource):
         """Once this is stored as its record's `table`, any process can open the view."""
         return self._read_picks()
 
-    def footprints(self) -> NDArray[np.void]:
-        out, start = np.empty(self.observation.accepted.chunks, FOOTPRINT), 0
+    def footprint_pages(self) -> Iterator[NDArray[np.void]]:
         for member, summaries in self._pages():
             cut = self._cuts[member]
-            page = cut.footprints(summaries) if cut else summaries["footprint"]
-            out[start : (start := start + len(page))] = page
-        return out
+            yield cut.footprints(summaries) if cut else summaries["footprint"]
 
     def open(self, index: int) -> OpenChunk:
         source, cut, own = self._locate(index)

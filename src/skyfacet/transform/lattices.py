@@ -58,7 +58,9 @@ class RayLattice:
         self._stops = self._over_nodes(np.maximum, first, up, across, members["stop"])
 
         self.size = BLOCK_DOUBLES * len(self._blocks) * self._firsts.size
-        self.saving = _saving(int((members["stop"] - members["first"]).sum()), self.size / 2)
+        self.saving = estimated_saving(
+            int((members["stop"] - members["first"]).sum()), self.size / 2
+        )
 
     def rays(self, offset: int) -> NDArray[np.void]:
         """Return a ray for each node that its members reach, if its values start at `offset`."""
@@ -136,7 +138,7 @@ def _dense_shells(layout: Layout, rays: NDArray[np.void]) -> Iterator[NDArray[np
     their own. The best division is found by dynamic programming over half octaves of radius.
     """
     steps = rays["stop"] - rays["first"]
-    if _saving(int(steps.sum()), MARGIN_NODES**2 * int(steps.min())) <= 0:
+    if estimated_saving(int(steps.sum()), MARGIN_NODES**2 * int(steps.min())) <= 0:
         return
     shells = (2 * np.log2(np.maximum(-rays["first"], rays["stop"]))).astype(np.uint8)
     order = np.argsort(shells, kind="stable")
@@ -153,14 +155,14 @@ def _dense_shells(layout: Layout, rays: NDArray[np.void]) -> Iterator[NDArray[np
         high = np.maximum.accumulate(highs[:, inwards], axis=1)
         nodes = (high - low)[:2] * np.maximum(-low[2], high[3]) / _cells_per_node(layout)[:, None]
         points = (nodes + MARGIN_NODES).prod(axis=0) * (high[3] - low[2] + BLOCK)
-        totals = _saving(sums[inwards].cumsum(), points) + [each[0] for each in best[::-1]]
+        totals = estimated_saving(sums[inwards].cumsum(), points) + [each[0] for each in best[::-1]]
         first = last - int(totals.argmax())
         with_lattice = totals.max(), [*best[first][1], slice(edges[first], edges[last + 1])]
         best.append(with_lattice if with_lattice[0] > best[last][0] else best[last])
     yield from (np.sort(order[members]) for members in best[-1][1])
 
 
-def _saving(steps: Any, points: Any) -> Any:
+def estimated_saving(steps: Any, points: Any) -> Any:
     """Estimate the seconds that a lattice saves, for numbers or for arrays of them."""
     return steps * (GRIDDED_STEP - MERGED_STEP) - points * LATTICE_POINT
 

@@ -12,6 +12,7 @@ from skyfacet.transform.layout import Layout
 MAX_JOINED_SAMPLES = LARGEST_CHUNK
 """Of chunks that are gridded together. An invert holds them all until the last has come."""
 
+_MAX_SAMPLE_BYTES = 48  # three steps of a ray
 _MAX_GAP = 0.25  # between joined sub-bands, as a share of the width of the later one
 
 
@@ -108,19 +109,27 @@ class RowSet:
             visibilities[partial] = np.where(inside, visibilities[partial], 0)
 
 
-def row_sets(layout: Layout, samplings: Iterable[Sampling], skip: bool) -> Iterator[RowSet]:
+def max_joined_samples(memory: float) -> int:
+    """Return how many samples may be joined, so that their rays are sure to fit in `memory`."""
+    return min(MAX_JOINED_SAMPLES, int(memory // _MAX_SAMPLE_BYTES))
+
+
+def row_sets(
+    layout: Layout, samplings: Iterable[Sampling], skip: bool, max_samples: int
+) -> Iterator[RowSet]:
     """Join consecutive chunks that hold the same rows in neighbouring sub-bands.
 
     Args:
         layout: The grid.
         samplings: The chunks' coordinates.
         skip: Whether to leave out rows that are known to have no weight.
+        max_samples: Of chunks that are joined, as `max_joined_samples` gives it.
     """
     first: Sampling | None = None
     bands: list[SubBand] = []
     for sampling in samplings:
         band = SubBand(sampling.frequencies)
-        if first is not None and not _continues(first, bands, sampling, band):
+        if first is not None and not _continues(first, bands, sampling, band, max_samples):
             yield RowSet(layout, first, bands, skip)
             first = None
         if first is None:
@@ -130,13 +139,15 @@ def row_sets(layout: Layout, samplings: Iterable[Sampling], skip: bool) -> Itera
         yield RowSet(layout, first, bands, skip)
 
 
-def _continues(first: Sampling, bands: list[SubBand], sampling: Sampling, band: SubBand) -> bool:
+def _continues(
+    first: Sampling, bands: list[SubBand], sampling: Sampling, band: SubBand, max_samples: int
+) -> bool:
     """Say whether a chunk has the rows of `first`, and channels just beyond those of `bands`."""
     channels = sum(len(each.waves) for each in (*bands, band))
     low, high = min(each.waves[0] for each in bands), max(each.waves[-1] for each in bands)
     gap = max(band.waves[0] - high, low - band.waves[-1])
     return (
-        len(sampling.uvw) * channels <= MAX_JOINED_SAMPLES
+        len(sampling.uvw) * channels <= max_samples
         and 0 < gap <= _MAX_GAP * (band.waves[-1] - band.waves[0])
         and np.array_equal(first.uvw, sampling.uvw)
         and np.array_equal(first.weighted_rows, sampling.weighted_rows)  # type: ignore[arg-type]

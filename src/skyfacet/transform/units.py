@@ -26,7 +26,7 @@ from skyfacet.transform.lattices import RayLattice, choose_lattices
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.methods import choose_methods
 from skyfacet.transform.rays import row_resampler, stored_sizes
-from skyfacet.transform.rows import RowSet, SubBand, row_sets
+from skyfacet.transform.rows import RowSet, SubBand, max_joined_samples, row_sets
 from skyfacet.transform.towers import (
     Contents,
     Image,
@@ -95,7 +95,8 @@ class Unit:
     ) -> None:
         layout.check_edition()
         self._workspace, self._check = workspace or Workspace(), check
-        self._sets = list(row_sets(layout, samplings, skip=direction != "predict"))
+        skip = direction != "predict"
+        self._sets = list(row_sets(layout, samplings, skip, max_joined_samples(memory)))
         self.tally = Tally(
             sum(len(rows.sub_bands) for rows in self._sets),
             sum(math.prod(rows.shape) for rows in self._sets),

@@ -59,7 +59,7 @@ def _outline(context: Context, id: str) -> Outline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
     chunks, _ = plan.sample()
-    sample = open_source(context.store, run.step.observation).footprints()[chunks]
+    sample = open_source(context.store, run.step.observation).footprints(chunks)
     corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)
     sizes = sample["rows"].astype(int) * sample["channels"]
     return Outline(

@@ -1,0 +1,148 @@
+"""Shorten a vast table of chunks, by merging neighbours into groups that are planned as one.
+
+In time order, the same cell of the uv plane has a chunk in every dump, so a few dozen of those make
+a group that is hardly larger than one of them. The table is taken some pages at a time, and only
+four bytes are kept for each chunk.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import FOOTPRINT
+from skyfacet.data.sky import ImageGeometry
+
+MIN_GROUPS = 100_000
+"""A shorter table is left as it is."""
+
+MAX_GROUP_CHUNKS = 48
+
+CHUNKS_AT_ONCE = 2**21
+
+# The curve's unit is 2 cells of a grid that is not oversampled, or a sixteenth of a turn of the w
+# term at the image's corner. The middles of a group's chunks lie within 2^7 of those.
+_CELLS_PER_UNIT = 2
+_TURNS_PER_UNIT = 1 / 16
+_GROUP_BITS = 7
+_CURVE_BITS = 21
+_MAX_MERGED_CELLS = 2300**2  # a wider chunk stays alone, or its group might not fit a gridder
+_CHUNKS_IN_CACHE = 2**15
+
+
+@dataclass(frozen=True)
+class ChunkGroups:
+    """All the chunks of an observation, in groups.
+
+    Attributes:
+        footprints: [group] of `FOOTPRINT`, with the rows of all its chunks.
+        sizes: [group], the number of its chunks.
+        chunks: [chunk], their indices, group after group.
+        visibilities: In all the chunks.
+    """
+
+    footprints: NDArray[np.void]
+    sizes: NDArray[np.uint8]
+    chunks: NDArray[np.uint32]
+    visibilities: int
+
+    @classmethod
+    def merge(cls, image: ImageGeometry, pages: Iterable[NDArray[np.void]]) -> Self:
+        """Group the chunks of a table.
+
+        Args:
+            image: What they will be gridded for.
+            pages: The chunks' footprints in order, in arrays of any length. None is kept.
+        """
+        footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
+        chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
+        for batch in batches(pages):
+            visibilities += int(np.multiply(batch["rows"], batch["channels"], dtype=np.int64).sum())
+            max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
+            order = starts = np.arange(len(batch))
+            if max_size > 1:
+                order, starts = _neighbours(image, batch, max_size)
+            footprints.append(_merged(batch.take(order), starts) if max_size > 1 else batch)
+            sizes.append(np.diff(starts, append=len(order)).astype(np.uint8))
+            chunks.append((count + order).astype(np.uint32))
+            count += len(order)
+        return cls(
+            np.concatenate(footprints), np.concatenate(sizes), np.concatenate(chunks), visibilities
+        )
+
+    def chunks_of(self, groups: NDArray[np.integer]) -> NDArray[np.uint32]:
+        """List the chunks of all the groups, taken in this order."""
+        firsts = self.sizes.cumsum(dtype=np.int64) - self.sizes
+        out, done = np.empty_like(self.chunks), 0
+        for start in range(0, len(groups), _CHUNKS_IN_CACHE):
+            own = groups[start : start + _CHUNKS_IN_CACHE]
+            sizes = self.sizes[own].astype(np.int64)
+            places = (firsts[own] - sizes.cumsum() + sizes).repeat(sizes) + np.arange(sizes.sum())
+            out[done : (done := done + len(places))] = self.chunks[places]
+        return out
+
+
+def curve_keys(image: ImageGeometry, footprints: NDArray[np.void]) -> NDArray[np.int64]:
+    """Find how far along a Z-order curve through (u, v, w) the middle of each footprint lies."""
+    cells = image.size * image.pixel / _CELLS_PER_UNIT
+    scales, half = (cells, cells, image.depth / _TURNS_PER_UNIT), 2 ** (_CURVE_BITS - 1)
+    keys = np.zeros(len(footprints), np.int64)
+    for first in range(0, len(footprints), _CHUNKS_IN_CACHE):
+        own = slice(first, first + _CHUNKS_IN_CACHE)
+        for axis, scale in enumerate(scales):
+            middles = footprints["low"][own, axis].astype(float) + footprints["high"][own, axis]
+            places = np.nan_to_num(middles * (scale / 2) + half).clip(0, 2 * half - 1).astype(int)
+            keys[own] |= (_SPREAD[places >> 11] << 33 | _SPREAD[places & 2047]) << axis
+    return keys
+
+
+def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
+    """Join or cut pages into arrays of about `CHUNKS_AT_ONCE`."""
+    waiting: list[NDArray[np.void]] = []
+    count = 0
+    for page in pages:
+        for first in range(0, len(page), CHUNKS_AT_ONCE):
+            waiting.append(page[first : first + CHUNKS_AT_ONCE])
+            count += len(waiting[-1])
+            if count >= CHUNKS_AT_ONCE:
+                batch, waiting, count = np.concatenate(waiting), [], 0
+                yield batch
+    if waiting:
+        yield np.concatenate(waiting)
+
+
+def _neighbours(
+    image: ImageGeometry, footprints: NDArray[np.void], max_size: int
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the chunks in the order of the curve, and where each group starts among them."""
+    keys = curve_keys(image, footprints)
+    u, v = (footprints["high"][:, axis] - footprints["low"][:, axis] for axis in range(2))
+    keys[u * v * (image.size * image.pixel) ** 2 > _MAX_MERGED_CELLS] = -1
+    order = np.argsort(keys, kind="stable")
+    keys = keys[order]
+    firsts = np.flatnonzero((np.diff(keys >> 3 * _GROUP_BITS, prepend=-1) != 0) | (keys < 0))
+    ranks = np.arange(len(keys)) - firsts.repeat(np.diff(firsts, append=len(keys)))
+    return order, np.flatnonzero(ranks % max_size == 0)
+
+
+def _merged(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[np.void]:
+    """Make one footprint around those from each start on."""
+    out = np.empty(len(starts), FOOTPRINT)
+    for axis in range(3):
+        out["low"][:, axis] = np.minimum.reduceat(footprints["low"][:, axis], starts)
+        out["high"][:, axis] = np.maximum.reduceat(footprints["high"][:, axis], starts)
+    for name in ("directions", "slopes"):
+        for end, extreme in enumerate((np.minimum, np.maximum)):
+            out[name][:, end] = extreme.reduceat(footprints[name][:, end], starts)
+    out["span"] = np.maximum.reduceat(footprints["span"], starts)
+    rows = footprints["rows"].astype(float)
+    out["rows"] = np.add.reduceat(rows, starts)
+    out["track"] = np.add.reduceat(rows * footprints["track"], starts) / out["rows"]
+    out["channels"] = np.ceil(np.add.reduceat(rows * footprints["channels"], starts) / out["rows"])
+    return out
+
+
+_SPREAD = np.sum([(np.arange(2048) >> bit & 1) << 3 * bit for bit in range(11)], axis=0)
+"""From eleven bits to the same bits, three places apart."""

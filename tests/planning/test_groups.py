@@ -1,0 +1,73 @@
+"""Tables that are too long to plan chunk by chunk, or to hold."""
+
+import weakref
+
+import numpy as np
+import pytest
+
+from skyfacet.data.parts import ChunkPart
+from skyfacet.planning import Options, Resources, groups, make_plan, parts
+from skyfacet.simulate import Simulation
+from skyfacet.transform import Unit
+
+RESOURCES = Resources(64, 16, 2**31, 2**32)
+
+
+@pytest.fixture
+def simulation(monkeypatch):
+    monkeypatch.setattr(groups, "MIN_GROUPS", 100)
+    monkeypatch.setattr(groups, "CHUNKS_AT_ONCE", 1000)
+    return Simulation("karoo", 3, antennas=200, dumps=8, size=4096, w_depth=20, hours=0.1)
+
+
+def pages_of(simulation):
+    return map(simulation.block_footprints, range(simulation.block_count))
+
+
+def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simulation):
+    count = simulation.chunk_count
+    assert len(groups.ChunkGroups.merge(simulation.image, pages_of(simulation)).sizes) < count / 3
+
+    plan = make_plan(simulation.image, pages_of(simulation), RESOURCES)
+    assert np.array_equal(np.sort(plan.chunks), np.arange(count))
+    assert plan.visibilities == simulation.visibilities == pytest.approx(plan.sizes.sum())
+    for unit in range(0, plan.unit_count, plan.unit_count // 20):
+        subgrids = Unit(plan.layout, map(simulation.sampling, plan.unit(unit)), "predict").subgrids
+        points = sum(np.prod(plan.layout.image_shape(subgrid)) for subgrid in subgrids)
+        assert 0 < 16 * points <= plan.unit_image_bytes
+
+
+def test_the_table_is_never_held_whole(simulation):
+    given = []
+
+    def pages():
+        for page in pages_of(simulation):
+            assert sum(earlier() is not None for earlier in given) <= 2
+            given.append(weakref.ref(page := page.copy()))
+            yield page
+
+    parts.plan_with_parts(simulation.image, pages(), RESOURCES, Options(), simulation.sampling)
+    assert len(given) == 8
+
+
+def test_chunks_of_every_batch_can_be_cut_into_parts(simulation, monkeypatch):
+    footprints = simulation.footprints()
+    limit = np.quantile(footprints["rows"], 0.98)
+    monkeypatch.setattr(parts, "too_large", lambda found, *_: found["rows"] > limit)
+
+    def sampling(member):
+        if isinstance(member, ChunkPart):
+            return member.sampling(simulation.sampling(member.chunk))
+        return simulation.sampling(member)
+
+    pages = pages_of(simulation)
+    plan = parts.plan_with_parts(simulation.image, pages, RESOURCES, Options(), sampling)
+    assert np.ptp(plan.parts["chunk"]) > 3 * groups.CHUNKS_AT_ONCE
+    samples = np.zeros(len(footprints), int)
+    for unit in range(plan.unit_count):
+        samplings = [sampling(member) for member in plan.members(unit)]
+        np.add.at(samples, plan.unit(unit), [np.prod(each.shape) for each in samplings])
+        assert sum(np.prod(each.shape) for each in samplings) == pytest.approx(
+            plan.sizes[unit], rel=1e-3
+        )
+    assert np.array_equal(samples, footprints["rows"] * footprints["channels"])
