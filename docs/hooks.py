@@ -12,6 +12,8 @@ import typer
 from mkdocs.structure.files import File, Files
 
 from skyfacet.cli import app
+from skyfacet.client.notebook import Cluster
+from skyfacet.data.options import option_in, options_of
 from skyfacet.service.app import create_app
 from skyfacet.state.backends import open_catalog, open_store
 
@@ -30,7 +32,8 @@ def on_files(files: Files, config) -> Files:
 
 
 def on_page_markdown(markdown: str, **_) -> str:
-    for marker, write in (("<!-- commands -->", _commands), ("<!-- routes -->", _routes)):
+    for name, write in {"commands": _commands, "keywords": _keywords, "routes": _routes}.items():
+        marker = f"<!-- {name} -->"
         if marker in markdown:
             markdown = markdown.replace(marker, "\n\n".join(write()))
     return markdown
@@ -48,6 +51,16 @@ def _commands(command=None, words: str = "skyfacet") -> Iterator[str]:
     yield inspect.cleandoc(command.help)
     records = filter(None, (each.get_help_record(context) for each in command.params))
     yield _table(["", ""], ([f"`{flags}`", _literal(text)] for flags, text in records))
+
+
+def _keywords() -> Iterator[str]:
+    for job in (Cluster.invert, Cluster.predict, Cluster.solve, Cluster.selfcal):
+        yield f"### Keywords of {job.__name__}"
+        options = options_of(job).items()
+        rows = (
+            [f"`{name}`", f"`{each.default!r}`", option_in(each).help] for name, each in options
+        )
+        yield _table(["keyword", "default", ""], rows)
 
 
 def _literal(help: str) -> str:

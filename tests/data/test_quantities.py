@@ -58,10 +58,10 @@ def test_a_uv_limit_is_in_wavelengths_or_in_metres():
 def test_the_command_reads_the_usual_units_without_astropy_or_numpy():
     program = """if True:
         import sys, skyfacet.cli
-        from skyfacet.client import wording
+        from skyfacet.client import options, wording
         wording.weighting("uniform", "2amin", "50m", "2klambda")
         wording.selection(freq_range=("1.1GHz", "1250MHz"))
-        wording.run_options(checkpoint_seconds="5min")
+        options.Running.__metadata__[0].take({"checkpoint_seconds": "5min"})
         assert not {"astropy", "numpy"} & sys.modules.keys()
     """
     subprocess.run([sys.executable, "-c", program], check=True)

@@ -8,6 +8,8 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 from skyfacet import errors
 from skyfacet.data.contents import Contents
 from skyfacet.data.merging import Description, SourceFile
+from skyfacet.data.options import Option
+from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing, Stokes
 from skyfacet.science.calibration import Calibration, GainSummary, Solving
@@ -251,14 +253,19 @@ class ModelInfo(Answer):
     created: float | None
 
 
+_PLANNED = Option("How many in all, which must be a square. Default: planned.")
+
+
 class RunOptions(RequestBody):
-    accuracy: float = Field(default=1e-6, gt=0, lt=1)
-    facets: int | None = Field(default=None, ge=1, le=2**16, description="In all; a square.")
-    subgrids: int | None = Field(default=None, ge=1, le=2**24, description="In all; a square.")
-    checkpoint_seconds: float = Field(default=CHECKPOINT_SECONDS, gt=0)
-    priority: Priority = Field(
-        default="normal", description="Among the owner's runs. Urgent, for admins, is above all."
-    )
+    """How any run is queued and laid out."""
+
+    priority: Annotated[Priority, Option("Among your runs. Urgent is for admins.")] = "normal"
+    checkpoint_seconds: Annotated[
+        float, Option("How often work is saved, such as 5min.", duration, "TIME"), Field(gt=0)
+    ] = CHECKPOINT_SECONDS
+    accuracy: Annotated[float, Option("The relative error."), Field(gt=0, lt=1)] = 1e-6
+    facets: Annotated[int | None, _PLANNED, Field(ge=1, le=2**16)] = None
+    subgrids: Annotated[int | None, _PLANNED, Field(ge=1, le=2**24)] = None
 
 
 class PlanRequest(RequestBody):

@@ -1,6 +1,7 @@
 """The `skyfacet` command. NumPy, astropy and the server load only in commands that use them."""
 
 import gc
+import inspect
 import os
 import signal
 import sys
@@ -27,7 +28,8 @@ from skyfacet.cli import (
     sizing,
     users,
 )
-from skyfacet.cli.groups import expanded
+from skyfacet.client.options import with_options
+from skyfacet.data.options import option_in
 from skyfacet.errors import BadInputError, SkyfacetError
 
 
@@ -50,6 +52,29 @@ class _Command(TyperCommand):
             if count > 1 and not (option.multiple or getattr(option, "is_flag", False)):
                 raise BadInputError(f"{option.opts[0]} takes one value: give it only once.")
         return super().parse_args(ctx, args)
+
+
+def _for_typer(command: Callable[..., None]) -> Callable[..., None]:
+    """Return the command with a flag for each option of its groups."""
+
+    def flag(parameter: inspect.Parameter) -> inspect.Parameter:
+        if (option := option_in(parameter)) is None:
+            return parameter
+
+        def quantity(text: str) -> str:
+            option.read(text)  # here, so that a refusal names the flag
+            return text
+
+        described = typer.Option(
+            help=option.help, metavar=option.metavar, parser=option.unit and quantity
+        )
+        return parameter.replace(annotation=Annotated[parameter.annotation.__origin__, described])
+
+    run = with_options(command)
+    flags = list(map(flag, inspect.signature(run).parameters.values()))
+    run.__signature__ = inspect.Signature(flags)  # type: ignore[attr-defined]
+    run.__annotations__ = {each.name: each.annotation for each in flags}
+    return run
 
 
 app = typer.Typer(
@@ -81,7 +106,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
 }
 for panel, commands in _PANELS.items():
     for command in commands:
-        app.command(cls=_Command, rich_help_panel=panel)(expanded(command))
+        app.command(cls=_Command, rich_help_panel=panel)(_for_typer(command))
 app.command(rich_help_panel="Users")(users.whoami)
 for group in (users.users, users.tokens):
     for registered in group.registered_commands:

@@ -1,65 +1,20 @@
-"""The options of cleaning, under WSClean's names, and where its results go."""
+"""The files that a cleaned image is written to."""
 
 import shutil
-from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from skyfacet.cli import gains, outputs
-from skyfacet.cli.groups import Group
-from skyfacet.client import Cleaning, Client, wording
-from skyfacet.data import quantities
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.client import Client
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """Those that lie beside the restored image."""
 
-Niter = Annotated[int | None, typer.Option(help="Clean, with at most this many minor iterations.")]
-Nmiter = Annotated[int, typer.Option(help="The most major cycles.")]
-Gain = Annotated[float, typer.Option(help="Of a minor iteration.")]
-Mgain = Annotated[float, typer.Option(help="How much of the peak a major cycle takes away.")]
-Threshold = Annotated[
-    float, typer.Option(parser=quantities.flux, metavar="FLUX", help="Stop there, such as 0.5mJy.")
-]
-AutoThreshold = Annotated[
-    float | None, typer.Option(metavar="SIGMAS", help="Stop at this many times the noise.")
-]
-AutoMask = Annotated[
-    float | None,
-    typer.Option(metavar="SIGMAS", help="Clean fainter peaks only where the model has flux."),
-]
 Mask = Annotated[
     str | None, typer.Option(metavar="MASK.fits", help="Clean only where this is not 0.")
 ]
-Multiscale = Annotated[bool, typer.Option(help="Clean with extended components.")]
-Negative = Annotated[bool, typer.Option(help="Allow negative components.")]
-
-
-def _group(usual: Cleaning, optional: bool) -> Group:
-    """If cleaning is `optional`, there is none without --niter."""
-
-    def cleaning(
-        niter: Niter = None if optional else usual.niter,
-        nmiter: Nmiter = usual.nmiter,
-        gain: Gain = usual.gain,
-        mgain: Mgain = usual.mgain,
-        threshold: Threshold = usual.threshold,
-        auto_threshold: AutoThreshold = usual.auto_threshold,
-        auto_mask: AutoMask = usual.auto_mask,
-        multiscale: Multiscale = usual.multiscale,
-        negative: Negative = usual.negative,
-    ) -> Cleaning | None:
-        levels = threshold, auto_threshold, auto_mask
-        method = Cleaning(usual.niter, nmiter, gain, mgain, *levels, multiscale, negative)
-        return wording.cleaning(method, niter) if optional else replace(method, niter=niter or 0)
-
-    return Group(cleaning)
-
-
-Options = Annotated[Cleaning | None, _group(Cleaning(), optional=True)]
-FinalOptions = Annotated[Cleaning, _group(FINAL_CLEANING, optional=False)]
 
 
 def beside(image: Path, product: str, suffix: str | None = None) -> Path:

@@ -1,46 +1,15 @@
-"""The options of a solve for gains, and where its table goes."""
+"""The options that name gains, and the files that a table of them is written to."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
-from skyfacet.cli.groups import Group
-from skyfacet.client import Calibration, Client
-from skyfacet.data import quantities
+from skyfacet.client import Client
 from skyfacet.errors import BadInputError
 
 Applied = Annotated[
     str | None, typer.Option("--gains", metavar="RUN", help="Correct the data by this run's gains.")
-]
-Mode = Annotated[
-    Literal["phase", "amplitude"], typer.Option(help="Phase only, or amplitude and phase.")
-]
-Seconds = Annotated[
-    float,
-    typer.Option(
-        parser=quantities.duration,
-        metavar="TIME",
-        help="A solution's interval, such as 5min. 0 is each dump.",
-    ),
-]
-Bands = Annotated[int, typer.Option(help="Solve in this many parts of the band.")]
-Reference = Annotated[
-    str | None, typer.Option(metavar="ANTENNA", help="Whose phase is 0. Default: the first.")
-]
-MinSnr = Annotated[float, typer.Option(help="Flag solutions of lower signal to noise.")]
-MinBaselines = Annotated[int, typer.Option(help="Flag antennas that have fewer.")]
-MinUv = Annotated[
-    float,
-    typer.Option(
-        parser=quantities.wavelengths,
-        metavar="UV",
-        help="Leave out shorter baselines, such as 2klambda.",
-    ),
-]
-Normalise = Annotated[bool, typer.Option(help="Keep the data's flux scale, and not the model's.")]
-Balanced = Annotated[
-    bool, typer.Option(help="Let no baseline count for more than the median: for extended skies.")
 ]
 Table = Annotated[
     Path | None,
@@ -49,25 +18,6 @@ Table = Annotated[
     ),
 ]
 Plot = Annotated[Path | None, typer.Option(metavar="GAINS.png", help="Plot the gains.")]
-
-
-def _calibration(
-    mode: Mode = Calibration.mode,
-    seconds: Seconds = Calibration.seconds,
-    bands: Bands = Calibration.bands,
-    reference: Reference = None,
-    min_snr: MinSnr = Calibration.min_snr,
-    min_baselines: MinBaselines = Calibration.min_baselines,
-    min_uv: MinUv = Calibration.min_uv,
-    normalise: Normalise = Calibration.normalise,
-    balanced: Balanced = Calibration.balanced,
-) -> Calibration:
-    return Calibration(
-        mode, seconds, bands, reference, min_snr, min_baselines, min_uv, normalise, balanced
-    )
-
-
-Options = Annotated[Calibration, Group(_calibration)]
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:

@@ -7,12 +7,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.api.schemas import Priority
-from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing, weights
-from skyfacet.cli.groups import Group
+from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
-from skyfacet.client import RunOptions, display, wording
+from skyfacet.client import display
+from skyfacet.client.options import AnyCleaning, Running, Selecting, Solving, Weights
 from skyfacet.errors import BadInputError
 
 if TYPE_CHECKING:
@@ -22,34 +21,6 @@ if TYPE_CHECKING:
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 Sky = Annotated[str, typer.Option(help="MODEL.fits in Jy/pixel, or a complete invert run's id.")]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
-Accuracy = Annotated[float | None, typer.Option(help="The relative error. Default: 1e-6.")]
-Facets = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
-Subgrids = Annotated[int | None, typer.Option(help="In all; a square. Default: planned.")]
-Rank = Annotated[Priority | None, typer.Option(help="Among your own runs. Default: normal.")]
-CheckpointSeconds = Annotated[
-    str | None, typer.Option(metavar="TIME", help="How often work is saved. Default: 5min.")
-]
-
-
-def _run_options(
-    priority: Rank = None,
-    checkpoint_seconds: CheckpointSeconds = None,
-    accuracy: Accuracy = None,
-    facets: Facets = None,
-    subgrids: Subgrids = None,
-    file: settings.File = None,
-) -> RunOptions:
-    """`file` has done its work by now, by setting the other options' defaults."""
-    return wording.run_options(
-        accuracy=accuracy,
-        facets=facets,
-        subgrids=subgrids,
-        checkpoint_seconds=checkpoint_seconds,
-        priority=priority,
-    )
-
-
-Options = Annotated[RunOptions, Group(_run_options)]
 
 
 def plan(
@@ -57,9 +28,10 @@ def plan(
     *,
     size: sizing.Size = None,
     scale: sizing.Scale = None,
-    weighting: weights.Options,
+    weighting: Weights,
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
-    options: Options,
+    options: Running,
+    _file: settings.File = None,
     json: Json = False,
 ) -> None:
     """Show how a run would be laid out and what an invert would need here, without running it."""
@@ -79,15 +51,15 @@ def invert(
     *,
     size: sizing.Size = None,
     scale: sizing.Scale = None,
-    selection: selecting.Options,
+    selection: Selecting,
     channels_out: selecting.ChannelsOut = 1,
     stokes: selecting.StokesOption = None,
-    weighting: weights.Options,
+    weighting: Weights,
     subtract: Annotated[
         str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
     ] = None,
     applied: gains.Applied = None,
-    clean: cleaning.Options,
+    clean: AnyCleaning,
     mask: cleaning.Mask = None,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
@@ -95,7 +67,8 @@ def invert(
         bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
     ] = False,
     detach: Detach = False,
-    options: Options,
+    options: Running,
+    _file: settings.File = None,
 ) -> None:
     """Make the dirty image of one or more observations, or with --niter the cleaned one."""
     files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
@@ -148,7 +121,8 @@ def predict(
     *,
     to_ms: outputs.ToMs = None,
     detach: Detach = False,
-    options: Options,
+    options: Running,
+    _file: settings.File = None,
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
     if to_ms:
@@ -173,14 +147,15 @@ def solve(
     name: Name,
     model: Sky,
     *,
-    selection: selecting.Options,
-    calibration: gains.Options,
+    selection: Selecting,
+    calibration: Solving,
     table: Annotated[
         Path | None, typer.Option("--output", "-o", help="Write the gains: GAINS.zarr or GAINS.h5.")
     ] = None,
     plot: gains.Plot = None,
     detach: Detach = False,
-    options: Options,
+    options: Running,
+    _file: settings.File = None,
 ) -> None:
     """Find the antennas' gains, taking a model for the true sky."""
     if table or plot:

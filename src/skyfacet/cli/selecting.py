@@ -5,48 +5,18 @@ from typing import Annotated
 import typer
 from pydantic import TypeAdapter
 
-from skyfacet.cli.groups import Group
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
-from skyfacet.client import Selection, display, wording
+from skyfacet.client import display, wording
 from skyfacet.data.contents import Contents
 
 Names = Annotated[
     list[str], typer.Argument(metavar="NAME...", help="One observation, or several to combine.")
 ]
-Windows = Annotated[str | None, typer.Option(help="Spectral windows, such as 0,2~4.")]
-ChannelRange = Annotated[
-    tuple[int, int] | None,
-    typer.Option(metavar="START END", help="In each window, from 0. END is left out."),
-]
-FrequencyRange = Annotated[
-    tuple[str, str] | None, typer.Option(metavar="LOW HIGH", help="Such as 1.1GHz 1250MHz.")
-]
-Interval = Annotated[
-    tuple[int, int] | None,
-    typer.Option(metavar="START END", help="Dumps, from 0. END is left out."),
-]
-TimeRange = Annotated[
-    tuple[str, str] | None,
-    typer.Option(metavar="FIRST LAST", help="In UTC, such as 2024-03-21T02:30:00."),
-]
 ChannelsOut = Annotated[int, typer.Option(min=1, help="Image this many sub-bands, and their mean.")]
 StokesOption = Annotated[
     str | None, typer.Option("--stokes", help="Such as Q or IQUV, if they were ingested.")
 ]
-
-
-def _selection(
-    spw: Windows = None,
-    channel_range: ChannelRange = None,
-    freq_range: FrequencyRange = None,
-    interval: Interval = None,
-    time_range: TimeRange = None,
-) -> Selection:
-    return wording.selection(spw, channel_range, freq_range, interval, time_range)
-
-
-Options = Annotated[Selection, Group(_selection)]
 
 
 def describe(name: Annotated[str, typer.Argument(metavar="NAME")], json: Json = False) -> None:

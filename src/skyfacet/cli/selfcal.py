@@ -4,10 +4,11 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, gains, jobs, outputs, selecting, sizing, weights
+from skyfacet.cli import cleaning, jobs, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
-from skyfacet.client import Calibration, cycles, wording
+from skyfacet.client import cycles, wording
+from skyfacet.client.options import FinalCleaning, Running, Selecting, SolvingInCycles, Weights
 
 Count = Annotated[int | None, typer.Option("--cycles", help="Before the final clean. Default: 3.")]
 Each = Annotated[
@@ -17,10 +18,6 @@ Each = Annotated[
 Origin = Annotated[
     str | None,
     typer.Option("--from", metavar="RUN[:CYCLE]", help="Go on from the end of another's cycle."),
-]
-Seconds = Annotated[
-    str | None,
-    typer.Option(metavar="TIME", help="A solution's interval. Default: as short as noise allows."),
 ]
 
 
@@ -33,31 +30,20 @@ def selfcal(
     count: Count = None,
     cycle: Each = None,
     origin: Origin = None,
-    selection: selecting.Options,
-    weighting: weights.Options,
-    seconds: Seconds = None,
-    bands: gains.Bands = Calibration.bands,
-    reference: gains.Reference = None,
-    min_snr: gains.MinSnr = Calibration.min_snr,
-    min_baselines: gains.MinBaselines = Calibration.min_baselines,
-    solve_min_uv: gains.MinUv = Calibration.min_uv,
-    final: cleaning.FinalOptions,
+    selection: Selecting,
+    weighting: Weights,
+    solving: SolvingInCycles,
+    final: FinalCleaning,
     mask: cleaning.Mask = None,
     detach: jobs.Detach = False,
-    options: jobs.Options,
+    options: Running,
+    _file: settings.File = None,
 ) -> None:
     """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
 
     --nmiter, --auto-threshold, --auto-mask and --negative are for the final clean alone.
+    Without --seconds, the intervals are as short as the noise allows.
     """
-    solving = {
-        "seconds": seconds,
-        "bands": bands,
-        "reference": reference,
-        "min_snr": min_snr,
-        "min_baselines": min_baselines,
-        "min_uv": solve_min_uv,
-    }
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)

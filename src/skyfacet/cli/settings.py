@@ -68,8 +68,6 @@ def settings(run: RunId) -> None:
     with connect() as client:
         status = client.status(run)
     request = status.provenance.settings
-    if not request:
-        raise BadInputError(f"Run {run} is from a version that did not keep its settings.")
     stokes = "".join(request.get("stokes", ""))
     names = [request["observation"], *request.get("combined", ())]
     if stokes:  # which finds NAME.Q and the others from NAME
@@ -129,7 +127,7 @@ def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "from", f"{value['run']}:{value['cycle']}"
             case "psf" | "channels_out" if group["kind"] == "selfcal":
                 pass
-            case "afresh" if not value:
+            case "afresh" | "cautious" if not value:  # which only cycles set
                 pass
             case "robust":
                 pass

@@ -9,13 +9,14 @@ from pydantic import TypeAdapter, ValidationError
 
 from skyfacet.api.schemas import Parent, explain
 from skyfacet.client.api import Api
-from skyfacet.data import quantities
+from skyfacet.data.options import option_in, options_of
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 
+_OPTIONS = options_of(Cleaning) | options_of(Calibration)
 _METHOD = "niter", "gain", "mgain", "threshold", "multiscale"
 _GROUPS = {
     field.name: group
@@ -73,8 +74,10 @@ def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
     for name, value in settings.items():
         if name not in _GROUPS:
             raise BadInputError(f"A cycle has no setting {name}: choose from {', '.join(_GROUPS)}.")
-        group, dimension = _GROUPS[name], quantities.OF_SETTINGS.get(name)
-        number = dimension(value) if dimension else None if value == "none" else value
+        group, option = _GROUPS[name], name in _OPTIONS and option_in(_OPTIONS[name])
+        number = (
+            option.read(value) if option and option.unit else None if value == "none" else value
+        )
         (values[group] if group else values)[name] = number
     try:
         return TypeAdapter(Cycle).validate_python(values)

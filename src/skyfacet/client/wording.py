@@ -5,19 +5,15 @@ Each argument has the name of the command's option.
 
 import re
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from operator import index
-from typing import Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
-from pydantic import ValidationError
-
-from skyfacet.api.schemas import RunOptions, explain
 from skyfacet.data import quantities
+from skyfacet.data.options import Option
 from skyfacet.data.quantities import Written
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 
 T = TypeVar("T")
@@ -27,15 +23,9 @@ TIME_SLACK = 0.0005
 """Seconds beyond each end of a range, so that a time from `date_text` selects its dump."""
 
 
-def run_options(**given: object) -> RunOptions:
-    """Those that are None keep their defaults."""
-    chosen: dict[str, Any] = {name: value for name, value in given.items() if value is not None}
-    if "checkpoint_seconds" in chosen:
-        chosen["checkpoint_seconds"] = quantities.duration(chosen["checkpoint_seconds"])
-    try:
-        return RunOptions(**chosen)
-    except ValidationError as error:
-        raise explain(error.errors()) from None
+_DISTANCE = "Such as 100, 2klambda, or in metres 50m or 3km."
+_Indices = tuple[int, int] | None
+_Ends = tuple[Written, Written] | None
 
 
 def pixel(scale: "Written | None") -> float | None:
@@ -43,10 +33,12 @@ def pixel(scale: "Written | None") -> float | None:
 
 
 def weighting(
-    weight: str = "natural",
-    taper: "Written | None" = None,
-    min_uv: "Written | None" = None,
-    max_uv: "Written | None" = None,
+    weight: Annotated[str, Option("natural, uniform or briggs:R, as in briggs:0.5.")] = "natural",
+    taper: Annotated[
+        Written | None, Option("A Gaussian taper's beam, such as 30asec.", metavar="ANGLE")
+    ] = None,
+    min_uv: Annotated[Written | None, Option(f"Leave out shorter baselines. {_DISTANCE}")] = None,
+    max_uv: Annotated[Written | None, Option(f"Leave out longer baselines. {_DISTANCE}")] = None,
 ) -> Weighting:
     fields: dict[str, Any] = {"scheme": weight}
     if briggs := re.fullmatch(rf"briggs:({quantities.NUMBER})", weight):
@@ -60,19 +52,18 @@ def weighting(
     return Weighting(**fields, **_limit("min", min_uv), **_limit("max", max_uv))
 
 
-def cleaning(method: Cleaning, niter: int | None) -> Cleaning | None:
-    """There is none without `niter`. Only an explicit 0 sets the other options aside."""
-    if niter is None and method != Cleaning():
-        raise BadInputError("The options of cleaning do nothing by themselves: give --niter too.")
-    return replace(method, niter=niter) if niter else None
-
-
 def selection(
-    spw: str | int | Sequence[int] | None = None,
-    channel_range: tuple[int, int] | None = None,
-    freq_range: "tuple[Written, Written] | None" = None,
-    interval: tuple[int, int] | None = None,
-    time_range: tuple[object, object] | None = None,
+    spw: Annotated[str | None, Option("Spectral windows, such as 0,2~4.")] = None,
+    channel_range: Annotated[
+        _Indices, Option("In each window, from 0. END is left out.", metavar="START END")
+    ] = None,
+    freq_range: Annotated[_Ends, Option("Such as 1.1GHz 1250MHz.", metavar="LOW HIGH")] = None,
+    interval: Annotated[
+        _Indices, Option("Dumps, from 0. END is left out.", metavar="START END")
+    ] = None,
+    time_range: Annotated[
+        _Ends, Option("In UTC, such as 2024-03-21T02:30:00.", metavar="FIRST LAST")
+    ] = None,
 ) -> Selection:
     return Selection(
         windows=None if spw is None else _windows(spw),

@@ -11,14 +11,14 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, TypeAlias
 
-from pydantic import ByteSize, TypeAdapter
-
 from skyfacet.errors import BadInputError
 
 if TYPE_CHECKING:
     from astropy.units import Quantity
 
-Written: TypeAlias = "str | float | Quantity"
+    Written: TypeAlias = str | float | Quantity
+else:
+    Written = str  # which is what a command is given
 
 NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
 _QUANTITY = re.compile(rf"\s*({NUMBER})\s*([A-Za-z/]*)\s*")
@@ -102,11 +102,9 @@ length = Dimension("a uv distance", "100lambda, 2klambda, 50m or 3km", "m", {"m"
 
 
 def byte_size(text: str) -> int:
+    from pydantic import ByteSize, TypeAdapter  # here, so that workers need not import it
+
     try:
         return int(TypeAdapter(ByteSize).validate_python(text))
     except ValueError:
         raise BadInputError(f"{text!r} is not a size: write it like 900MB or 4GiB.") from None
-
-
-OF_SETTINGS = {"threshold": flux, "seconds": duration, "min_uv": wavelengths}
-"""The fields of `Cleaning` and `Calibration` that have a unit."""

@@ -2,15 +2,24 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Self, TypeAlias, Unpack
+from typing import Self, TypeAlias
 
 from skyfacet.api.schemas import ObservationInfo
 from skyfacet.client import Client, display, wording
 from skyfacet.client import cycles as cycling
 from skyfacet.client.ingest import open_files
 from skyfacet.client.models import Model, model_named
-from skyfacet.client.notebook import options
 from skyfacet.client.notebook.runs import Run
+from skyfacet.client.options import (
+    AnyCleaning,
+    FinalCleaning,
+    Running,
+    Selecting,
+    Solving,
+    SolvingInCycles,
+    Weights,
+    with_options,
+)
 from skyfacet.data.quantities import Written
 from skyfacet.formats.fits import Role
 from skyfacet.science.suggestion import Suggestion
@@ -22,7 +31,8 @@ Sky: TypeAlias = Run | Model | Path | str
 class Cluster:
     """A connection to a cluster. Its jobs return at once, with a `Run` to wait for.
 
-    Whatever has a unit may be an astropy quantity or text, such as `"2.5asec"`.
+    Whatever has a unit may be an astropy quantity or text, such as `"2.5asec"`. In the
+    place of `selection`, `weighting` and the like, a job takes the command's options as keywords.
     """
 
     def __init__(self, client: Client) -> None:
@@ -60,6 +70,7 @@ class Cluster:
         """The size and scale that suit the data, and why. Give one to have the other fit it."""
         return self.client.suggest(names, size, wording.pixel(scale))
 
+    @with_options
     def invert(
         self,
         names: str | Sequence[str],
@@ -72,58 +83,52 @@ class Cluster:
         subtract: Sky | None = None,
         gains: Run | str | None = None,
         mask: Sky | None = None,
-        **keywords: Unpack[options.Imaging],
+        selection: Selecting,
+        weighting: Weights,
+        cleaning: AnyCleaning,
+        options: Running,
     ) -> Run:
         """Image one or more observations, and with `niter` clean the image.
 
         A size or a scale that is left out is as `suggest` gives it.
         """
-        selecting, weighing, deconvolving, running = options.grouped(
-            keywords, options.Selecting, options.Weighing, options.Deconvolving, options.Running
-        )
         with display.progress_bar("Sending the model") as update:
             status = self.client.invert(
                 names,
                 self.client.suggest(names, size, wording.pixel(scale), stokes).image,
-                wording.run_options(**running),
-                selection=wording.selection(**selecting),
+                options,
+                selection=selection,
                 channels_out=channels_out,
                 stokes=stokes,
-                weighting=wording.weighting(**weighing),
+                weighting=weighting,
                 psf=make_psf,
                 subtract=None if subtract is None else _model(subtract),
                 gains=gains.id if isinstance(gains, Run) else gains,
-                cleaning=options.cleaning(deconvolving),
+                cleaning=cleaning,
                 mask=None if mask is None else _model(mask, "mask"),
                 progress=update,
             )
         return Run(self.client, status.id)
 
-    def predict(self, name: str, model: Sky, **keywords: Unpack[options.Running]) -> Run:
+    @with_options
+    def predict(self, name: str, model: Sky, *, options: Running) -> Run:
         """Predict the visibilities that a model in Jy/pixel would give in an observation."""
-        [running] = options.grouped(keywords, options.Running)
         with display.progress_bar("Sending the model") as update:
-            status = self.client.predict(
-                name, _model(model), wording.run_options(**running), update
-            )
+            status = self.client.predict(name, _model(model), options, update)
         return Run(self.client, status.id)
 
-    def solve(self, name: str, model: Sky, **keywords: Unpack[options.Solving]) -> Run:
+    @with_options
+    def solve(
+        self, name: str, model: Sky, *, selection: Selecting, solving: Solving, options: Running
+    ) -> Run:
         """Find the antennas' gains, taking a model for the true sky."""
-        selecting, calibrating, running = options.grouped(
-            keywords, options.Selecting, options.Fitting, options.Running
-        )
-        settings = options.calibration(calibrating), wording.run_options(**running)
         with display.progress_bar("Sending the model") as update:
             status = self.client.solve(
-                name,
-                _model(model),
-                *settings,
-                selection=wording.selection(**selecting),
-                progress=update,
+                name, _model(model), solving, options, selection=selection, progress=update
             )
         return Run(self.client, status.id)
 
+    @with_options
     def selfcal(
         self,
         names: str | Sequence[str],
@@ -133,20 +138,18 @@ class Cluster:
         cycles: int | None = None,
         cycle: str | Sequence[str] = (),
         parent: Run | str | None = None,
-        solve_min_uv: "Written | None" = None,
         mask: Sky | None = None,
-        **keywords: Unpack[options.SelfCalibrating],
+        selection: Selecting,
+        weighting: Weights,
+        solving: SolvingInCycles,
+        final: FinalCleaning,
+        options: Running,
     ) -> Run:
         """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
 
         Each text in `cycle` changes one cycle, as in `"2:seconds=5min"`. `parent` is the command's
         `--from`: a run, or `"RUN:CYCLE"`, to go on from.
         """
-        groups = options.Selecting, options.Weighing, options.Deconvolving, options.Calibrating
-        selecting, weighing, deconvolving, solving, running = options.grouped(
-            keywords, *groups, options.Running
-        )
-        final, solving["min_uv"] = options.final_cleaning(deconvolving), solve_min_uv
         cycle = [cycle] if isinstance(cycle, str) else cycle
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
@@ -158,11 +161,11 @@ class Cluster:
             status = self.client.selfcal(
                 names,
                 image,
-                wording.run_options(**running),
+                options,
                 cycles=cycling.cycles(cycles, final, solving, cycle, start.cycle if start else 0),
                 cleaning=final,
-                selection=wording.selection(**selecting),
-                weighting=wording.weighting(**weighing),
+                selection=selection,
+                weighting=weighting,
                 mask=None if mask is None else _model(mask, "mask"),
                 parent=start,
                 progress=update,

@@ -6,9 +6,11 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum
 from itertools import pairwise
-from typing import Literal, Self
+from typing import Annotated, Literal, Self
 
 from skyfacet.data.contents import Contents
+from skyfacet.data.options import Option
+from skyfacet.data.quantities import duration, wavelengths
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError
 
@@ -24,15 +26,27 @@ _APART = 4  # dumps lie at least this many of their widths apart
 
 @dataclass(frozen=True)
 class Calibration:
-    mode: Literal["phase", "amplitude"] = "phase"  # "amplitude" solves for the phase as well
-    seconds: float = 0.0  # of an interval; 0 gives each dump its own
-    bands: int = 1  # of near-equal numbers of channels
-    reference: str | None = None  # the antenna whose phase is 0; by default the first
-    min_snr: float = 3.0
-    min_baselines: int = 4
-    min_uv: float = 0.0  # wavelengths: shorter samples are left out of the solve
-    normalise: bool = True  # to a geometric mean amplitude of 1, over the whole table
-    balanced: bool = False  # no baseline counts for more than the median one
+    """The settings of a solve for antenna gains."""
+
+    mode: Annotated[Literal["phase", "amplitude"], Option("Phase only, or amplitude too.")] = (
+        "phase"
+    )
+    seconds: Annotated[
+        float, Option("A solution's interval, such as 5min. 0 is each dump.", duration, "TIME")
+    ] = 0.0
+    bands: Annotated[int, Option("Solve in this many parts of the band.")] = 1
+    reference: Annotated[
+        str | None, Option("The antenna of phase 0. Default: the first.", metavar="ANTENNA")
+    ] = None
+    min_snr: Annotated[float, Option("Flag solutions of lower signal to noise.")] = 3.0
+    min_baselines: Annotated[int, Option("Flag antennas that have fewer baselines.")] = 4
+    min_uv: Annotated[
+        float, Option("Solve without shorter baselines, such as 2klambda.", wavelengths, "UV")
+    ] = 0.0
+    normalise: Annotated[bool, Option("Keep the data's flux scale, and not the model's.")] = True
+    balanced: Annotated[
+        bool, Option("Let no baseline count for more than the median: for extended skies.")
+    ] = False
     cautious: bool = False  # amplitudes are applied only if the data support them: see `safeguards`
 
     def __post_init__(self) -> None:

@@ -4,7 +4,10 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from statistics import median
+from typing import Annotated
 
+from skyfacet.data.options import Option
+from skyfacet.data.quantities import flux
 from skyfacet.errors import BadInputError
 
 MAX_MAJOR_CYCLES = 30
@@ -18,17 +21,22 @@ _SETTLED = 0.9  # the noise has stopped falling if a major cycle leaves this muc
 
 @dataclass(frozen=True)
 class Cleaning:
-    """The names are WSClean's. Thresholds are in Jy/beam, and automatic ones in sigmas."""
+    """The settings of CLEAN, under WSClean's names. `niter` counts all facets and cycles."""
 
-    niter: int = 100_000  # minor iterations, on all facets and in all major cycles together
-    nmiter: int = 12  # major cycles
-    gain: float = 0.1
-    mgain: float = 0.8  # how much of the peak one major cycle takes away
-    threshold: float = 0.0
-    auto_threshold: float | None = None
-    auto_mask: float | None = None  # fainter peaks are cleaned only where the model has flux
-    multiscale: bool = False
-    negative: bool = True  # whether components may be
+    niter: Annotated[int, Option("Clean, with at most this many minor iterations.")] = 100_000
+    nmiter: Annotated[int, Option("The most major cycles.")] = 12
+    gain: Annotated[float, Option("How much of a peak a minor iteration takes away.")] = 0.1
+    mgain: Annotated[float, Option("How much of the peak a major cycle takes away.")] = 0.8
+    threshold: Annotated[float, Option("Stop at this peak, such as 0.5mJy.", flux, "FLUX")] = 0.0
+    auto_threshold: Annotated[
+        float | None, Option("Stop at this many times the noise.", metavar="SIGMAS")
+    ] = None
+    auto_mask: Annotated[
+        float | None,
+        Option("Clean fainter peaks only where the model has flux.", metavar="SIGMAS"),
+    ] = None
+    multiscale: Annotated[bool, Option("Clean with extended components.")] = False
+    negative: Annotated[bool, Option("Allow negative components.")] = True
     afresh: bool = False  # each round puts the model back and finds it again, without its mistakes
 
     def __post_init__(self) -> None:

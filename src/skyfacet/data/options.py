@@ -1,0 +1,44 @@
+"""An option states its help, its unit and its default once, beside the field that it sets.
+
+    threshold: Annotated[float, Option("Stop at this peak.", quantities.flux)] = 0.0
+
+The command, the settings file, the Python interface and the references are all derived from that:
+see `client.options`.
+"""
+
+import inspect
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from skyfacet.data.quantities import Dimension
+
+
+@dataclass(frozen=True)
+class Option:
+    """Marks a field or a parameter as something that users may set."""
+
+    help: str
+    unit: Dimension | None = None  # if so, users may write a quantity, such as 2mJy
+    metavar: str | None = None  # what stands for its value in the command's help
+
+    def read(self, written: Any) -> Any:
+        """Return the field's value, given what a user wrote."""
+        return self.unit(written) if self.unit and written is not None else written
+
+    def __get_pydantic_json_schema__(self, schema: Any, handler: Any) -> Any:
+        """Describe the field in the HTTP API, which takes a bare number and not a quantity."""
+        unit = f" Here it is a number of {self.unit.unit or 'wavelengths'}." if self.unit else ""
+        return handler(schema) | {"description": self.help + unit}
+
+
+def option_in(parameter: inspect.Parameter) -> Option | None:
+    """Return the option that a parameter is annotated with, if any."""
+    marks = getattr(parameter.annotation, "__metadata__", ())
+    return next((each for each in marks if isinstance(each, Option)), None)
+
+
+def options_of(source: Callable[..., object]) -> dict[str, inspect.Parameter]:
+    """Return the fields of a class, or the parameters of a function, that are options."""
+    parameters = inspect.signature(source).parameters
+    return {name: each for name, each in parameters.items() if option_in(each)}
