@@ -6,10 +6,17 @@ typedef double Vector __attribute__((vector_size(8 * WIDTH)));
 typedef double Unaligned __attribute__((vector_size(8 * WIDTH), aligned(8)));
 typedef double Pair __attribute__((vector_size(16)));
 typedef int64_t Lanes __attribute__((vector_size(8 * WIDTH)));
+typedef float Floats __attribute__((vector_size(4 * WIDTH), aligned(4)));
 typedef int Integers __attribute__((vector_size(4 * WIDTH)));
 
 inline Vector& lanes(double* values, int first) { return *(Vector*)(values + first); }
 inline const Vector& lanes(const double* values, int first) { return *(const Vector*)(values + first); }
+
+inline Vector widened(const float* values) {
+  Vector out;
+  widen_floats(values, out);
+  return out;
+}
 
 // The first `count` values, and then zeros.
 inline Vector partly(const double* values, size_t count) {

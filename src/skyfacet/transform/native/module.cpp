@@ -32,6 +32,8 @@ inline void finish_streaming() {}
 template <typename Vector>
 void repeat_pair(const double* pair, Vector& out) { std::memcpy(&out, pair, sizeof out); }
 template <typename Vector>
+void widen_floats(const float* from, Vector& out) { out = Vector{from[0], from[1]}; }
+template <typename Vector>
 Vector in_register(Vector value) { return value; }
 #include "loops.hpp"
 }  // namespace portable
@@ -44,6 +46,7 @@ constexpr auto NAME = "avx2";
 constexpr int WIDTH = 4, REGISTERS = 16;
 inline void store_past_cache(double* to, __m256d value) { _mm256_stream_pd(to, value); }
 inline void repeat_pair(const double* pair, __m256d& out) { out = _mm256_broadcast_pd((const __m128d*)pair); }
+inline void widen_floats(const float* from, __m256d& out) { out = _mm256_cvtps_pd(_mm_loadu_ps(from)); }
 inline __m256d in_register(__m256d value) { asm("" : "+x"(value)); return value; }
 inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
@@ -54,6 +57,7 @@ constexpr auto NAME = "avx512";
 constexpr int WIDTH = 8, REGISTERS = 32;
 inline void store_past_cache(double* to, __m512d value) { _mm512_stream_pd(to, value); }
 inline void repeat_pair(const double* pair, __m512d& out) { out = _mm512_broadcast_f64x2(_mm_load_pd(pair)); }
+inline void widen_floats(const float* from, __m512d& out) { out = _mm512_cvtps_pd(_mm256_loadu_ps(from)); }
 inline __m512d in_register(__m512d value) { asm("" : "+v"(value)); return value; }
 inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"

@@ -52,6 +52,7 @@ class RowGridder {
   static constexpr int PAD = 24;        // steps of scratch before a ray's first block
   static constexpr int CHANNELS = 512;  // that are located at a time, and stay in the first-level cache
   static constexpr int WAYS = 8;        // stretches of channels that are gridded in turn
+  static constexpr int CROWDED = 12;    // channels for each step, above which they are gridded in runs
   static constexpr int COUNT = REGISTERS / 8;  // vectors that are filtered at a time
 
  public:
@@ -64,22 +65,18 @@ class RowGridder {
   void grid(const Ray& ray, const std::vector<SubBand>& bands, int next_row, double* store) {
     begin(ray.first, ray.stop);
     for (size_t i = 0; i < 2 * length; i += WIDTH) lanes(halves, i) = Vector{};
-    for (const SubBand& band : bands) {
-      const int channels = channels_in(band, ray);
-      const bool by_channel = band.weights.channels > 1;
-      for (int first = 0; first < channels; first += CHANNELS) {
-        const int count = std::min(CHANNELS, channels - first), each = count / WAYS;
-        locate(ray, band.first_channel + first, count);
-        weigh(band.visibilities[ray.row] + 2 * first, band.weights[ray.row] + first * by_channel, by_channel, count);
-        const float* const next[2] = {band.visibilities[next_row] + 2 * first, band.weights[next_row] + first * by_channel};
-        // Taken in order, each channel would wait for the store of the one before.
-        for (int k = 0; k < each; ++k) {
-          __builtin_prefetch(next[0] + 2 * k * WAYS, 0, 2), __builtin_prefetch(next[1] + k * WAYS * by_channel, 0, 2);
-#pragma GCC unroll 8
-          for (int way = 0; way < WAYS; ++way) spread(way * each + k);
-        }
-        for (int k = each * WAYS; k < count; ++k) spread(k);
+    const SubBand* band = bands.data();
+    for (int first = 0; first < ray.channels; first += CHANNELS) {
+      const int count = std::min(CHANNELS, ray.channels - first);
+      locate(ray, first, count);
+      for (int done = 0, more; done < count; done += more) {
+        const int from = first + done - band->first_channel;
+        more = std::min<int>(count - done, band->visibilities.channels - from);
+        weigh(*band, ray.row, next_row, from, more, values + 2 * done);
+        band += from + more == band->visibilities.channels;
       }
+      const double steps = std::abs(ray.steps_per_wave * (waves[first + count - 1] - waves[first]));
+      steps * CROWDED < count ? spread_in_runs(count) : spread_in_turn(count);
     }
 
     Turning turning(kernel, ray, origin + PAD);
@@ -122,7 +119,6 @@ class RowGridder {
         for (int phase = 0; phase < 2; ++phase) lanes(halves + phase * length, at + k * WIDTH) = sums[phase][k];
     }
 
-    typedef float Narrow __attribute__((vector_size(4 * WIDTH), aligned(4)));
     for (int first = 0; first < channels; first += CHANNELS) {
       const int count = std::min(CHANNELS, channels - first);
       locate(ray, band.first_channel + first, count);
@@ -133,7 +129,7 @@ class RowGridder {
         Vector sums[PAIRS];
 #pragma GCC unroll 4
         for (int i = 0; i < PAIRS; ++i) sums[i] = gather(k + i);
-        *(Narrow*)(out + 2 * k) = __builtin_convertvector(sum_pairs_of_each(sums), Narrow);
+        *(Floats*)(out + 2 * k) = __builtin_convertvector(sum_pairs_of_each(sums), Floats);
       }
       for (; k < count; ++k) {
         const Pair sum = sum_pairs(gather(k));
@@ -175,27 +171,70 @@ class RowGridder {
     }
   }
 
+  // Multiplies some of a row's visibilities by their weights, and fetches the same of the next row.
   // A sample without weight becomes 0 whatever it held, since flagged samples need not be finite.
-  void weigh(const float* __restrict samples, const float* __restrict weights, bool by_channel, int count) {
-    const auto one = [&](int k, double weight) {
-      const double real = samples[2 * k] * weight, imaginary = samples[2 * k + 1] * weight;
-      values[2 * k] = weight > 0 ? real : 0, values[2 * k + 1] = weight > 0 ? imaginary : 0;
-    };
-    if (by_channel)
-      for (int k = 0; k < count; ++k) one(k, weights[k]);
-    else
-      for (int k = 0; k < count; ++k) one(k, weights[0]);
+  static void weigh(const SubBand& band, int row, int next_row, int first, int count, double* out) {
+    const bool by_channel = band.weights.channels > 1;
+    const float *const samples = band.visibilities[row] + 2 * first, *const weights = band.weights[row] + first * by_channel;
+    const ptrdiff_t later_samples = band.visibilities[next_row] - band.visibilities[row];
+    const ptrdiff_t later_weights = band.weights[next_row] - band.weights[row];
+    int k = 0;
+    for (; k + WIDTH <= count; k += WIDTH) {
+      __builtin_prefetch(samples + 2 * k + later_samples, 0, 2), __builtin_prefetch(weights + k * by_channel + later_weights, 0, 2);
+      const Vector all = by_channel ? widened(weights + k) : double(weights[0]) - Vector{};
+      const Vector twice[2] = {doubled(all), shuffled(all, all, [](int lane) { return PAIRS + lane / 2; })};
+      for (int half = 0; half < 2; ++half)
+        *(Unaligned*)(out + 2 * k + half * WIDTH) =
+            twice[half] > 0 ? widened(samples + 2 * k + half * WIDTH) * twice[half] : Vector{};
+    }
+    for (int i = 2 * k; i < 2 * count; ++i) {
+      const double weight = weights[i / 2 * by_channel];
+      out[i] = weight > 0 ? samples[i] * weight : 0;
+    }
+  }
+
+  // Taken in order, each channel would wait for the store of the one before, which it overlaps.
+  void spread_in_turn(int count) const {
+    const int each = count / WAYS;
+    for (int k = 0; k < each; ++k)
+#pragma GCC unroll 8
+      for (int way = 0; way < WAYS; ++way) spread(way * each + k);
+    for (int k = each * WAYS; k < count; ++k) spread(k);
+  }
+
+  // Channels that reach the same half steps are summed in registers.
+  void spread_in_runs(int count) const {
+    for (int k = 0; k < count;) {
+      const int even = places[0][k], odd = places[1][k];
+      Vector real[GROUP / WIDTH] = {}, imaginary[GROUP / WIDTH] = {};
+      do {
+        for (int i = 0; i < GROUP / WIDTH; ++i) {
+          const Vector taps = taps_of(k, i * WIDTH);
+          real[i] += taps * values[2 * k], imaginary[i] += taps * values[2 * k + 1];
+        }
+      } while (++k < count && places[0][k] == even);
+      for (int i = 0; i < GROUP / WIDTH; ++i) {
+        trade<1>(real[i], imaginary[i]);
+        *(Unaligned*)(halves + even + i * WIDTH) += real[i], *(Unaligned*)(halves + odd + i * WIDTH) += imaginary[i];
+      }
+    }
+  }
+
+  // WIDTH of a channel's taps, from `first` on.
+  __attribute__((always_inline)) Vector taps_of(int k, int first) const {
+    const double* const terms = &kernel.cubics[0][0][first] + pieces[k];
+    Vector taps = lanes(terms, 0);
+    for (int power = 1; power < 4; ++power) taps = taps * fractions[k] + lanes(terms, power * GROUP);
+    return taps;
   }
 
   // Calls `visit` with each vector of half steps that the channel reaches, and its taps for them.
   template <typename Visit>
   __attribute__((always_inline)) void each_tap(int k, Visit visit) const {
-    const double *const terms = &kernel.cubics[0][0][0] + pieces[k], t = fractions[k];
     double *const even = halves + places[0][k], *const odd = halves + places[1][k];
 #pragma GCC unroll 4
     for (int tap = 0; tap < GROUP; tap += WIDTH) {
-      Vector taps = lanes(terms, tap);
-      for (int power = 1; power < 4; ++power) taps = taps * t + lanes(terms, power * GROUP + tap);
+      const Vector taps = taps_of(k, tap);
       visit((Unaligned*)(even + tap), shuffled(taps, taps, [](int lane) { return lane & ~1; }));
       visit((Unaligned*)(odd + tap), shuffled(taps, taps, [](int lane) { return lane | 1; }));
     }

@@ -145,6 +145,7 @@ class StepSpreader {
   __attribute__((always_inline)) void weigh(const Segment& segment, int block, Taps& taps) const {
     const int start = block * BLOCK;
     taps.values = segment.values + block * segment.stride;
+    __builtin_prefetch(taps.values, !Grid), __builtin_prefetch(taps.values + BLOCK, !Grid);
     taps.first = std::max(segment.first - start, 0), taps.stop = std::min(segment.stop - start, BLOCK);
     Reach& reach = taps.reach = segment.reach(tower, start, start + BLOCK);
     // Rounding may differ between a scalar and a vector, so steps are held within their reach.
@@ -182,7 +183,7 @@ class StepSpreader {
         Vector *const cells = corner + sheet * (RING + Support - 1), sums[2] = {-Vector{}, -Vector{}};
 #pragma GCC unroll 10
         for (int tap = 0; tap < Support; ++tap)
-          if (Grid) cells[tap] += weighted * across[tap];
+          if (Grid) cells[tap] = in_register(cells[tap]) + weighted * across[tap];
           else sums[tap % 2] += cells[tap] * across[tap];
         total += (sums[0] + sums[1]) * layers;
       };
@@ -200,10 +201,14 @@ class StepSpreader {
     if (low < base) retire_below(INT_MAX / 2);
     if (low < base || high > base + RING) retire_below(std::max(low - BLOCK, high - RING));
     const uint32_t wanted = uint32_t((uint64_t(1) << (high - low)) - 1) << (low - base);
-    for (int sheet = first_sheet(reach.slabs[0] - first_slab); sheet <= last_sheet(reach.slabs[1] - first_slab); ++sheet) {
-      if (!Grid && wanted & ~held[sheet]) cross_planes(sheet, wanted & ~held[sheet]);
-      held[sheet] |= wanted;
+    const unsigned first = unsigned(reach.slabs[0] - first_slab) / SHEET_LAYERS;
+    const unsigned more = unsigned(reach.slabs[1] - first_slab + GROUP - 1) / SHEET_LAYERS - first;
+    uint32_t missing[SHEETS], any = 0;
+    for (unsigned sheet = 0; sheet < SHEETS; ++sheet) {  // all of them, since a branch would be unpredictable
+      missing[sheet] = wanted & -uint32_t(sheet - first <= more) & ~held[sheet];
+      held[sheet] |= missing[sheet], any |= missing[sheet];
     }
+    for (int sheet = 0; !Grid && any && sheet < SHEETS; ++sheet) cross_planes(sheet, missing[sheet]);
   }
 
   void retire_below(int cell) {
