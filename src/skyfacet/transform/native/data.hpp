@@ -7,6 +7,7 @@
 #include <cmath>
 #include <complex>
 #include <cstdint>
+#include <numeric>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -132,30 +133,62 @@ struct RayLattice {
 
 // The plan of an in-place FFT, whose output is in digit-reversed order.
 struct Fft {
-  explicit Fft(int size) : size(size), roots(size), positions(size) {
-    for (int j = 0; j < size; ++j) {
-      const double angle = 2 * M_PI * (2 * j < size ? j : j - size) / size;
-      roots[j] = {std::cos(angle), std::sin(angle)};
+  struct Root {
+    double cosine, sine;
+  };
+
+  // It splits transforms of `span` points. Its twiddle factors are in the order of their use, but
+  // those of the last stage, which needs none, are the roots of unity for a direct sum.
+  struct Stage {
+    int radix, span;
+    std::vector<Root> twiddles;
+  };
+
+  explicit Fft(int size) : size(size), positions(size) {
+    int rough = size;  // the part of it that no radix divides
+    for (int radix : RADICES)
+      while (rough % radix == 0) rough /= radix;
+    std::vector<int> radices = fewest_radices(size / rough, RADICES[0]);
+    if (rough != 1 || radices.empty()) radices.push_back(rough);
+    int span = size;
+    for (int radix : radices) {
+      Stage& stage = stages.emplace_back(Stage{radix, span, {}});
+      const auto add = [&](int j) {
+        const double angle = 2 * M_PI * (2 * j < span ? j : j - span) / span;
+        stage.twiddles.push_back({std::cos(angle), std::sin(angle)});
+      };
+      for (int j = 0; span == radix && j < span; ++j) add(j);
+      for (int k = 0; span > radix && k < span / radix; ++k)
+        for (int r = 1; r < radix; ++r) add(k * r);
+      span /= radix;
     }
-    int left = size;
-    for (int radix : {7, 5, 3, 4, 2})
-      for (; left % radix == 0; left /= radix) radices.push_back(radix);
-    if (left != 1) radices.push_back(left);
     for (int s = 0; s < size; ++s) {
-      int digits = s, span = size;
-      for (int radix : radices) span /= radix, positions[s] += digits % radix * span, digits /= radix;
+      int digits = s;
+      for (const Stage& stage : stages) positions[s] += digits % stage.radix * (stage.span / stage.radix), digits /= stage.radix;
     }
   }
+
+  // In descending order, from `largest` down. Of equally short lists, the most even is taken.
+  static std::vector<int> fewest_radices(int size, int largest) {
+    if (size == 1) return {};
+    std::vector<int> best(32);
+    for (int radix : RADICES) {
+      if (radix > largest || size % radix || std::pow(radix, best.size()) < size) continue;
+      std::vector<int> own = fewest_radices(size / radix, radix);
+      own.insert(own.begin(), radix);
+      if (own.size() <= best.size()) best = own;
+    }
+    return best;
+  }
+
+  static constexpr int RADICES[] = {12, 10, 9, 8, 7, 6, 5, 4, 3, 2};
 
   int wrap(int index) const { return (index % size + size) % size; }
   int position(int s) const { return positions[wrap(s)]; }
 
-  struct Root {
-    double cosine, sine;
-  };
   const int size;
-  std::vector<Root> roots;
-  std::vector<int> radices, positions;
+  std::vector<Stage> stages;
+  std::vector<int> positions;
 };
 
 // To whole vectors, of any width.
@@ -186,19 +219,23 @@ struct Screen {
 struct Axis {
   Axis(int first_tile, int tiles, int period, int points, int support)
       : first_tile(first_tile), tiles(tiles), cells(tiles * TILE + support - 1), points(points),
-        fft(period), cell_in(cells), cell_out(cells), point_in(padded(points), period),
-        point_out(point_in) {
-    if (cells > period || points > period) throw std::invalid_argument("the period is too short");
+        fft(period), cell_in(period, -1), cell_out(cell_in), point_in(cell_in), point_out(cell_in),
+        place_in(padded(points), period), place_out(place_in) {
+    if (cells > period || points > period || fft.stages.size() < 2) throw std::invalid_argument("the period is too short");
     for (int c = 0; c < cells; ++c) {
       const int cell = first_tile * TILE - (support / 2 - 1) + c;
-      cell_in[c] = fft.wrap(cell), cell_out[c] = fft.position(cell);
+      cell_in[fft.wrap(cell)] = cell_out[fft.position(cell)] = c;
     }
-    for (int p = 0; p < points; ++p)
-      point_in[p] = fft.wrap(p - points / 2), point_out[p] = fft.position(p - points / 2);
+    for (int p = 0; p < points; ++p) {
+      place_in[p] = fft.wrap(p - points / 2), place_out[p] = fft.position(p - points / 2);
+      point_in[place_in[p]] = point_out[place_out[p]] = p;
+    }
   }
   const int first_tile, tiles, cells, points;
   const Fft fft;
-  std::vector<int> cell_in, cell_out, point_in, point_out;  // places in the FFT's line, or after it
+  // For each place in the FFT's line, before and after it: the cell or point there, or -1.
+  std::vector<int> cell_in, cell_out, point_in, point_out;
+  std::vector<int> place_in, place_out;  // of each point; those that pad a vector lie after the line
 };
 
 // The bytes of each piece of a tower's scratch.

@@ -1,6 +1,4 @@
-// Arithmetic on WIDTH w-layers at once.
-//
-// With layers side by side in a vector's lanes, an FFT is the scalar algorithm, with no shuffles.
+// Arithmetic on vectors of WIDTH doubles.
 
 typedef double Vector __attribute__((vector_size(8 * WIDTH)));
 typedef double Unaligned __attribute__((vector_size(8 * WIDTH), aligned(8)));
@@ -167,127 +165,21 @@ inline void stream(Part& to, const Part& from) {
   store_past_cache((double*)&to.real, from.real), store_past_cache((double*)&to.imaginary, from.imaginary);
 }
 
-inline void stream(const Part* from, const int* places, int count, Part* to, size_t stride) {
-  for (int i = 0; i < count; ++i) stream(to[i * stride], from[places[i]]);
-}
-
-template <int Radix>
-inline void butterfly(Part (&x)[Radix], const Fft::Root (&unit)[Radix]) {
-  if constexpr (Radix == 2) {
-    const Part sum = x[0] + x[1];
-    x[1] = x[0] - x[1], x[0] = sum;
-  } else if constexpr (Radix == 4) {
-    const Part a = x[0] + x[2], b = x[0] - x[2], c = x[1] + x[3], d = (x[1] - x[3]).times_i();
-    x[0] = a + c, x[1] = b + d, x[2] = a - c, x[3] = b - d;
-  } else {  // an odd prime: outputs k and -k share their cosine and sine sums
-    constexpr int HALF = Radix / 2;
-    const Part centre = x[0];
-    Part sums[HALF + 1], differences[HALF + 1];
-    for (int j = 1; j <= HALF; ++j) {
-      sums[j] = x[j] + x[Radix - j], differences[j] = x[j] - x[Radix - j];
-      x[0] = x[0] + sums[j];
-    }
-#pragma GCC unroll 3
-    for (int k = 1; k <= HALF; ++k) {
-      Part even = centre + sums[1].times(unit[k].cosine), odd = differences[1].times(unit[k].sine);
-      for (int j = 2; j <= HALF; ++j) {
-        even = even + sums[j].times(unit[j * k % Radix].cosine);
-        odd = odd + differences[j].times(unit[j * k % Radix].sine);
-      }
-      x[k] = even + odd.times_i(), x[Radix - k] = even - odd.times_i();
-    }
-  }
-}
-
-// Memory that will be read after a transform, and is fetched while that keeps the processor busy.
-struct Ahead {
-  const Part *next, *stop;
-
-  void fetch() {
-    if (next >= stop) return;
-    for (size_t at = 0; at < sizeof(Part); at += 64) __builtin_prefetch((const char*)next + at, 0, 2);
-    ++next;
-  }
-};
-
-// Splits each transform of `span` points, among the first `count`, into `Radix` shorter ones.
-template <int Radix>
-void split(const Fft& fft, Part* line, int count, int span, Ahead& wanted) {
-  Ahead ahead = wanted;
-  const int apart = span / Radix, step = fft.size / span;
-  const Fft::Root* const roots = fft.roots.data();
-  Fft::Root unit[Radix];
-  for (int r = 0; r < Radix; ++r) unit[r] = roots[r * (fft.size / Radix)];
-  for (Part* first = line; first < line + count; first += span)
-    for (int k = 0; k < apart; ++k) {
-      Part x[Radix];
-#pragma GCC unroll 7
-      for (int r = 0; r < Radix; ++r) x[r] = first[k + r * apart];
-      ahead.fetch();
-      butterfly(x, unit);
-      if (k)
-        for (int r = 1; r < Radix; ++r)
-          x[r] = x[r].times(roots[k * r * step].cosine, roots[k * r * step].sine);
-#pragma GCC unroll 7
-      for (int r = 0; r < Radix; ++r) first[k + r * apart] = x[r];
-    }
-  wanted = ahead;
-}
-
-// Room for one transform.
-struct Line {
-  explicit Line(int size) : parts((Part*)operator new(size * sizeof(Part), ALIGNMENT)) {}
-  Line(const Line&) = delete;
-  ~Line() { operator delete(parts, ALIGNMENT); }
-
-  static constexpr std::align_val_t ALIGNMENT{64};
-  Part* const parts;
-};
-
 // Scratch for vectors, of any contents.
 class Vectors {
  public:
   Vectors() = default;
   Vectors(const Vectors&) = delete;
-  ~Vectors() { operator delete(start, Line::ALIGNMENT); }
+  ~Vectors() { operator delete(start, ALIGNMENT); }
 
   Vector* at_least(size_t count) {
     if (count <= size) return start;
-    operator delete(std::exchange(start, nullptr), Line::ALIGNMENT);
-    return start = (Vector*)operator new((size = 2 * count) * sizeof(Vector), Line::ALIGNMENT);
+    operator delete(std::exchange(start, nullptr), ALIGNMENT);
+    return start = (Vector*)operator new((size = count + count / 8) * sizeof(Vector), ALIGNMENT);
   }
 
  private:
+  static constexpr std::align_val_t ALIGNMENT{64};
   Vector* start = nullptr;
   size_t size = 0;
 };
-
-// The last stage of a size with prime factors above 7, which only a few odd facets have.
-void sum_directly(const Fft& fft, Part* line, int count, int span, Ahead&) {
-  const Line given(span);
-  for (Part* first = line; first < line + count; first += span) {
-    std::copy_n(first, span, given.parts);
-    clear(first, span);
-    for (int k = 0; k < span; ++k)
-      for (int j = 0; j < span; ++j) {
-        const Fft::Root& root = fft.roots[j * k % span * (fft.size / span)];
-        first[k] = first[k] + given.parts[j].times(root.cosine, root.sine);
-      }
-  }
-}
-
-// Once a block fits in the first-level cache, it goes through all its remaining stages.
-void stages(const Fft& fft, Part* line, int count, size_t stage, Ahead& ahead) {
-  constexpr decltype(&split<2>) SPLITS[] = {0, 0, split<2>, split<3>, split<4>, split<5>, 0, split<7>};
-  for (int span = count; stage < fft.radices.size(); span /= fft.radices[stage++]) {
-    if (span < count && count * sizeof(Part) > 24576) {
-      for (int first = 0; first < count; first += span) stages(fft, line + first, span, stage, ahead);
-      return;
-    }
-    const int radix = fft.radices[stage];
-    (radix > 7 ? sum_directly : SPLITS[radix])(fft, line, count, span, ahead);
-  }
-}
-
-// Afterwards line[fft.position(s)] = sum_j (the former line[j]) exp(2 pi i j s / size).
-inline void transform(const Fft& fft, Part* line, Ahead ahead) { stages(fft, line, fft.size, 0, ahead); }

@@ -52,18 +52,19 @@ inline Vector screen_at(const Screen& screen, int y, int x) {
 // With a screen, the image is real, its lines are the screen's columns, and `add` is implied.
 void to_image(const Pruned& plan, const Lines grid, const Lines image, bool add,
               const Screen* screen) {
-  const Line line(plan.fft.size);
+  Vectors scratch;
+  Part* const line = (Part*)scratch.at_least(2 * plan.fft.size);
   const int* const places = plan.fft.positions.data() + plan.first_point;
   const Complex* const factors = plan.factors.data();
   for (int first = 0; first < grid.count; first += WIDTH) {
     const Sheaf from(grid, first), to(image, first);
     for (int j = 0; j < grid.points; ++j)
-      from.fetch_ahead(j), line.parts[j] = {from.real(j), from.imaginary(j)};
-    clear(line.parts + grid.points, plan.fft.size - grid.points);
-    transform(plan.fft, line.parts, {});
+      from.fetch_ahead(j), line[j] = {from.real(j), from.imaginary(j)};
+    clear(line + grid.points, plan.fft.size - grid.points);
+    transform(plan.fft, line);
     for (int s = 0; s < image.points; ++s) {
       to.fetch_ahead(s);
-      const Part part = line.parts[places[s]].times(factors[s].real(), factors[s].imag());
+      const Part part = line[places[s]].times(factors[s].real(), factors[s].imag());
       if (screen) to.store(s, to.real(s) + (part * phasor(screen_at(*screen, s, first))).real);
       else to.store(s, add ? part + Part{to.real(s), to.imaginary(s)} : part);
     }
@@ -72,13 +73,14 @@ void to_image(const Pruned& plan, const Lines grid, const Lines image, bool add,
 
 // The adjoint is the same FFT between two conjugations.
 void to_grid(const Pruned& plan, const Lines image, const Lines grid, const Screen* screen) {
-  const Line line(plan.fft.size);
-  Part* const given = line.parts + plan.first_point;
+  Vectors scratch;
+  Part* const line = (Part*)scratch.at_least(2 * plan.fft.size);
+  Part* const given = line + plan.first_point;
   const int* const places = plan.fft.positions.data();
   const Complex* const factors = plan.factors.data();
   for (int first = 0; first < image.count; first += WIDTH) {
     const Sheaf from(image, first), to(grid, first);
-    clear(line.parts, plan.first_point);
+    clear(line, plan.first_point);
     for (int s = 0; s < image.points; ++s) {
       from.fetch_ahead(s);
       Part part{from.real(s), screen ? Vector{} : -from.imaginary(s)};
@@ -86,9 +88,9 @@ void to_grid(const Pruned& plan, const Lines image, const Lines grid, const Scre
       given[s] = part.times(factors[s].real(), factors[s].imag());
     }
     clear(given + image.points, plan.fft.size - plan.first_point - image.points);
-    transform(plan.fft, line.parts, {});
+    transform(plan.fft, line);
     for (int j = 0; j < grid.points; ++j) {
-      const Part& part = line.parts[places[j]];
+      const Part& part = line[places[j]];
       to.fetch_ahead(j), to.store(j, Part{part.real, -part.imaginary});
     }
   }

@@ -2,6 +2,7 @@
 // defines NAME, WIDTH, REGISTERS, store_past_cache and finish_streaming.
 
 #include "lanes.hpp"
+#include "fft.hpp"
 #include "lattice.hpp"
 #include "lines.hpp"
 #include "rows.hpp"

@@ -8,6 +8,35 @@
 
 constexpr int GROUP_PARTS = GROUP / WIDTH;
 
+// One end of a transform: parts in `half`, `stride` apart. `index` is -1 where there is none.
+struct HalfLine {
+  Part* parts;
+  const int* index;
+  size_t stride;
+
+  HalfLine moved(ptrdiff_t places) const { return {parts, opaque(index + places), stride}; }
+  Part load() const { return *index < 0 ? Part{} : parts[*index]; }
+  void store(const Part& value) const {
+    if (*index >= 0) stream(parts[*index * stride], value);
+  }
+};
+
+// The other: a column of two sheets, in which only the blocks of cells that have a bit exist.
+struct SheetColumn {
+  Vector *lower, *upper;
+  const int* cell;
+  uint64_t bits;
+  int shift;
+
+  SheetColumn moved(ptrdiff_t places) const { return {lower, upper, opaque(cell + places), bits, shift}; }
+  bool exists() const { return bits >> (*cell >> shift & 63) & 1; }  // -1 gives bit 63, which is never set
+  Part load() const { return exists() ? Part{lower[*cell], upper[*cell]}.zipped() : Part{}; }
+  void store(const Part& value) const {
+    const Part both = value.zipped();
+    if (const int at = *cell; exists()) lower[at] = both.real, upper[at] = both.imaginary;
+  }
+};
+
 // Which blocks of cells the samples reach: a bit for each block along v, for each part and column.
 class Occupancy {
  public:
@@ -28,21 +57,25 @@ class Occupancy {
 
   bool any(int part, int column) const { return marks[index(part, column)]; }
 
-  std::vector<int> columns(int part) const {
-    std::vector<int> found;
-    for (int column = 0; column < tower.u.cells; ++column)
-      if (any(part, column)) found.push_back(column);
-    return found;
+  // A table of columns, with -1 in place of those that samples do not reach in this part.
+  std::vector<int> only_reached(int part, std::vector<int> columns) const {
+    for (int& column : columns) column = column >= 0 && any(part, column) ? column : -1;
+    return columns;
   }
 
-  // Calls `reached` or `missed` with the first and the stop of each stretch of a column's cells.
-  template <typename Reached, typename Missed>
-  void stretches(int part, int column, Reached reached, Missed missed) const {
+  // A sheets' column, as one end of a transform.
+  SheetColumn column(int part, int column, Vector* lower, Vector* upper, const int* cells) const {
+    return {lower, upper, cells, marks[index(part, column)], shift};
+  }
+
+  // Calls `reached` with the first and the stop of each stretch of a column that samples reach.
+  template <typename Reached>
+  void stretches(int part, int column, Reached reached) const {
     uint64_t bits = marks[index(part, column)];
     for (int first = 0, stop; first < tower.v.cells; first = stop) {
       const int blocks = __builtin_ctzll((bits & 1 ? ~bits : bits) | uint64_t(1) << 63);
       stop = std::min(tower.v.cells, first + (blocks << shift));
-      bits & 1 ? reached(first, stop) : missed(first, stop);
+      if (bits & 1) reached(first, stop);
       bits >>= blocks;
     }
   }
@@ -160,7 +193,7 @@ class Builder {
         const auto zero = [=](int first, int stop) {
           for (int r = first; r < stop; ++r) a[r] = b[r] = Vector{};
         };
-        occupancy.stretches(part, c, zero, [](int, int) {});
+        occupancy.stretches(part, c, zero);
       }
   }
 
@@ -172,61 +205,48 @@ class Builder {
   }
 
   void column_to_half(int part, int c) {
-    const Vector *a = column_at(2 * part, c), *b = column_at(2 * part + 1, c);
-    const int* const places = v.cell_in.data();
-    pad(v.fft, places, v.cells);
-    const auto copy = [=, line = line](int first, int stop) {
-      for (int r = first; r < stop; ++r) line[places[r]] = Part{a[r], b[r]}.zipped();
-    };
-    const auto zero = [=, line = line](int first, int stop) {
-      for (int r = first; r < stop; ++r) line[places[r]] = Part{};
-    };
-    occupancy.stretches(part, c, copy, zero);
-    transform(v.fft, line, {});
-    stream(line, v.point_out.data(), v.points, &in_half(part, c, 0), u.cells);
+    const HalfLine to{&in_half(part, c, 0), v.point_out.data(), size_t(u.cells)};
+    transform(v.fft, line, in_sheets(part, c, v.cell_in), to, {});
   }
 
   void column_from_half(int part, int c) {
-    pad(v.fft, v.point_in.data(), v.points);
-    const Part* const from = &in_half(part, c, 0);
-    const int* const points = v.point_in.data();
-    for (int y = 0, count = v.points; y < count; ++y) line[points[y]] = from[y];
+    Part* const from = &in_half(part, c, 0);
     const bool more = c + 1 < u.cells && occupancy.any(part, c + 1);
-    transform(v.fft, line, {from + v.points, from + v.points * (1 + more)});
-    Vector *a = column_at(2 * part, c), *b = column_at(2 * part + 1, c);
-    const auto copy = [=, line = line, places = v.cell_out.data()](int first, int stop) {
-      for (int r = first; r < stop; ++r) {
-        const Part both = line[places[r]].zipped();
-        a[r] = both.real, b[r] = both.imaginary;
-      }
-    };
-    occupancy.stretches(part, c, copy, [](int, int) {});
+    transform(v.fft, line, HalfLine{from, v.point_in.data(), 1}, in_sheets(part, c, v.cell_out),
+              {from + v.points, from + v.points * (1 + more)});
   }
+
+  SheetColumn in_sheets(int part, int c, const std::vector<int>& cells) const {
+    return occupancy.column(part, c, column_at(2 * part, c), column_at(2 * part + 1, c), cells.data());
+  }
+
+  // The columns that samples reach in one part: by their place in the line, the first and the stop.
+  struct Reached {
+    std::vector<int> columns;
+    int first, stop;
+  };
 
   // The transform along u, and one step of Horner's rule for each layer.
   __attribute__((noinline)) void cross_rows(int group) {
-    std::vector<int> columns[GROUP_PARTS];
-    for (int i = 0; i < GROUP_PARTS; ++i) columns[i] = occupancy.columns(group * GROUP_PARTS + i);
+    Reached reached[GROUP_PARTS];
+    for (int i = 0; i < GROUP_PARTS; ++i) {
+      Reached& own = reached[i] = {occupancy.only_reached(group * GROUP_PARTS + i, Grid ? u.cell_in : u.cell_out), u.cells, 0};
+      for (int c : own.columns)
+        if (c >= 0) own.first = std::min(own.first, c), own.stop = std::max(own.stop, c + 1);
+    }
     for (int y = 0; y < v.points; ++y)
       for (int count = 0; count < GROUP_PARTS; ++count) {
         const int i = Grid ? GROUP_PARTS - 1 - count : count;
-        Grid ? row_to_sums(i, columns[i], y) : row_from_sums(i, columns[i], y);
+        Grid ? row_to_sums(i, reached[i], y) : row_from_sums(i, reached[i], y);
       }
   }
 
-  void row_to_sums(int part, const std::vector<int>& columns, int y) {
-    Part* const line = this->line;
-    const Part* const from = &in_half(part, 0, y);
-    const int *const in = u.cell_in.data(), *const out = u.point_out.data();
-    pad(u.fft, in, u.cells);
-    int next = 0;
-    for (int c : columns) {
-      for (; next < c; ++next) line[in[next]] = Part{};
-      line[in[next++]] = from[c];
-    }
-    for (; next < u.cells; ++next) line[in[next]] = Part{};
-    if (!columns.empty())
-      transform(u.fft, line, {from + u.cells + columns.front(), from + u.cells + columns.back()});
+  void row_to_sums(int part, const Reached& reached, int y) {
+    Part *const line = this->line, *const from = &in_half(part, 0, y);
+    if (!reached.stop) clear(line, u.fft.size);
+    else transform(u.fft, line, HalfLine{from, reached.columns.data(), 1}, InLine{line},
+                   {from + u.cells + reached.first, from + u.cells + reached.stop});
+    const int* const out = u.place_out.data();
     Part *const sum = sums + size_t(y) * row_parts, *const step = steps + size_t(y) * row_parts;
     for (int x = 0, count = row_parts; x < count; ++x) {
       Part block[WIDTH], total = sum[x];
@@ -239,9 +259,9 @@ class Builder {
     }
   }
 
-  void row_from_sums(int part, const std::vector<int>& columns, int y) {
+  void row_from_sums(int part, const Reached& reached, int y) {
     Part* const line = this->line;
-    const int *const in = u.point_in.data(), *const out = u.cell_out.data();
+    const int* const in = u.place_in.data();
     pad(u.fft, in, u.points);
     Part *const sum = sums + size_t(y) * row_parts, *const step = steps + size_t(y) * row_parts;
     for (int x = 0, count = row_parts; x < count; ++x) {
@@ -253,10 +273,8 @@ class Builder {
 #pragma GCC unroll 8
       for (int i = 0; i < WIDTH; ++i) line[in[x * WIDTH + i]] = block[i];
     }
-    if (!columns.empty()) transform(u.fft, line, {sum + row_parts, sum + 2 * row_parts});
-    Part* const to = &in_half(part, 0, y);
-    const size_t stride = v.points;
-    for (int c : columns) stream(to[c * stride], line[out[c]]);
+    const HalfLine to{&in_half(part, 0, y), reached.columns.data(), size_t(v.points)};
+    if (reached.stop) transform(u.fft, line, InLine{line}, to, {sum + row_parts, sum + 2 * row_parts});
   }
 
   // Clears the places in the line that are not among these consecutive ones.
