@@ -23,7 +23,7 @@ node: no units are handed out, every facet is saved, and only then does it resig
 names the fence, so a later coordinator on the same node must save again first.
 
     python -m benchmarks.draining standin --nodes 4 --cores-per-node 1 --repeats 3 \
-        --set antennas=60 --set channels=800 --set dumps=64 --set size=4096
+        --set antennas=60 --set channels=800 --set dumps=64 --set size=4096  # this script was last at db6d36e
 
 The node is killed half way through an invert of about 20 s, and restarts at once. Times are from the
 moment of the kill or of asking for the drain, for three seeds. Errors were 4e-8 to 5e-8.

@@ -16,7 +16,7 @@ since then. The gridders have let those units go. So the loss of one node costs 
 
 ## Measured
 
-    python -m benchmarks.replay standin --set dumps=32 --set size=5760 --nodes 4 --cores-per-node 8
+    python -m benchmarks.replay standin --set dumps=32 --set size=5760 --nodes 4 --cores-per-node 8  # last at db6d36e
 
 An invert of 1.0e9 visibilities, generated as they stream, on 32 quiet AMD EPYC cores. A second pass
 loses a facet worker at 60%, with no checkpoint. The commits ran in turn, with new data each time, and
