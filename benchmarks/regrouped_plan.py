@@ -58,6 +58,9 @@ class Archive:
                 yield _sorted(self.uvw[self.rows(plan.load(load))], bands, plan)
             return
 
+        owners = plan.bands.joined().starts.searchsorted(plan.bands.starts, side="right") - 1
+        joined = [[bands[i] for i in np.flatnonzero(owners == each)] for each in np.unique(owners)]
+
         @lru_cache(1)
         def sorted_block(loads: range) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
             uvw = self.uvw[self.rows([chunk for load in loads for chunk in plan.load(load)])]
@@ -68,10 +71,10 @@ class Archive:
             loads, place = plan.loads_of_bucket(bucket)
             uvw, keys = sorted_block(loads)
             bounds = np.append(plan.buckets_of_load(loads[0]), 2**62)[place : place + 2]
-            for number, band in enumerate(bands):
+            for number, own in enumerate(joined):
                 start, stop = keys.searchsorted(bounds - bucket_key(number, 0))
                 if start < stop:
-                    yield _sorted(uvw[start:stop], [band], plan)
+                    yield _sorted(uvw[start:stop], own, plan)
 
 
 def _sorted(

@@ -19,7 +19,7 @@ from skyfacet.state.observations import Observations
 from skyfacet.state.regrouping import Regrouper, Samples, require_same_samples, table_pages
 from skyfacet.state.sources import whole_source
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
-from tests.support.pushes import SHAPES, pushed_chunks
+from tests.support.pushes import SHAPES, every_sample, pushed_chunks
 
 SIMULATION = Simulation("cored", 3, antennas=60, channels=150, dumps=5, size=512)
 LOAD_BYTES = 2**21
@@ -31,13 +31,12 @@ class Bench:
     def __init__(self, folder, chunks, contents=None, load_bytes=LOAD_BYTES, shuffle=None):
         self.store = open_store(folder / "store")
         self.observations = Observations(open_catalog(f"sqlite://{folder}/catalog"), self.store)
-        for name in ("pushed", "copy"):
-            self.copy = self.observations.open(
-                name, "ann", SIMULATION.pointing, name, contents=contents
-            )
+        self.observations.open("pushed", "ann", SIMULATION.pointing, "source", contents=contents)
         for index, chunk in enumerate(chunks):
             self.observations.accept("pushed", index, encoded(chunk))
         self.pushed = self.observations.seal("pushed", len(chunks))
+        self.observations.reserve_copy("copy", "ann", self.pushed, "run")
+        self.copy = self.observations.get("copy")
         source = whole_source(self.store, self.pushed)
         plan = plan_regrouping(source.summaries(), source.sampling, contents, load_bytes, shuffle)
         self.plan = RegroupPlan.decode(plan.encode())
@@ -72,21 +71,6 @@ class Bench:
     def check(self, first, last):
         read = sum((each.read for each in first), Samples())
         require_same_samples(self.pushed.accepted, read, sum((e.written for e in last), Samples()))
-
-
-def every_sample(chunks: list[Chunk]) -> np.ndarray:
-    """A sorted table with a line for each sample. It shares no code with `sample_digest`."""
-    tables = []
-    for chunk in chunks:
-        own = chunk.sampling
-        labels = [-1, -1, -1] if own.times is None else [own.times, *own.antennas.T]
-        of_rows = [np.reshape(each, (-1, 1)) for each in [own.rows, *own.uvw.T, *labels]]
-        numbers = own.first_channel + np.arange(own.shape[1])
-        values = chunk.visibilities.real, chunk.visibilities.imag, chunk.weights
-        columns = np.broadcast_arrays(*of_rows, own.window, numbers, own.frequencies, *values)
-        tables.append(np.stack(columns, axis=-1).reshape(-1, len(columns)))
-    table = np.concatenate(tables)
-    return table[np.lexsort(table.T)]
 
 
 def mean_width(chunks: list[Chunk]) -> float:
@@ -208,9 +192,12 @@ def test_the_digest_ignores_how_samples_are_cut_and_notices_any_other_change():
     assert len(set(map(sample_digest, [chunk, *others]))) == 1 + len(others)
 
 
-def test_a_copy_that_was_sent_other_chunks_is_not_sealed(tmp_path):
+def test_a_copy_takes_no_chunks_and_is_never_sealed_once_it_has_been_abandoned(tmp_path):
     bench = Bench(tmp_path, [noise_chunk(0), noise_chunk(1)])
-    bench.observations.accept("copy", 0, encoded(noise_chunk(2)))
-    with pytest.raises(ConflictError, match="Other chunks"):
+    with pytest.raises(ConflictError, match="copy that the service makes"):
+        bench.observations.accept("copy", 0, encoded(noise_chunk(2)))
+    bench.observations.abandon("copy")
+    bench.observations.reserve_copy("copy", "ann", bench.pushed, "run")  # a late repeat
+    with pytest.raises(ConflictError, match="abandoned"):
         bench.regroup()
-    assert bench.observations.received("copy") == [0]
+    assert bench.observations.get("copy").state == "open"

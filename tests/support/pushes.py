@@ -38,3 +38,18 @@ def whole_dumps(simulation: Simulation) -> Iterator[Chunk]:
             )
             parts, first = [], first + count
             yield Chunk(sampling, dump["visibilities"], dump["weights"])
+
+
+def every_sample(chunks: list[Chunk]) -> np.ndarray:
+    """A sorted table with a line for each sample. It shares no code with `sample_digest`."""
+    tables = []
+    for chunk in chunks:
+        own = chunk.sampling
+        labels = [-1, -1, -1] if own.times is None else [own.times, *own.antennas.T]
+        of_rows = [np.reshape(each, (-1, 1)) for each in [own.rows, *own.uvw.T, *labels]]
+        numbers = own.first_channel + np.arange(own.shape[1])
+        values = chunk.visibilities.real, chunk.visibilities.imag, chunk.weights
+        columns = np.broadcast_arrays(*of_rows, own.window, numbers, own.frequencies, *values)
+        tables.append(np.stack(columns, axis=-1).reshape(-1, len(columns)))
+    table = np.concatenate(tables)
+    return table[np.lexsort(table.T)]

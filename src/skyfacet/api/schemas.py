@@ -341,6 +341,19 @@ class NewSolve(RequestBody):
     options: RunOptions = Field(default_factory=RunOptions)
 
 
+class NewRegroup(RequestBody):
+    kind: Literal["regroup"] = "regroup"
+    owner: Owner
+    observation: str
+    name: str = Field(description="Of the copy, which is a new observation.")
+    shuffle: bool = Field(
+        default=True,
+        description="Without it the store needs room for one copy and not two, but only the rows "
+        "that one gridder can hold are sorted together.",
+    )
+    options: RunOptions = Field(default_factory=RunOptions)
+
+
 class Parent(RequestBody):
     run: Identifier
     cycle: int = Field(ge=1, description="The branch begins with the model and gains of its end.")
@@ -369,7 +382,7 @@ class NewSelfcal(PlanRequest):
         return self
 
 
-NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal
+NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup
 
 
 class LiveInfo(Answer):
@@ -430,7 +443,7 @@ class ProvenanceInfo(Answer):
 class RunStatus(Answer):
     id: str
     owner: str
-    kind: Literal["invert", "predict", "solve", "selfcal"]
+    kind: Literal["invert", "predict", "solve", "selfcal", "regroup"]
     observation: str
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")

@@ -91,6 +91,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         selecting.describe,
         sizing.suggest,
         observations.abandon,
+        jobs.regroup,
     ],
     "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal],
     "Runs": [

@@ -177,6 +177,26 @@ def solve(
         gains.write_outputs(client, run, table, plot)
 
 
+def regroup(
+    observation: Name,
+    *,
+    name: Annotated[str, typer.Option(help="What to call the copy, which is a new observation.")],
+    shuffle: Annotated[
+        bool, typer.Option(help="Sort up to a terabyte together, by way of a temporary copy.")
+    ] = True,
+    detach: Detach = False,
+) -> None:
+    """Copy an observation that an archive has pushed into chunks that are quick to image."""
+    with connect_with_workers() as (client, ensure_workers):
+        client.observation(observation)
+        ensure_workers()
+        run = client.regroup(observation, name, shuffle).id
+        if detach:
+            leave(run)
+            return
+        follow(client, run, ensure_workers)
+
+
 def model_named(text: str, role: "Role" = "model") -> "Model | str":
     from skyfacet.client import models  # which loads NumPy
 

@@ -11,6 +11,7 @@ from pydantic import ValidationError
 from skyfacet.api.schemas import (
     NewInvert,
     NewPredict,
+    NewRegroup,
     NewRun,
     NewSelfcal,
     NewSolve,
@@ -217,6 +218,25 @@ class Jobs(Api):
                 options=options,
             )
             return self._queue(new)
+
+    def regroup(
+        self, name: str, copy: str, shuffle: bool = True, options: RunOptions | None = None
+    ) -> RunStatus:
+        """Queue a run that copies an observation into chunks that are compact on the uv plane.
+
+        Only chunks that an archive has pushed need this: `ingest` sorts them itself.
+
+        Args:
+            name: of a sealed observation, which is left as it is.
+            copy: the name of the new observation, which is sealed when the run is complete.
+            shuffle: sort up to a terabyte together, for which the store needs room for a second,
+                temporary copy. Otherwise only what one gridder can hold is sorted together.
+        """
+        options = options or RunOptions()
+        new = NewRegroup(
+            owner=self.owner, observation=name, name=copy, shuffle=shuffle, options=options
+        )
+        return self._queue(new)
 
     def _holders(self, name: str, parameters: Sequence[Stokes]) -> list[ObservationInfo]:
         """A name alone does not show that NAME.Q belongs with NAME: its owner and source do."""

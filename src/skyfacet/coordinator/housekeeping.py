@@ -25,7 +25,7 @@ def chores(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
     """Endless loops, apart so that emptying a vast observation delays nothing else."""
     deletion = Deletion(runs.catalog, runs.store)
     return [
-        partial(_sweep, runs.unswept, runs.sweep),
+        partial(_sweep, runs.unswept, deletion.sweep_run),
         partial(_sweep, deletion.trash, deletion.empty),
         partial(_trim_recent, runs),
         partial(_collect_uploads, Models(runs.catalog, runs.store)),

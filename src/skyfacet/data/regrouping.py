@@ -41,6 +41,17 @@ class SubBands:
         """Combine numbers or arrays of 64 bits into one that sorts by window, then by channel."""
         return (window << _WINDOW_SHIFT) + channel
 
+    def joined(self) -> "SubBands":
+        """Join neighbouring sub-bands of few channels, so that they go to the same buckets.
+
+        A gridder treats a row's neighbouring sub-bands as one ray, if they have the same groups.
+        """
+        starts = [int(self.starts[0])]
+        for start in self.starts.tolist():
+            if start - starts[-1] >= ordering.MAX_CHUNK_CHANNELS:
+                starts.append(start)
+        return SubBands(np.array(starts), self.final)
+
     def of(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
         """Give each sub-band that a chunk has channels in, with a slice of those channels."""
         start, count = self.place(sampling.window, sampling.first_channel), sampling.shape[1]

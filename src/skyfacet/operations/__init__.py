@@ -1,6 +1,6 @@
 """Operations: the things that one step of a run can do. Each is a module of this package.
 
-`base` describes the three shapes of operation, which are all that the coordinator and the workers
+`base` describes the shapes of operation, which are all that the coordinator and the workers
 know. To add an operation, write its module and list its class below: see CONTRIBUTING.md.
 """
 
@@ -16,6 +16,7 @@ from skyfacet.operations.density import Density
 from skyfacet.operations.invert import Invert, Psf
 from skyfacet.operations.minor_cycle import MinorCycle
 from skyfacet.operations.predict import Predict
+from skyfacet.operations.regroup import Gather, Scatter, SortLoads
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.restore import Restore
 from skyfacet.operations.solve import ResidualAndSolve, Solve
@@ -25,6 +26,7 @@ OPERATIONS: list[type[Operation]] = [
     Average,
     Copy,
     Density,
+    Gather,
     Invert,
     MinorCycle,
     Predict,
@@ -32,7 +34,9 @@ OPERATIONS: list[type[Operation]] = [
     Residual,
     ResidualAndSolve,
     Restore,
+    Scatter,
     Solve,
+    SortLoads,
 ]
 
 

@@ -1,4 +1,4 @@
-"""What an operation is, in each of its three shapes, and what the workers offer to it.
+"""What an operation is, in each of its shapes, and what the workers offer to it.
 
 An operation is a frozen value. It holds its settings and names its inputs, and its methods are the
 code that runs on gridders, on facet workers and on the coordinator. A fault may cause any of them
@@ -7,16 +7,19 @@ to be called again, so they change nothing but memory and newly named objects.
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass, fields, replace
 from typing import Any, ClassVar, Literal, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.catalog import Catalog
 from skyfacet.data.chunks import Chunk, Tally
-from skyfacet.state.artifacts import ArtifactKind, Manifest, StoredImage
+from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.state.records import Observation, decode
+from skyfacet.state.sources import ChunkSource
 from skyfacet.store import Bytes, Ref, Store, read
 from skyfacet.transform import Layout, Subgrid
 from skyfacet.transform.facets import Spread
@@ -114,7 +117,7 @@ class Result(NamedTuple):
 
 @dataclass(frozen=True, kw_only=True)
 class Operation(ABC):
-    """Derive from `Reduce`, `Map` or `PerFacet`, and not from this."""
+    """Derive from `Reduce`, `Map`, `Rewrite` or `PerFacet`, and not from this."""
 
     KIND: ClassVar[str]
     """What users see the step called, and how workflows find its result."""
@@ -280,6 +283,46 @@ class Map(Operation):
     @abstractmethod
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
         """On a gridder: yield each chunk's [row, channel] array, after changing it in place."""
+
+
+@dataclass(frozen=True)
+class RewriteUnit:
+    """What a `Rewrite` can use on a gridder, for one unit."""
+
+    job: Job
+    index: int
+    store: Store
+    source: ChunkSource
+    threads: Executor  # for reading and writing
+    check: Callable[[], None]  # raises once the unit is no longer wanted
+    cache: dict[str, Any]
+
+    def cached(self, make: Callable[[Job, Store], T]) -> T:
+        """Return `make(job, store)`, which is kept until the gridder works for another job."""
+        if make.__qualname__ not in self.cache:
+            self.cache[make.__qualname__] = make(self.job, self.store)
+        return self.cache[make.__qualname__]
+
+
+class Rewritten(NamedTuple):
+    """The `materials` that the `result` of a `Rewrite` is given."""
+
+    receipts: Callable[[], list[Receipt]]  # reads every unit's from the catalog, in order
+    catalog: Catalog
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rewrite(Operation):
+    """A map that needs no image: each unit reads objects, writes others, and gives a receipt.
+
+    What a unit is, is the operation's own affair. Its plan comes from `planning.task_plan`.
+    """
+
+    MAKES: ClassVar[tuple[ArtifactKind, ...]] = ()
+
+    @abstractmethod
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        """On a gridder: do one unit, and return once all that it has written is durable."""
 
 
 @dataclass(frozen=True, kw_only=True)

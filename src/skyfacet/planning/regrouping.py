@@ -24,12 +24,15 @@ from skyfacet.data.chunks import LARGEST_CHUNK, Sampling
 from skyfacet.data.contents import Contents
 from skyfacet.data.regrouping import SubBands, bucket_key
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
+from skyfacet.planning.plan import Plan
+from skyfacet.planning.tasks import task_plan
 
 MAX_LOAD_BYTES = 1024 * MIB
 MAX_BLOCK_LOADS = 1024
 """A bucket takes a range from each load of its block. More would make the ranges too short."""
 
 _MIN_LOAD_BYTES = 16 * MIB
+_LOADS_PER_GRIDDER = 4  # at least, unless they would be tiny
 _COPIES = 3  # of a load in a gridder: as read, as merged, and slack for the allocator
 _ROW_BYTES = 96  # a row's coordinates, and the scratch for sorting it
 _BUCKET_FILL = 0.6  # of a load, since a sample of rows only estimates what falls in a bucket
@@ -38,6 +41,7 @@ _SAMPLED_CHUNKS = 256  # of each block
 _SAMPLED_ROWS = 2**23  # or fewer chunks, if they have more rows than this between them
 _KEYS_PER_BLOCK = 2**17
 _READERS = 8
+_UNIT_SECONDS, _VISIBILITY_SECONDS = 0.05, 25e-9  # of one core, in any step
 
 _CHUNK = np.dtype(
     [("time", "<f8"), ("rows_hash", "<u4"), ("place", "<i8"), ("rows", "<u4"), ("channels", "<u4")]
@@ -80,10 +84,18 @@ class RegroupPlan:
         block = self.block_loads.searchsorted(index, side="right") - 1
         return self.bucket_starts[slice(*self.block_buckets[block : block + 2])]
 
+    def block_of_bucket(self, index: int) -> int:
+        return int(self.block_buckets.searchsorted(index, side="right")) - 1
+
     def loads_of_bucket(self, index: int) -> tuple[range, int]:
         """Give the loads that a bucket is gathered from, and its place among their buckets."""
-        block = self.block_buckets.searchsorted(index, side="right") - 1
+        block = self.block_of_bucket(index)
         return range(*self.block_loads[block : block + 2]), index - int(self.block_buckets[block])
+
+    def task_plan(self, sizes: NDArray[np.int64]) -> Plan:
+        """Give the plan by which loads or buckets of so many visibilities are handed out."""
+        gridder_bytes = PROCESS_BYTES + IO_BYTES + _COPIES * self.load_bytes
+        return task_plan(sizes, _UNIT_SECONDS + _VISIBILITY_SECONDS * sizes, gridder_bytes)
 
     def encode(self) -> bytes:
         values: dict[str, Any] = vars(self) | {
@@ -103,7 +115,8 @@ class RegroupPlan:
 def load_bytes_for(gridder_memory: int, gridders: int, visibilities: int) -> int:
     """Choose the size of a load: what fits a gridder, but small enough to keep them all at work."""
     room = (SLACK * gridder_memory - PROCESS_BYTES - IO_BYTES) / _COPIES
-    return int(max(_MIN_LOAD_BYTES, min(room, MAX_LOAD_BYTES, 12 * visibilities / gridders)))
+    share = 12 * visibilities / (_LOADS_PER_GRIDDER * gridders)
+    return int(max(_MIN_LOAD_BYTES, min(room, MAX_LOAD_BYTES, share)))
 
 
 def plan_regrouping(
@@ -143,7 +156,7 @@ def plan_regrouping(
             chosen = order[block][_sample_places(sizes[block], table["rows"][block])]
             keys = _sampled_keys(readers, sampling, chosen.tolist())
             longest = max(longest, ordering.longest_baseline(keys))
-            band_bytes = _bytes_by_band(table[block], bands)
+            band_bytes = _bytes_by_band(table[block], bands.joined())
             starts = _bucket_starts(keys, band_bytes, _BUCKET_FILL * load_bytes)
             bucket_starts.append(starts if shuffle else starts[:0])
     return RegroupPlan(

@@ -2,9 +2,11 @@
 
 from contextlib import suppress
 from functools import partial
+from typing import Any
 
 from skyfacet import __version__
 from skyfacet.api.schemas import (
+    NewRegroup,
     NewRun,
     PlanRequest,
     Priority,
@@ -17,14 +19,23 @@ from skyfacet.planning.parts import plan_with_parts
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import Inputs
 from skyfacet.service.quotas import Usage, record_bytes, require_place
+from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.workflows import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
+from skyfacet.state.observations import copy_bytes, copy_id
 from skyfacet.state.records import Node, Provenance, Run, encode
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
 from skyfacet.workflows import new_submission
+from skyfacet.workflows.base import Workflow
+
+_MANY_PARTS = 1000
+_CUT_CHUNKS = (
+    "Some chunks span so much of the uv plane that each pass reads them many times: "
+    "`skyfacet regroup` makes a copy of the observation that is quicker to image."
+)
 
 
 def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
@@ -38,12 +49,44 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     context.holdings.require_room(caller, Usage(run.stored_bytes, records))
+    if isinstance(new, NewRegroup):
+        return _same_run(_submit_regrouping(context, new, submission, caller), new)
     return _same_run(context.runs.submit(submission), new)
 
 
+def _submit_regrouping(
+    context: Context, new: NewRegroup, submission: Submission, caller: User
+) -> Run:
+    """Reserve the copy's name and its room in the quota, and then queue the run that makes it."""
+    run, observations = submission.run, context.observations
+    observations.require_own_family(new.name, new.owner)
+    usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
+    context.holdings.require_room(caller, usage)
+    observations.reserve_copy(new.name, new.owner, run.observation, run.id)
+    try:
+        return context.runs.submit(submission)
+    except (BadInputError, ConflictError):  # after any other error, it may yet be queued
+        observations.abandon(new.name, copy_id(run.id, new.name, run.observation))
+        raise
+
+
 def _submission(context: Context, id: str, new: NewRun) -> Submission:
-    builder = WorkflowBuilder(context, id, partial(_plan, context, new.options))
-    workflow, observation = builder.build(new), builder.observation
+    def planner(*arguments: Any) -> tuple[Plan, Resources]:
+        plan, resources = _plan(context, new.options, *arguments)
+        if len(plan.parts) > _MANY_PARTS and _CUT_CHUNKS not in builder.warnings:
+            builder.warnings.append(_CUT_CHUNKS)
+        return plan, resources
+
+    builder = WorkflowBuilder(context, id, planner)
+    workflow: Workflow
+    if isinstance(new, NewRegroup):
+        observation, resources = (
+            context.observations.get(new.observation),
+            _resources(_known_nodes(context)),
+        )
+        workflow = regrouping_workflow(context, new, observation, resources, builder.documents)
+    else:
+        workflow, observation = builder.build(new), builder.observation
     members = observation.members or [observation]
     inputs = {f"observation {each.name}": each.fingerprint for each in members}
     return new_submission(
@@ -93,9 +136,7 @@ def _plan(
     chunk = weights_only if duties and not duties.subtracting else None
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
-    known = [node for node in all_nodes(context.catalog) if node.cores]
-    if not known:
-        raise UnavailableError("No node with cores has joined the cluster yet: start one.")
+    known = _known_nodes(context)
     options = Options(wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or Duties())
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, Resources]:
@@ -108,6 +149,13 @@ def _plan(
         with suppress(BadInputError):
             return plan_for(live)
     return plan_for(known)
+
+
+def _known_nodes(context: Context) -> list[Node]:
+    known = [node for node in all_nodes(context.catalog) if node.cores]
+    if not known:
+        raise UnavailableError("No node with cores has joined the cluster yet: start one.")
+    return known
 
 
 def _resources(nodes: list[Node]) -> Resources:

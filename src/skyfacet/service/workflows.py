@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
-from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal, NewSolve, PlanRequest
+from skyfacet.api.schemas import NewInvert, NewPredict, NewSelfcal, NewSolve, PlanRequest
 from skyfacet.data.chunks import Tally
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import ImageGeometry
@@ -61,7 +61,7 @@ class WorkflowBuilder:
         self.warnings: list[str] = []
         self._context, self._planner = context, planner
 
-    def build(self, new: NewRun) -> Workflow:
+    def build(self, new: NewInvert | NewPredict | NewSolve | NewSelfcal) -> Workflow:
         if isinstance(new, NewPredict):
             return self._prediction(new)
         if isinstance(new, NewSolve):

@@ -75,6 +75,7 @@ class Receipt:
     chunks: tuple[int, ...]  # a chunk that is cut is named once for each part that the unit has
     refs: tuple[Ref, ...]  # each a bare little-endian complex64 [row, channel] array
     tally: Tally
+    report: str = ""  # in place of chunks, what a `Rewrite` has to say of its unit, as JSON
 
 
 @dataclass(frozen=True)
@@ -87,6 +88,7 @@ class Manifest:
     density: StoredDensity | None = None
     gains: StoredGains | None = None
     sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
+    scattered: tuple[Ref, ...] = ()  # for each block of a regrouping, where its loads are
 
 
 def refs_in(value: object) -> Iterator[Ref]:

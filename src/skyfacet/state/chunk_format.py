@@ -94,11 +94,13 @@ def encode_chunk(chunk: Chunk) -> list[Bytes]:
     return parts
 
 
-def split_chunks(data: Bytes, count: int) -> list[Bytes]:
-    """Separate `count` encoded chunks that lie end to end. The last takes whatever is left."""
+def split_chunks(data: Bytes, count: int | None = None) -> list[Bytes]:
+    """Separate encoded chunks that lie end to end. Given a `count`, the last takes what is left."""
     rest, chunks = memoryview(data), list[Bytes]()
-    for _ in range(count - 1):
+    while len(chunks) + 1 != count:
         size = sum(_read_header(rest).section_sizes)
+        if count is None and size >= len(rest):
+            break
         chunks.append(rest[:size])
         rest = rest[size:]
     return [*chunks, rest]

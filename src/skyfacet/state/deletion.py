@@ -15,12 +15,12 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from skyfacet.catalog import ABSENT, Catalog, Change, delete_all
-from skyfacet.errors import ConflictError, UnreadableError
+from skyfacet.errors import ConflictError, NotFoundError, UnreadableError
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.models import Models
-from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, decode
+from skyfacet.state.observations import Observations, copy_id
+from skyfacet.state.records import Observation, Run, decode
 from skyfacet.state.runs import ACTIVE, Runs, folder, folders_of, use_key
 from skyfacet.state.users import User
 from skyfacet.store import Store
@@ -83,6 +83,20 @@ class Deletion:
                 delete_all(self._catalog, list(keys))
         self._catalog.commit({}, {}, [f"trash/{place}"])
 
+    def sweep_run(self, id: str) -> None:
+        """Delete all that an ended run has written and does not name, wherever that is."""
+        self._discard_unfinished_copy(self._runs.get(id))
+        self._runs.sweep(id)
+
+    def _discard_unfinished_copy(self, run: Run) -> None:
+        """Abandon the observation that an ended regrouping was making, unless it is sealed."""
+        if run.kind == "regroup" and run.state not in ACTIVE:
+            name = run.provenance.settings["name"]
+            id = copy_id(run.id, name, run.observation)
+            with suppress(ConflictError, NotFoundError):
+                Observations(self._catalog, self._store).abandon(name, id)
+            self.empty_if_deleted(chunk_objects.folder(id))  # gridders may have written since
+
     def empty_if_deleted(self, place: str) -> None:
         """For whoever has written there unasked, perhaps just after the folder was emptied."""
         if self._catalog.get(f"deleted/{place}"):
@@ -90,6 +104,7 @@ class Deletion:
 
     def _delete_named(self, place: str, record: bytes) -> None:
         if place.startswith("runs/"):
+            self._discard_unfinished_copy(decode(Run, record))  # it may not have been swept
             self._runs.delete_objects(record)
         elif place.startswith("observations/"):
             Observations(self._catalog, self._store).delete_objects(decode(Observation, record))

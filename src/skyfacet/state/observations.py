@@ -26,7 +26,7 @@ from skyfacet.catalog import ABSENT, Catalog, Entry, delete_all
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.data.contents import Contents
 from skyfacet.data.merging import Description
-from skyfacet.data.sky import Pointing
+from skyfacet.data.sky import Pointing, stokes_family
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -40,7 +40,7 @@ from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_key
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
 from skyfacet.state.records import Observation, Recipe, StoredPage, decode, encode, readable
 from skyfacet.state.senders import MAX_CHUNKS, Deliveries, Delivery, Senders
-from skyfacet.state.sources import simulation_of
+from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, read, write
 
@@ -55,6 +55,16 @@ def check_name(name: str) -> None:
             f"{name[:120]!r} cannot name an observation: use up to 100 letters, digits and _ . + -,"
             " starting with a letter or digit."
         )
+
+
+def copy_bytes(source: Observation) -> int:
+    """Estimate the room that regrouping an observation takes, for the copy and for scratch."""
+    return 2 * (source.chunk_bytes or 12 * source.accepted.visibilities)
+
+
+def copy_id(run: str, name: str, source: Observation) -> str:
+    """Give the id of the observation that a run makes by regrouping. A run's id is never reused."""
+    return checksum(encode([run, name, source.id]))
 
 
 class _NoLongerOpenError(Exception):
@@ -141,6 +151,36 @@ class Observations:
         """What its senders have declared so far."""
         return self._senders.deliveries(observation)
 
+    def require_own_family(self, name: str, owner: str) -> None:
+        """Keep NAME.Q, NAME.U and NAME.V for the owner of NAME, and the other way round.
+
+        Two users may still pass this at the same moment, so clients compare the owners as well.
+        """
+        with suppress(NotFoundError):
+            self.get(name)
+            return  # it is being resumed
+        for relative in stokes_family(name):
+            with suppress(NotFoundError):
+                if (other := self.get(relative).owner) != owner:
+                    raise ConflictError(
+                        f"The name {name} is kept for {other}, who owns {relative}: choose another."
+                    )
+
+    def reserve_copy(self, name: str, owner: str, source: Observation, run: str) -> None:
+        """Open the observation that a run will make by regrouping `source`. No one may send to it.
+
+        Until it is sealed, it counts against a quota for itself and for the run's scratch.
+        """
+        id = copy_id(run, name, source)
+        fingerprint, recipe = f"regrouped-{id}", source.recipe
+        wanted = Observation(name, id, owner, source.pointing, fingerprint, recipe=recipe)
+        if self._catalog.get(_key(name)) is None:
+            with suppress(ConflictError):  # the source has no contents
+                contents = encode(whole_source(self._store, source).contents)
+                stored = write(self._store, f"{folder(id)}contents", contents)
+                wanted = replace(wanted, contents=stored)
+        self._create(replace(wanted, made_by=run, chunk_bytes=copy_bytes(source)))
+
     def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
         """A sealed observation whose chunks are generated whenever they are wanted."""
         recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
@@ -188,6 +228,8 @@ class Observations:
         if len(chunks) < len(indices):
             raise BadInputError("Give each chunk an index of its own.")
         observation, version = self.versioned(name, observation_id, by)
+        if observation.made_by:
+            raise ConflictError(f"{name} is a copy that the service makes: send to another name.")
         summaries = self._summaries(observation, chunks)
         new = self._unnamed(observation.id, indices) if observation.state == "open" else []
         if not new:
@@ -231,7 +273,7 @@ class Observations:
     def stored_bytes(self, observation: Observation) -> int:
         """The size of its contents, and of the chunks that have been accepted so far."""
         size = observation.chunk_bytes
-        if observation.state == "open":
+        if observation.state == "open" and not observation.made_by:
             with suppress(_NoLongerOpenError, ConflictError, NotFoundError):
                 pages = self._pages(*self.versioned(observation.name, observation.id))
                 size = sum(page.chunk_bytes for page in pages)
@@ -257,7 +299,7 @@ class Observations:
         return observation
 
     def seal_with(self, name: str, observation_id: str, pages: Iterable[NDArray[np.void]]) -> None:
-        """Seal an observation whose chunks the service has stored itself. Repeating it is harmless.
+        """Seal a copy that `reserve_copy` has opened. Repeating it is harmless.
 
         Args:
             pages: the whole chunk table, of type `ROW`. Every chunk in it must be durable.
@@ -272,10 +314,10 @@ class Observations:
             sealed = replace(
                 observation, state="sealed", table=table, accepted=accepted, chunk_bytes=size
             )
-            expect = {_key(name): version, _latest_key(observation.id): ABSENT}
+            expect = {_key(name): version, _deleted_key(observation.id): ABSENT}
             self._catalog.commit(expect, {_key(name): encode(sealed)})
         if self.versioned(name, observation_id)[0].table != table:
-            raise ConflictError(f"Other chunks were sent to {name}: choose a new name.")
+            raise ConflictError(f"{name} was abandoned while it was being made: begin again.")
 
     def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
         """Discard an unfinished ingest, and free its name.

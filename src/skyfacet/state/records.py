@@ -46,7 +46,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
-RunKind = Literal["invert", "predict", "solve", "selfcal"]
+RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
 VISIBILITY_BYTES = 8
@@ -127,6 +127,7 @@ class Observation:
     created: float | None = field(default=None, compare=False)  # Unix time
     chunk_bytes: int = 0  # in the store, for a quota; set by sealing
     senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
+    made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ repeated, or done by two gridders at once. See `planning.regrouping` for the ter
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
@@ -40,13 +41,27 @@ OBJECT_BYTES = 32 * 2**20
 
 _WRITES_IN_FLIGHT = 2
 
-_RANGE = np.dtype(
-    [("object", "V16"), ("offset", "<u8"), ("size", "<u8"), ("chunks", "<u4"), ("checksum", "V16")]
-)
+_RANGE = np.dtype([("object", "V16"), ("offset", "<u8"), ("size", "<u8"), ("checksum", "V16")])
 """Where a scattered load has its chunks for one bucket, which lie end to end.
 
 One of these is read by itself, with no checksum. If it is damaged, its chunks fail theirs.
 """
+
+
+class ScatteredLoadError(DamagedError):
+    """The store has lost or damaged what was scattered from a load, which can be made again."""
+
+    def __init__(self, load: int, reason: str) -> None:
+        super().__init__(reason)
+        self.load, self.reason = load, reason
+
+
+@contextmanager
+def _from_load(load: int) -> Iterator[None]:
+    try:
+        yield
+    except DamagedError as error:
+        raise ScatteredLoadError(load, str(error)) from None
 
 
 @dataclass(frozen=True)
@@ -90,10 +105,10 @@ class Regrouper:
     def scatter_load(self, load: int) -> Regrouped:
         """Store a load's samples again, in the order of their buckets."""
         chunks, samples = self._read_load(load)
-        starts = self.plan.buckets_of_load(load)
+        starts, bands = self.plan.buckets_of_load(load), self.plan.bands.joined()
         cuts = defaultdict[int, list[Callable[[], Chunk]]](list)
         for merged in merge_chunks(chunks):
-            for bucket, rows, channels in cut_into_buckets(merged, self.plan.bands, starts):
+            for bucket, rows, channels in cut_into_buckets(merged, bands, starts):
                 step = LARGEST_CHUNK // (channels.stop - channels.start)
                 for first in range(0, len(rows), step):
                     cuts[bucket].append(partial(merged.take, rows[first : first + step], channels))
@@ -108,7 +123,6 @@ class Regrouper:
                 own = ranges[bucket : bucket + len(batch)]
                 own["size"] = [_size_of(parts) for parts in batch]
                 own["offset"] = own["size"].cumsum() - own["size"]
-                own["chunks"] = [len(cuts[bucket + place]) for place in range(len(batch))]
                 own["checksum"] = [bytes.fromhex(checksum(*parts)) for parts in batch]
                 own["object"] = bytes.fromhex(checksum(own["checksum"].tobytes()))
                 writes.put(self._scattered_key(load, own[0]), [p for parts in batch for p in parts])
@@ -123,21 +137,24 @@ class Regrouper:
         """
         loads, place = self.plan.loads_of_bucket(bucket)
 
-        def range_in(index: Ref) -> np.void:
-            data = read_unchecked(self.store, index.key, place * _RANGE.itemsize, _RANGE.itemsize)
+        def range_in(load: int, index: Ref) -> np.void:
+            width = _RANGE.itemsize
+            with _from_load(load):
+                data = read_unchecked(self.store, index.key, place * width, width)
             return np.frombuffer(data, _RANGE)[0]
 
         def chunks_in(found: tuple[int, np.void]) -> list[Chunk]:
             load, where = found
-            size, count = int(where["size"]), int(where["chunks"])
+            size = int(where["size"])
             ref = Ref(self._scattered_key(load, where), size, where["checksum"].tobytes().hex())
             if not size and ref.checksum == checksum():
                 return []
-            data = read(self.store, ref, int(where["offset"]))
-            return list(map(decode_chunk, split_chunks(data, count)))
+            with _from_load(load):
+                data = read(self.store, ref, int(where["offset"]))
+            return list(map(decode_chunk, split_chunks(data)))
 
         def batches() -> Iterator[list[Chunk]]:
-            ranges = zip(loads, self.threads.map(range_in, indices), strict=True)
+            ranges = zip(loads, self.threads.map(range_in, loads, indices), strict=True)
             for batch in _batches(ranges, lambda each: int(each[1]["size"]), self.plan.load_bytes):
                 yield [chunk for chunks in self.threads.map(chunks_in, batch) for chunk in chunks]
 

@@ -14,9 +14,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any, ClassVar
 
+from skyfacet import allocator
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
-from skyfacet.operations.base import Gridding, Job, Map, Piece, Reduce
+from skyfacet.operations.base import Gridding, Job, Map, Piece, Reduce, Rewrite, RewriteUnit
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.runtime import served_by
 from skyfacet.scheduler.messages import (
@@ -204,6 +205,24 @@ class Gridder(Actor[_State]):
             raise GoneError
         refs = tuple(each.result() for each in writes.refs)
         return Receipt(tuple(writes.chunks), refs, writes.tally)
+
+    def rewrite(
+        self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]
+    ) -> tuple[Spent, Receipt]:
+        """Do the unit of a `Rewrite` whose number is the only one of `members`."""
+        operation, index = job.operation, chunk_index(members[0])
+        assert isinstance(operation, Rewrite)
+        with self._attempt(job, attempt, released) as (state, check), self._core:
+            turn = _Turn()
+            check()
+            self._behind.release()
+            self._sole_workspace(job)  # which gives back the pages that other jobs have used
+            means = self._store, state.source, self._readers, check, state.cache
+            try:
+                receipt = operation.rewrite(RewriteUnit(job, index, *means))
+            finally:
+                allocator.return_memory()  # the next unit may be of a job that counts on it
+            return turn.spent(), receipt
 
     @contextmanager
     def _attempt(

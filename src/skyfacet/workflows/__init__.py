@@ -17,9 +17,10 @@ from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.image import Image
 from skyfacet.workflows.predict import Prediction
+from skyfacet.workflows.regroup import Regroup
 from skyfacet.workflows.selfcal import SelfCalibrate
 
-WORKFLOWS: list[type[Workflow]] = [Calibrate, Clean, Image, Prediction, SelfCalibrate]
+WORKFLOWS: list[type[Workflow]] = [Calibrate, Clean, Image, Prediction, Regroup, SelfCalibrate]
 
 
 def new_submission(workflow: Workflow, documents: Documents, **fields: Any) -> Submission:

@@ -10,8 +10,9 @@ from skyfacet.coordinator.passes.base import Context, Pass, retry_until_availabl
 from skyfacet.coordinator.passes.map import MapPass
 from skyfacet.coordinator.passes.per_facet import PerFacetPass
 from skyfacet.coordinator.passes.reduce import ReducePass
+from skyfacet.coordinator.passes.rewrite import RewritePass
 from skyfacet.operations import operation_of
-from skyfacet.operations.base import Job, Map, PerFacet, Reduce
+from skyfacet.operations.base import Job, Map, PerFacet, Reduce, Rewrite
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.runs import Runs
@@ -38,11 +39,13 @@ async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any,
     if isinstance(operation, PerFacet):
         materials = await retry_until_available(operation.prepare, job, store)
         return PerFacetPass(context, fenced, job, plan, materials)
-    if isinstance(operation, Map):
+    if isinstance(operation, Map | Rewrite):
         now = context.clock.now()
         schedule = await retry_until_available(
             lambda: PredictSchedule(plan, runs.receipts(run), now)
         )
+        if isinstance(operation, Rewrite):
+            return RewritePass(context, fenced, job, schedule, runs)
         served = await retry_until_available(operation.model.image, store)
         return MapPass(context, fenced, job, schedule, served)
     assert isinstance(operation, Reduce)

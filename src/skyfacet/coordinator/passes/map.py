@@ -4,6 +4,7 @@ from skyfacet.coordinator.passes.base import (
     PATIENCE,
     SLOWEST_STORE,
     Context,
+    O,
     Pass,
     retry_until_available,
 )
@@ -20,7 +21,28 @@ from skyfacet.workers.gridder import Gridder
 WRITING_SECONDS = PATIENCE + IO_BYTES / SLOWEST_STORE
 
 
-class MapPass(Pass[PredictSchedule, Map]):
+class ReceiptPass(Pass[PredictSchedule, O]):
+    """A pass whose durable work is a receipt for each unit."""
+
+    def tick(self) -> None:
+        """Receipts gather between ticks, so commits are few however many gridders there are."""
+        self._commit_soon()
+        super().tick()
+
+    def _commit_soon(self) -> None:
+        if self.schedule.uncommitted and not self._committing.locked():
+            self._spawn(self._commit())
+
+    async def _commit(self) -> None:
+        async with self._committing:
+            while batch := self.schedule.batch():
+                await retry_until_available(
+                    self._fenced.name_receipts, batch, self.schedule.share_with(batch)
+                )
+                self.schedule.committed(batch)
+
+
+class MapPass(ReceiptPass[Map]):
     def __init__(
         self,
         context: Context,
@@ -31,11 +53,6 @@ class MapPass(Pass[PredictSchedule, Map]):
     ) -> None:
         super().__init__(context, fenced, job, schedule)
         self._model = model
-
-    def tick(self) -> None:
-        """Receipts gather between ticks, so commits are few however many gridders there are."""
-        self._commit_soon()
-        super().tick()
 
     async def _compute(self, attempt: Attempt) -> None:
         if self.schedule.facets.away:  # since the attempt was chosen
@@ -54,18 +71,6 @@ class MapPass(Pass[PredictSchedule, Map]):
     async def _load(self, incarnation: Incarnation) -> None:
         await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
         self.schedule.loaded(incarnation)
-
-    def _commit_soon(self) -> None:
-        if self.schedule.uncommitted and not self._committing.locked():
-            self._spawn(self._commit())
-
-    async def _commit(self) -> None:
-        async with self._committing:
-            while batch := self.schedule.batch():
-                await retry_until_available(
-                    self._fenced.name_receipts, batch, self.schedule.share_with(batch)
-                )
-                self.schedule.committed(batch)
 
     def _gathered(self) -> Gathered:
         return Gathered(self.job, self._store, [], [], (self.schedule.tally,))

@@ -58,7 +58,7 @@ def get_activity(context: Shared, id: Identifier) -> Activity:
 def _outline(context: Context, id: str) -> Outline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
-    chunks, _ = plan.sample()
+    chunks = plan.sample()[0][: 0 if run.kind == "regroup" else None]  # its units are not chunks
     sample = open_source(context.store, run.step.observation).footprints(chunks)
     corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)
     sizes = sample["rows"].astype(int) * sample["channels"]

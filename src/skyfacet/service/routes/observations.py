@@ -22,8 +22,7 @@ from skyfacet.api.schemas import (
     Seal,
 )
 from skyfacet.data.contents import Contents
-from skyfacet.data.sky import stokes_family
-from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.errors import NotFoundError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.quotas import Usage, record_bytes
@@ -68,7 +67,7 @@ def open_observation(
 ) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
     recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
-    _require_own_family(context, name, caller.owner(new.owner))
+    context.observations.require_own_family(name, caller.owner(new.owner))
     record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
     record += new.senders * RECORD_BYTES
     _require_room_if_new(context, caller, name, Usage(len(encode(new.contents)), record))
@@ -155,28 +154,12 @@ async def add_streamed_observation(
 
     def add() -> Observation:
         require_cheap_to_add(recipe)
-        _require_own_family(context, name, owner)
+        context.observations.require_own_family(name, owner)
         record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
         _require_room_if_new(context, caller, name, Usage(catalog=record))
         return context.killable(partial(_add_streamed, context, name, owner, recipe))
 
     return observation_info(await context.planning.run(add))
-
-
-def _require_own_family(context: Context, name: str, owner: str) -> None:
-    """NAME.Q, NAME.U and NAME.V are kept for the owner of NAME, and the other way round.
-
-    Two users may still pass this at the same moment, so clients compare the owners as well.
-    """
-    with suppress(NotFoundError):
-        context.observations.get(name)
-        return  # it is being resumed
-    for relative in stokes_family(name):
-        with suppress(NotFoundError):
-            if (other := context.observations.get(relative).owner) != owner:
-                raise ConflictError(
-                    f"The name {name} is kept for {other}, who owns {relative}: choose another."
-                )
 
 
 def _add_streamed(context: Context, name: str, owner: str, recipe: Recipe) -> Observation:

@@ -1,0 +1,139 @@
+"""Regroup: copy an observation into chunks that are compact on the uv plane.
+
+`Scatter` followed by `Gather` is a shuffle. `SortLoads` does without one. The work of their units
+is in `state.regrouping`, and the terms are explained in `planning.regrouping`.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+
+from skyfacet.errors import DamagedError
+from skyfacet.operations.base import Dataset, Gathered, Input, Job, Result, Rewrite, RewriteUnit
+from skyfacet.planning.regrouping import RegroupPlan
+from skyfacet.state.artifacts import Manifest, Receipt
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import decode, encode
+from skyfacet.state.regrouping import (
+    Regrouped,
+    Regrouper,
+    Samples,
+    ScatteredLoadError,
+    require_same_samples,
+    table_pages,
+)
+from skyfacet.state.runs import folder, write_document
+from skyfacet.store import Ref, Store, read
+
+
+@dataclass(frozen=True)
+class _ScatteredBlock:
+    """What the loads of one block have read, and where each has put it."""
+
+    indices: tuple[Ref, ...]
+    read: Samples
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Regrouping(Rewrite):
+    plan: Ref  # the encoded RegroupPlan
+    copy_name: str  # of the observation that is being made, which is open until the last step
+    copy_id: str
+
+    def result_bytes(self, data: Dataset) -> int:
+        return 0  # the copy counts against the quota as an observation
+
+    def _regrouper(self, unit: RewriteUnit) -> Regrouper:
+        plan, scratch = unit.cached(self._read_plan), f"{folder(unit.job.run)}regrouping/"
+        places = unit.source, scratch, self.copy_id
+        return Regrouper(unit.store, plan, *places, unit.threads, unit.check)
+
+    def _read_plan(self, job: Job, store: Store) -> RegroupPlan:
+        return RegroupPlan.decode(bytes(read(store, self.plan)))
+
+    def _sealed(self, gathered: Gathered, samples_read: Samples) -> Result:
+        """Seal the copy, if what the step's units wrote is exactly what was accepted."""
+        units, accepted = _reports(gathered), gathered.job.observation.accepted
+        written = sum((each.written for each in units), Samples())
+        require_same_samples(accepted, samples_read, written)
+        pages = table_pages(gathered.store, [each.index for each in units])
+        observations = Observations(gathered.materials.catalog, gathered.store)
+        observations.seal_with(self.copy_name, self.copy_id, pages)
+        manifest = Manifest(accepted, (samples_read.tally,))
+        return Result(manifest, {"chunks_written": written.tally.chunks})
+
+
+@dataclass(frozen=True, kw_only=True)
+class SortLoads(_Regrouping):
+    """Sort each load by itself into chunks of the copy."""
+
+    KIND = "sort"
+
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        return _receipt(self._regrouper(unit).sort_load(unit.index))
+
+    def result(self, gathered: Gathered) -> Result:
+        return self._sealed(gathered, sum((each.read for each in _reports(gathered)), Samples()))
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scatter(_Regrouping):
+    """Store each load again in the order of its buckets, until the run has ended."""
+
+    KIND = "scatter"
+
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        return _receipt(self._regrouper(unit).scatter_load(unit.index))
+
+    def result(self, gathered: Gathered) -> Result:
+        loads, store, blocks = _reports(gathered), gathered.store, []
+        for start, stop in pairwise(self._read_plan(gathered.job, store).block_loads):
+            own = loads[start:stop]
+            samples = sum((each.read for each in own), Samples())
+            block = _ScatteredBlock(tuple(each.index for each in own), samples)
+            blocks.append(write_document(store, gathered.job.run, "block", encode(block)))
+        return Result(gathered.manifest(scattered=tuple(blocks)), {})
+
+
+@dataclass(frozen=True, kw_only=True)
+class Gather(_Regrouping):
+    """Sort each bucket into chunks of the copy."""
+
+    KIND = "gather"
+
+    scattered: Input
+
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        """Scatter a load again if the store has lost or damaged what was scattered from it."""
+        regrouper, mended = self._regrouper(unit), set[int]()
+        block = unit.cached(self._blocks)[regrouper.plan.block_of_bucket(unit.index)]
+        indices = decode(_ScatteredBlock, read(unit.store, block)).indices
+        while True:
+            try:
+                return _receipt(regrouper.gather_bucket(unit.index, indices))
+            except ScatteredLoadError as error:
+                load, reason = error.load, error.reason
+            # This is outside the handler, whose traceback holds the bucket's samples.
+            if load in mended:
+                raise DamagedError(reason)
+            mended.add(load)
+            regrouper.scatter_load(load)  # which writes the same bytes under the same keys
+
+    def result(self, gathered: Gathered) -> Result:
+        store = gathered.store
+        blocks = (
+            decode(_ScatteredBlock, read(store, ref)) for ref in self._blocks(gathered.job, store)
+        )
+        return self._sealed(gathered, sum((each.read for each in blocks), Samples()))
+
+    def _blocks(self, job: Job, store: Store) -> Sequence[Ref]:
+        return self.scattered.read(store).scattered
+
+
+def _receipt(done: Regrouped) -> Receipt:
+    tally = done.read.tally if done.read.tally.chunks else done.written.tally
+    return Receipt((), (), tally, report=encode(done).decode())
+
+
+def _reports(gathered: Gathered) -> list[Regrouped]:
+    return [decode(Regrouped, each.report.encode()) for each in gathered.materials.receipts()]

@@ -1,0 +1,44 @@
+"""From a request to regroup an observation to its workflow."""
+
+from contextlib import suppress
+
+from skyfacet.api.schemas import NewRegroup
+from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.planning import Resources
+from skyfacet.planning.regrouping import load_bytes_for, plan_regrouping
+from skyfacet.service.context import Context
+from skyfacet.state import chunk_objects
+from skyfacet.state.observations import copy_id
+from skyfacet.state.records import Observation
+from skyfacet.workflows import Regroup
+from skyfacet.workflows.base import Documents
+
+
+def regrouping_workflow(
+    context: Context,
+    new: NewRegroup,
+    observation: Observation,
+    resources: Resources,
+    documents: Documents,
+) -> Regroup:
+    """Plan the regrouping of a sealed observation for these gridders. This stores nothing."""
+    id = copy_id(documents.run, new.name, observation)
+    source, contents = context.source(observation), None
+    with suppress(NotFoundError):
+        if context.observations.get(new.name).id != id:
+            raise ConflictError(f"Another observation is named {new.name}: choose a new name.")
+    with suppress(ConflictError):  # it was stored without them
+        contents = source.contents
+    visibilities = observation.accepted.visibilities
+    load_bytes = load_bytes_for(resources.gridder_memory, resources.gridders, visibilities)
+    shuffle = None if new.shuffle else False
+    plan = plan_regrouping(source.summaries(), source.sampling, contents, load_bytes, shuffle)
+    buckets = plan.task_plan(plan.bucket_sizes) if plan.shuffles else None
+    documents.needs.add(chunk_objects.folder(id))
+    return Regroup(
+        loads=documents.dataset(observation, plan.task_plan(plan.load_sizes)),
+        buckets=documents.dataset(observation, buckets) if buckets else None,
+        plan=documents.add("regrouping-plan", plan.encode()),
+        copy_name=new.name,
+        copy_id=id,
+    )
