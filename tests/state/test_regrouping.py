@@ -105,9 +105,15 @@ def test_the_copy_holds_the_same_samples_in_compact_chunks(
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_shuffle_cuts_chunks_as_compact_as_those_of_ingest(tmp_path, shape):
     pushed = list(pushed_chunks(SIMULATION, shape, 20_000))
-    copy = Bench(tmp_path, pushed, SIMULATION.contents).regroup()
+    bench = Bench(tmp_path, pushed, SIMULATION.contents)
+    copy, plan = bench.regroup(), bench.plan
     ingested = list(map(SIMULATION.chunk, range(SIMULATION.chunk_count)))
-    assert mean_width(copy) < 1.1 * mean_width(ingested) and len(copy) < 2 * len(ingested)
+    assert mean_width(copy) < 1.1 * mean_width(ingested)
+    # Every row has all its sub-bands whole, and the edge of a bucket cuts at most one group.
+    assert {each.sampling.shape[1] for each in copy} == {
+        each.sampling.shape[1] for each in ingested
+    }
+    assert len(copy) <= len(ingested) + len(plan.bucket_starts) * len(plan.bands.starts)
 
 
 @pytest.mark.parametrize("seed", range(12))
