@@ -8,7 +8,7 @@ import numpy as np
 
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.service import views
-from skyfacet.state import runs
+from skyfacet.state import predictions
 from skyfacet.state.commits import FencedRun
 from skyfacet.store import Bytes
 from skyfacet.workers.resident import ResidentFacet
@@ -51,7 +51,7 @@ def non_atomic_chunk(store: Any) -> None:
         put(self, key, data)
 
     store.put = in_halves
-    runs.read = lambda source, ref: source.get(ref.key)
+    predictions.read = lambda source, ref: source.get(ref.key)
 
 
 def progress_from_memory(_: Any) -> None:
