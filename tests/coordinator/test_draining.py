@@ -31,8 +31,8 @@ def client(service) -> Iterator[Client]:
 
 def begin(service: Service, kind: str) -> str:
     """An invert has work worth saving by then, and no checkpoint."""
-    id = service.submit(kind, checkpoint_seconds=1e6)
-    wait_for(lambda: (live := service.runs.live(id)) and live.streamed > 0, "the pass")
+    id = service.submit(kind, checkpoint_seconds=1e6, held=True)
+    service.streaming(id)
     return id
 
 

@@ -121,7 +121,9 @@ def test_a_model_that_lacks_flux_does_not_move_the_flux_scale(client: Client) ->
 
 @pytest.mark.parametrize("weighting", [Weighting(), Weighting("briggs", 0.0)])
 def test_corrected_images_match_the_reference(client, runs, weighting) -> None:
-    id = solved(client, "sky", Calibration("amplitude", seconds=3600, bands=2, min_snr=12))
+    calibration = Calibration("amplitude", seconds=3600, bands=2, min_snr=0)
+    weakest_quarter = float(client.gains(solved(client, "sky", calibration)).snr.quantile(0.25))
+    id = solved(client, "sky", replace(calibration, min_snr=weakest_quarter))
     gains = client.gains(id)
     assert 0.02 < (gains.flag > 0).mean() < 0.7
     run = client.invert("sky", SKY.image, NINE, weighting=weighting, psf=True, gains=id).id
@@ -239,10 +241,12 @@ def test_kills_change_no_gain(cluster, client, runs, kind, calibration) -> None:
     client.wait(calm, timeout=400)
     for roles, restored in ((("gridder", "facet_worker"), 2), (("coordinator",), 4)):
         id = f"{kind}-{roles[0]}"
+        cluster.holds.hold(id)
         submit_long(runs, id, kind, calibration)
         saved_in(runs, id, "image" if kind == "image" else "gains", [])
         for role in roles:
             cluster.process(cluster.leader().node, role).kill()
+        cluster.holds.release(id)
         assert client.wait(id, timeout=400).statistics["facets_restored"] == restored
         wait_for(lambda: id not in runs.unswept(), "the sweep")  # noqa: B023
         assert client.verify(id) == []

@@ -47,7 +47,7 @@ def test_unreadable_records_do_not_stop_the_coordinator(cluster, client) -> None
 def test_a_run_whose_input_is_missing_waits_with_its_checkpoints(cluster, missing) -> None:
     service, store = Service(cluster), cluster.home / "store"
     observation = stored(service, LONG, name=missing.replace(" ", "-"))
-    id = service.submit("invert", observation=observation)
+    id = service.submit("invert", observation=observation, held=True)
     service.under_way(id)
     service.runs.amend(id, paused=True)
     wait_for(lambda: (live := service.runs.live(id)) and not live.placement, "the run to rest")

@@ -1,7 +1,6 @@
 """Whole passes on a real cluster, with faults, checked against the independent reference."""
 
 import signal
-import time
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -34,7 +33,7 @@ def service(shared_cluster: LocalCluster) -> Service:
 
 
 def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None:
-    long = service.submit("invert")
+    long = service.submit("invert", held=True)
     service.under_way(long)
     small = [service.submit(kind, TINY) for kind in ("invert", "predict")]
     small_ends = [service.checked(id, TINY).finished for id in small]
@@ -56,7 +55,7 @@ def test_runs_share_the_cluster_and_leave_only_results(service: Service) -> None
 
 @pytest.mark.parametrize("kind", ["invert", "predict"])
 def test_a_pause_frees_the_workers_and_no_unit_is_done_twice(service: Service, kind: str) -> None:
-    id = service.submit(kind, checkpoint_seconds=1e6)
+    id = service.submit(kind, checkpoint_seconds=1e6, held=True)
     service.streaming(id)
     streamed = service.runs.live(id).streamed
     service.runs.amend(id, paused=True)
@@ -86,14 +85,10 @@ def test_a_large_run_makes_way_for_a_small_one_and_then_finishes(service: Servic
     room = min(node.facet_memory for node in service.cluster.nodes().values())
     plan = plan_of(LONG)
     plan = replace(plan, facet_bytes=int(0.4 * room), overhead_bytes=0)
-    large = service.submit("invert", plan=plan, checkpoint_seconds=1e6)
+    large = service.submit("invert", plan=plan, checkpoint_seconds=1e6, held=True)
     service.streaming(large)
     small = service.submit("invert", TINY, replace(plan_of(units=4), facet_bytes=plan.facet_bytes))
     wait_for(lambda: service.runs.standing().waiting == (small,), "the small run to wait")
-    while not service.runs.get(large).progress:  # so slow that it cannot simply end first
-        with service.gridders_stopped():
-            time.sleep(1)
-        time.sleep(0.02)
     assert service.checked(small, TINY).finished < service.checked(large).finished
 
 
@@ -101,7 +96,7 @@ def test_a_large_run_makes_way_for_a_small_one_and_then_finishes(service: Servic
 @pytest.mark.parametrize("role", ["gridder", "facet_worker"])
 def test_a_killed_worker_costs_only_time(service: Service, kind: str, role: str) -> None:
     victim = service.worker(role)
-    id = service.submit(kind)
+    id = service.submit(kind, held=True)
     service.under_way(id)
     victim.kill()
     run = service.checked(id)
@@ -114,7 +109,7 @@ def test_a_paused_worker_is_routed_around_and_replaced(
     service: Service, kind: str, role: str
 ) -> None:
     victim = service.worker(role)
-    id = service.submit(kind)
+    id = service.submit(kind, held=True)
     service.under_way(id)
     victim.suspend()
     service.checked(id)
@@ -122,7 +117,7 @@ def test_a_paused_worker_is_routed_around_and_replaced(
 
 
 def test_a_cancelled_run_stops_and_the_next_goes_on(service: Service) -> None:
-    id = service.submit("predict")
+    id = service.submit("predict", held=True)
     service.under_way(id)
     cancelled = service.runs.cancel(id)
     readable = service.runs.predicted(cancelled)
@@ -214,7 +209,7 @@ def test_a_run_that_always_crashes_its_facet_workers_fails_and_spares_the_others
 def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Path) -> None:
     with local_cluster(tmp_path) as cluster:
         service = Service(cluster)
-        ids = [service.submit(kind) for kind in ("invert", "predict")]
+        ids = [service.submit(kind, held=True) for kind in ("invert", "predict")]
         for id in ids:
             service.under_way(id)
         everything = tree(cluster.up)

@@ -129,6 +129,7 @@ def submit_long(runs: Runs, id: str) -> None:
 )
 def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restored) -> None:
     id, seen = roles[0], list[float]()
+    cluster.holds.hold(id)
     submit_long(runs, id)
     for step in ("density", "psf", "image"):
         run = saved_in(runs, id, step, seen)
@@ -137,6 +138,7 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
         assert run.worth(0) < run.progress < run.worth(1)
         with pytest.raises(ConflictError):
             runs.manifest(run)
+        cluster.holds.release_step(id)
     assert_right(client, runs, id, true_long_products())
     assert seen == sorted(seen)
     run = runs.get(id)

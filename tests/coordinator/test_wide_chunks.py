@@ -39,7 +39,7 @@ def scattered_plan() -> Plan:
 
 @pytest.mark.parametrize("kind", ["invert", "predict"])
 def test_each_part_is_counted_once_although_a_gridder_dies(service: Service, kind: str) -> None:
-    id = service.submit(kind, plan=scattered_plan())
+    id = service.submit(kind, plan=scattered_plan(), held=True)
     service.streaming(id)
     service.worker("gridder").send_signal(signal.SIGKILL)
     run = service.checked(id)

@@ -1,5 +1,6 @@
 """The simulation finds no violation, replays exactly, and catches bugs that are planted."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -30,6 +31,19 @@ def test_a_thousand_faults_break_no_promise(seed: int) -> None:
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     assert " 1,000 faults\n" in outcome.stdout
     assert "runs complete" in outcome.stdout
+
+
+def test_500_nodes_break_no_promise() -> None:
+    outcome = simulate("--seed", 500, "--nodes", 500, "--faults", 50)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "runs complete" in outcome.stdout
+
+
+def test_the_rehearsal_counts_every_gridder_and_unit() -> None:
+    command = [sys.executable, "-m", "tests.simulation.scale", "--nodes=8", "--units=100"]
+    figures = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))
+    assert figures["gridders"] == 64
+    assert figures["coordinator's calls"]["grid"] >= figures["units"] == 100
 
 
 def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:

@@ -5,9 +5,10 @@ import os
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
+from unittest.mock import patch
 
 import psutil
 
@@ -18,6 +19,7 @@ from skyfacet.state.backends import open_catalog
 from skyfacet.state.nodes import live_nodes
 from skyfacet.state.records import Leader, Node, Run
 from skyfacet.state.runs import Runs
+from tests.support.holds import Holds
 
 T = TypeVar("T")
 
@@ -85,7 +87,7 @@ class LocalCluster(Nodes):
     def __init__(self, home: Path, catalog: str | None = None) -> None:
         super().__init__(open_catalog(catalog or f"unix://{home / 'catalog.sock'}"))
         address = json.loads((home / "cluster.json").read_text())
-        self.home = home
+        self.home, self.holds = home, Holds(home)
         self.urls: list[str] = address["urls"]
         self.up = psutil.Process(address["pid"])
         self.token = (home / "token").read_text().strip()
@@ -102,7 +104,10 @@ def client_environment(home: Path) -> dict[str, str]:
 def local_cluster(
     home: Path, nodes: int = 2, cores_per_node: int = 1, **settings: Any
 ) -> Iterator[LocalCluster]:
-    with temporary_cluster(home, nodes=nodes, cores_per_node=cores_per_node, **settings):
+    settings |= {"nodes": nodes, "cores_per_node": cores_per_node}
+    with ExitStack() as running:
+        with patch.dict(os.environ, Holds(home).environment):
+            running.enter_context(temporary_cluster(home, **settings))
         yield LocalCluster(home)
 
 

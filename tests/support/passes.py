@@ -39,7 +39,9 @@ class Service:
         observation: Observation | None = None,
         id: str | None = None,
         checkpoint_seconds: float = 0.2,
+        held: bool = False,
     ) -> str:
+        """A run that is `held` goes slowly until the test waits for its end."""
         observation = observation or observe(self.cluster.catalog, self.store, recipe)
         model = None
         if kind == "predict":
@@ -49,6 +51,8 @@ class Service:
             model = StoredImage(geometry, observation.pointing, len(pixels), "float32", (tile,))
         plan = plan or plan_of(recipe)
         id = id or f"r{next(_ids)}"
+        if held:
+            self.cluster.holds.hold(id)
         new = one_pass(id, observation, plan, model, checkpoint_seconds=checkpoint_seconds)
         return self.runs.submit(new).id
 
@@ -61,10 +65,13 @@ class Service:
             saved = len(run.checkpoints) == 4 if run.kind == "invert" else run.progress
             return run if saved else None
 
-        return wait_for(begun, "durable progress")
+        run = wait_for(begun, "durable progress")
+        assert self.cluster.holds.is_holding(id), "A fault would race the end of this pass."
+        return run
 
     def streaming(self, id: str) -> None:
         wait_for(lambda: (live := self.runs.live(id)) and live.streamed, "some units")
+        assert self.cluster.holds.is_holding(id), "A fault would race the end of this pass."
 
     @contextmanager
     def gridders_stopped(self) -> Iterator[None]:
@@ -76,6 +83,7 @@ class Service:
             signal_all(gridders, signal.SIGCONT)
 
     def ended(self, id: str) -> Run:
+        self.cluster.holds.release(id)
         seen = [0.0]
 
         def over() -> Run | None:

@@ -1,0 +1,81 @@
+"""Holding a run back on a real cluster, so that a test's fault never races the end of a pass.
+
+While a run is held, each of its units waits before it starts, for longer the longer its pass has
+lasted. So work keeps flowing, and a pass that is paused or drained still winds down. But a pass of
+60 units or more on two gridders takes over a minute, however fast the machine or the transform is.
+Waiting ends as soon as the run is released. The product knows nothing of this.
+"""
+
+import hashlib
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+FOLDER = "SKYFACET_TEST_HOLDS"
+
+_GROWTH = 32
+"""Over a whole pass on two gridders, the waits would grow by about e to a quarter of this."""
+
+_HEAD_START, _LONGEST_WAIT = 0.2, 15.0  # seconds
+
+
+class Holds:
+    """A folder for each held run, in which gridders leave an empty file for each step they meet."""
+
+    def __init__(self, home: Path) -> None:
+        self._folder = home / "holds"
+
+    @property
+    def environment(self) -> dict[str, str]:
+        """What the cluster must be started with. An existing `sitecustomize` takes precedence."""
+        here = Path(__file__).parent
+        path = os.environ.get("PYTHONPATH"), here / "inside", here.parents[1]
+        return {
+            "PYTHONPATH": os.pathsep.join(map(str, filter(None, path))),
+            FOLDER: str(self._folder),
+        }
+
+    def hold(self, run: str) -> None:
+        """Hold every step of a run. Call this before submitting it."""
+        (self._folder / run).mkdir(parents=True)
+
+    def is_holding(self, run: str) -> bool:
+        """Return whether a gridder has been held back in the run's latest step."""
+        return any(not step.read_text() for step in self._folder.glob(f"{run}/*"))
+
+    def release_step(self, run: str) -> None:
+        """Let the steps that have begun go at full speed, and keep holding the later ones."""
+        for step in self._folder.glob(f"{run}/*"):
+            step.write_text("released")
+
+    def release(self, run: str) -> None:
+        shutil.rmtree(self._folder / run, ignore_errors=True)
+
+
+def install() -> None:
+    """Make this process's gridder wait before each unit of a held run."""
+    from skyfacet.workers.gridder import Gridder
+
+    folder, attempt = Path(os.environ[FOLDER]), Gridder._attempt
+    began: dict[str, float] = {}
+
+    @contextmanager
+    def held_attempt(self: Gridder, job: Any, *arguments: Any) -> Iterator[Any]:
+        with attempt(self, job, *arguments) as (state, check):
+            # The operation is the same for every coordinator, unlike the job's id.
+            step = folder / job.run / hashlib.sha256(repr(job.operation).encode()).hexdigest()
+            with suppress(FileNotFoundError):  # the run is not held
+                step.touch()
+                now = time.monotonic()
+                age = _HEAD_START + now - began.setdefault(job.id, now)
+                until = now + min(age * _GROWTH / job.unit_count, _LONGEST_WAIT)
+                while time.monotonic() < until and not step.read_text():
+                    check()
+                    time.sleep(0.01)
+            yield state, check
+
+    Gridder._attempt = held_attempt
