@@ -103,6 +103,7 @@ def test_a_day_on_a_cluster(tmp_path):
         client.simulate("standin", "long", options=LONG, streamed=True)
         options = RunOptions(facets=4, checkpoint_seconds=2)
         long = client.invert("long", Simulation("standin", 0, **LONG).image, options)
+        cluster.holds.hold(long.id)
         page.get_by_role("link", name="Skyfacet").click()
         row = page.get_by_role("row", name="long")
         expect(row).to_contain_text(re.compile("survey.*running.*vis/s"))

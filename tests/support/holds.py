@@ -40,7 +40,7 @@ class Holds:
         }
 
     def hold(self, run: str) -> None:
-        """Hold every step of a run. Call this before submitting it."""
+        """Hold every unit of a run that has not started yet. The run need not exist."""
         (self._folder / run).mkdir(parents=True)
 
     def is_holding(self, run: str) -> bool:
