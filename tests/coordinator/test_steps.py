@@ -139,6 +139,7 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
         with pytest.raises(ConflictError):
             runs.manifest(run)
         cluster.holds.release_step(id)
+    cluster.holds.release(id)
     assert_right(client, runs, id, true_long_products())
     assert seen == sorted(seen)
     run = runs.get(id)

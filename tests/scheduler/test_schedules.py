@@ -356,6 +356,18 @@ class TestResidual:
         assert schedule.demand(0.0).homeless == [0, 1]
 
 
+def test_a_facet_that_dies_while_it_is_being_moved_counts_as_restored() -> None:
+    schedule = inverting()
+    grid(schedule, G1)
+    deliver(schedule, A, B)
+    schedule.move(schedule.facets.on(A), 1.0)
+    schedule.worker_lost(A, 1.0)
+    schedule.place({B: [0, 1]})
+    for facet in (0, 1):
+        schedule.loaded(schedule.facets.current[facet], np.arange(20) == 0)
+    assert schedule.counts["facets_restored"] == 2
+
+
 class TestPredict:
     def test_only_committed_receipts_count(self) -> None:
         schedule = predicting(4, [(0, receipt(0)), (2, receipt(2))])

@@ -4,8 +4,12 @@ While a run is held, each of its units waits before it starts, for longer the lo
 lasted. So work keeps flowing, and a pass that is paused or drained still winds down. But a pass of
 60 units or more on two gridders takes over a minute, however fast the machine or the transform is.
 Waiting ends as soon as the run is released. The product knows nothing of this.
+
+While any run is held, all facet workers report the same speed. On a crowded machine, one of them
+might otherwise look slow and lose its facets just before the test kills it.
 """
 
+import functools
 import hashlib
 import os
 import shutil
@@ -21,6 +25,7 @@ _GROWTH = 32
 """Over a whole pass on two gridders, the waits would grow by about e to a quarter of this."""
 
 _HEAD_START, _LONGEST_WAIT = 0.2, 15.0  # seconds
+_PROBE_SECONDS = 0.02
 
 
 class Holds:
@@ -58,9 +63,10 @@ class Holds:
 
 def install() -> None:
     """Make this process's gridder wait before each unit of a held run."""
+    from skyfacet.workers.facet_worker import FacetWorker
     from skyfacet.workers.gridder import Gridder
 
-    folder, attempt = Path(os.environ[FOLDER]), Gridder._attempt
+    folder, attempt, probe = Path(os.environ[FOLDER]), Gridder._attempt, FacetWorker.probe
     began: dict[str, float] = {}
 
     @contextmanager
@@ -78,4 +84,8 @@ def install() -> None:
                     time.sleep(0.01)
             yield state, check
 
-    Gridder._attempt = held_attempt
+    @functools.wraps(probe)
+    def steady_probe(self: FacetWorker) -> float:
+        return _PROBE_SECONDS if any(folder.glob("*")) else probe(self)
+
+    Gridder._attempt, FacetWorker.probe = held_attempt, steady_probe

@@ -306,6 +306,7 @@ class InvertSchedule(Schedule):
             for gridding in list(self._griddings.values()):
                 if gridding.attempt.gridder == worker:
                     self._forget(gridding)
+        self._moved -= {incarnation.facet for incarnation in self.facets.on(worker)}
         self._unsent.pop(worker, None)
         del self.backlog[worker]
         super().worker_lost(worker, now)
