@@ -14,6 +14,8 @@ tests:
       - {series: 'skyfacet_node_up{node="b"}', values: 0x240}
       - {series: 'skyfacet_node_state{node="b",state="drained"}', values: 1x240}
       - {series: 'skyfacet_node_reaches_store{node="a"}', values: 1x240}
+      - {series: skyfacet_scrub_damaged, values: 0x240}
+      - {series: skyfacet_scrub_timestamp_seconds, values: 0x240}
       - {series: skyfacet_store_free_bytes, values: 20x240}
       - {series: skyfacet_store_used_bytes, values: 80x240}
       - {series: skyfacet_store_missing_copies, values: 0x100 900x40 0x100}
@@ -50,6 +52,8 @@ tests:
       - {series: 'skyfacet_node_up{node="b"}', values: 0x240}
       - {series: 'skyfacet_node_state{node="b",state="draining"}', values: 1x240}
       - {series: 'skyfacet_node_reaches_store{node="a"}', values: 0x240}
+      - {series: skyfacet_scrub_damaged, values: 1x240}
+      - {series: skyfacet_scrub_timestamp_seconds, values: -700000x240}
       - {series: skyfacet_store_free_bytes, values: 10x240}
       - {series: skyfacet_store_used_bytes, values: 90x240}
       - {series: skyfacet_store_missing_copies, values: 900x240}
@@ -75,4 +79,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{labels: "{}", value: 18}]
+        exp_samples: [{labels: "{}", value: 20}]

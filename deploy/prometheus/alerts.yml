@@ -54,6 +54,16 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} storage servers are down or fenced."}
 
+      - alert: ScrubFoundDamage
+        expr: max(skyfacet_scrub_damaged) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The store has lost parts of {{ $value }} observations, models or runs."}
+
+      - alert: ScrubOverdue
+        expr: time() - max(skyfacet_scrub_timestamp_seconds) > 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "No scrub has finished for a week."}
+
       - alert: WorkersMissing
         expr: >-
           max by (node) (skyfacet_node_workers) <= max by (node) (skyfacet_node_cores > 0)

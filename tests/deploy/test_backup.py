@@ -1,6 +1,10 @@
 """Backing up and restoring the catalog, by the commands in docs/runbook.md."""
 
+import os
+import re
 import shutil
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -129,6 +133,11 @@ def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path, sto
 
         assert client.verify(kept) == []
         assert "lost" in " ".join(client.verify(deleted))
+        scrub = [sys.executable, "-m", "skyfacet", "scrub", *site.run("flags").split()]
+        found = subprocess.run(scrub, env=os.environ | site.secrets, capture_output=True, text=True)
+        assert found.returncode and set(re.findall(r"(?m)^(.*?):", found.stdout)) == {
+            f"Run {deleted}"
+        }
         assert "late" in shell.refusal(f"invert late {IMAGE}")
         shell.run(f"{SIMULATE} late")
         shell.run(f"wait {unfinished}")

@@ -83,7 +83,15 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 _PANELS: dict[str, list[Callable[..., None]]] = {
-    "Cluster": [cluster.up, cluster.node, runs.nodes, cluster.page, drains.drain, drains.undrain],
+    "Cluster": [
+        cluster.up,
+        cluster.node,
+        runs.nodes,
+        cluster.page,
+        drains.drain,
+        drains.undrain,
+        cluster.scrub,
+    ],
     "Observations": [
         observations.simulate,
         observations.ingest,

@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import typer
 
 from skyfacet.data import quantities
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, DamagedError
 
 _SMALLEST_CAP = 256 * 2**20
 
@@ -81,6 +81,26 @@ def page() -> None:
 
     address = locator(None, None, None)()
     print(f"{address.urls[0]}/#token={quote(address.token, safe='')}")
+
+
+def scrub(
+    catalog: Annotated[str, typer.Option(help=_CATALOG_HELP)],
+    store: Annotated[str, typer.Option(help=_STORE_HELP)],
+    read_all: Annotated[bool, typer.Option(help="Also check every byte's checksum.")] = False,
+) -> None:
+    """Check that the store has every object that the catalog names. Give it a node's URLs."""
+    from skyfacet.state.backends import open_catalog
+    from skyfacet.state.identity import open_cluster_store
+    from skyfacet.state.scrub import scrub
+
+    opened = open_catalog(catalog)
+    if opened.get("store") is None:  # opening the store would bind it to this catalog
+        raise BadInputError("No node has used that catalog: give the URLs that the nodes have.")
+    found = scrub(opened, open_cluster_store(store, opened), read_all, print)
+    checked = f"{found.checked:,} observations, models and runs"
+    if found.damaged:
+        raise DamagedError(f"{found.damaged:,} of {checked} are damaged: see above.")
+    print(f"All {checked} are whole.")
 
 
 def node(

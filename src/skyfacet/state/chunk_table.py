@@ -96,13 +96,17 @@ def read_location(store: Store, page: Ref, index: int) -> np.void:
     return _checked(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
 
 
+def locations_in_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
+    """Read and check the `LOCATION` of every chunk in page `number`."""
+    rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
+    return np.array([_checked(row, page, index) for index, row in rows])
+
+
 def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
     """Give the keys of the objects that a page names, unless it is damaged, and then its own."""
     keys = []
     with suppress(DamagedError):
-        rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
-        locations = np.array([_checked(row, page, index) for index, row in rows])
-        keys = object_keys(observation_id, locations)
+        keys = object_keys(observation_id, locations_in_page(store, page, number))
     return [*keys, page.key]
 
 
@@ -132,6 +136,9 @@ class ChunkTable:
         except DamagedError:
             self._block.cache_clear()  # the page may yet be restored
             raise
+
+    def pages(self) -> list[Ref]:
+        return list(self._pages)
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
         """Give every chunk's `SUMMARY`, a page at a time."""

@@ -270,6 +270,28 @@ class Observations:
         except _NoLongerOpenError:
             return self.received_ranges(name)
 
+    def stored_chunks(self, name: str) -> Iterator[list[StoredChunk]]:
+        """Yield where every accepted chunk is, a page at a time, checking each page as it is read.
+
+        If the observation is sealed meanwhile, this starts again, so some chunks may come twice.
+        """
+        observation, version = self.versioned(name)
+        pages: Iterable[tuple[int, Ref | NDArray[np.void]]] = ()
+        if observation.table:
+            pages = enumerate(ChunkTable(self._store, observation.table).pages())
+        elif observation.state == "open":
+            pages = ((page.number, page.rows) for page in self._pages(observation, version))
+        try:
+            for number, rows in pages:
+                if isinstance(rows, Ref):
+                    read(self._store, rows)
+                    locations = chunk_table.locations_in_page(self._store, rows, number)
+                else:
+                    locations = rows["location"]
+                yield [StoredChunk.at(observation.id, location) for location in locations]
+        except _NoLongerOpenError:
+            yield from self.stored_chunks(name)
+
     def stored_bytes(self, observation: Observation) -> int:
         """The size of its contents, and of the chunks that have been accepted so far."""
         size = observation.chunk_bytes

@@ -16,6 +16,7 @@ from skyfacet.service.routes.drains import Roll
 from skyfacet.state.nodes import all_nodes, lease_beat
 from skyfacet.state.records import Run
 from skyfacet.state.runs import ACTIVE, Runs
+from skyfacet.state.scrub import last_scrub
 from skyfacet.store import Health, Store
 
 router = APIRouter(tags=["cluster"])
@@ -63,7 +64,8 @@ class _Cluster(Collector):
     def collect(self) -> Iterable[Metric]:
         """An outage is when metrics are wanted most, so it is a value here, and not an error."""
         try:
-            found = [*_of_nodes(self._runs.catalog), *_of_runs(self._runs)]
+            catalog = self._runs.catalog
+            found = [*_of_nodes(catalog), *_of_runs(self._runs), *_of_scrub(catalog)]
         except UnavailableError:
             found = []
         up = _gauge("catalog_up", "1 if this node could read it.", {(): bool(found)})
@@ -79,6 +81,13 @@ def _of_store(store: Store) -> Iterator[Metric]:
     for field, meaning in _STORE_FIELDS.items():
         value = getattr(health, field)
         yield _gauge(f"store_{field}", meaning, {} if value is None else {(): value})
+
+
+def _of_scrub(catalog: Catalog) -> Iterator[Metric]:
+    last = last_scrub(catalog)
+    finished, damaged = ({(): last.finished}, {(): last.damaged}) if last else ({}, {})
+    yield _gauge("scrub_timestamp_seconds", "When the last scrub finished.", finished)
+    yield _gauge("scrub_damaged", "Observations, models and runs that it found damaged.", damaged)
 
 
 def _of_nodes(catalog: Catalog) -> Iterator[Metric]:

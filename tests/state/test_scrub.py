@@ -1,0 +1,68 @@
+"""A scrub finds every object that is lost or spoilt, and blames nothing else."""
+
+import pytest
+
+from skyfacet.client.models import Model, upload_model
+from skyfacet.state import chunk_table
+from skyfacet.state.deletion import Deletion
+from skyfacet.state.scrub import scrub
+from tests.support.metrics import samples
+from tests.support.service import NEW, SIMULATION, running_service
+
+
+@pytest.fixture
+def service(tmp_path, monkeypatch):
+    """It has a sealed observation, a model, and an open observation with one full page."""
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", 2)
+    with running_service(tmp_path) as running:
+        running.simulate()
+        running.client.open("open", NEW)
+        for index in range(3):
+            assert running.put_chunk("open", index).status_code == 204
+        model = Model(SIMULATION.image, SIMULATION.model)
+        upload_model(running.client, model, SIMULATION.pointing, None)
+        yield running
+
+
+def problems(service, read_all: bool) -> str:
+    found: list[str] = []
+    outcome = scrub(service.catalog, service.store, read_all, found.append)
+    assert bool(outcome.damaged) == bool(found)
+    return "\n".join(found)
+
+
+def test_each_object_is_missed_when_it_is_lost_or_spoilt(service):
+    assert problems(service, False) == problems(service, True) == ""
+    keys = [*service.store.keys("observations/"), *service.store.keys("models/")]
+    assert len(keys) > 8
+    for key in keys:
+        data = bytes(service.store.get(key))
+        service.store.delete(key)
+        assert f"lost {key}" in problems(service, False)
+        for spoilt in (bytes([data[0] ^ 1]) + data[1:], data[:-1] + bytes([data[-1] ^ 1])):
+            service.store.put(key, spoilt)
+            assert f"damaged {key}" in problems(service, True)
+        assert samples(service.http.get("/metrics").text)["scrub_damaged",] == 1
+        service.store.put(key, data)
+
+
+def test_a_chunk_that_was_sent_again_is_whole(service):
+    folder = f"observations/{service.client.observation('open').id}/chunks/"
+    service.store.delete(min(service.store.keys(folder)))
+    assert "Observation open" in problems(service, False)
+    assert service.put_chunk("open", 0).status_code == 204
+    assert problems(service, False) == problems(service, True) == ""
+
+
+def test_what_is_deleted_during_a_scrub_is_not_damaged(service, monkeypatch):
+    get, sealed = service.store.get, service.client.observation("obs")
+
+    def delete_and_get(key, *arguments):
+        if f"{sealed.id}/table/" in key:
+            monkeypatch.setattr(service.store, "get", get)
+            service.client.delete_observation(sealed)
+            Deletion(service.catalog, service.store).empty(f"observations/{sealed.id}/")
+        return get(key, *arguments)
+
+    monkeypatch.setattr(service.store, "get", delete_and_get)
+    assert problems(service, False) == "" and service.store.get is get
