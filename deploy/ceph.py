@@ -23,7 +23,7 @@ import typer
 from deploy import ceph_keys, ceph_watch
 from deploy.ceph_site import CephSite, bucket_name
 from skyfacet.certificates import Keys, write_private
-from skyfacet.store.ceph import CLIENT_SETTINGS
+from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
 
 KeysFolder = Annotated[Path, typer.Option(help="Made by `python -m deploy.site keys`.")]
@@ -151,7 +151,7 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
         "mon_osd_nearfull_ratio": full - 0.1,
         "mon_osd_backfillfull_ratio": full - 0.01,
         "mon_osd_full_ratio": full,
-        "mon_host": ",".join(f"v2:{address}" for address in site.monitor_addresses),
+        "mon_host": mon_host(site.monitor_addresses),
         "public_addr": socket.gethostbyname(host),
         "cluster_addr": socket.gethostbyname(host),
         "ms_bind_port_min": site.port + 1,
@@ -172,7 +172,7 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
 
 def _write_first_map(site: CephSite, keys: Keys) -> None:
     members = zip(site.monitors, site.monitor_addresses, strict=True)
-    words = [("--addv", bucket_name(host), f"[v2:{_numeric(at)}]") for host, at in members]
+    words = [("--addv", bucket_name(host), f"[{mon_host([at])}]") for host, at in members]
     options = "--create", "--clobber", f"--fsid={ceph_keys.first_cluster_id(keys)}"
     _run("monmaptool", *options, *(word for member in words for word in member), "map")
 
@@ -247,11 +247,6 @@ def _sync(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
-
-
-def _numeric(address: str) -> str:
-    host, port = address.split(":")
-    return f"{socket.gethostbyname(host)}:{port}"
 
 
 def _run(*command: str) -> None:

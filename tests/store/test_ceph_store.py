@@ -133,6 +133,10 @@ def test_a_wrong_key_or_pool_is_an_outage_and_never_a_missing_object(ceph, tmp_p
             open_store(url)
 
 
+def test_monitors_may_be_given_by_name():
+    assert backend.mon_host(["localhost:3300", "127.0.0.2:1"]) == "v2:127.0.0.1:3300,v2:127.0.0.2:1"
+
+
 def test_the_nodes_key_cannot_administer_the_cluster(ceph):
     keyring = ceph_keys.node_keyring(ceph.keys)
     node = backend.connect(ceph.site.monitor_addresses, "skyfacet", keyring, 10)

@@ -21,6 +21,7 @@ import itertools
 import logging
 import os
 import secrets
+import socket
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -93,10 +94,22 @@ def index_pool(pool: str) -> str:
 
 def connect(monitors: Sequence[str], user: str, keyring: Path, seconds: float) -> Connection:
     """Open a session with the monitors at these HOST:PORT addresses, as `client.USER`."""
-    addresses = ",".join(f"v2:{monitor}" for monitor in monitors)
-    return Connection(
-        user, seconds, CLIENT_SETTINGS | {"mon_host": addresses, "keyring": str(keyring)}
-    )
+    settings = {"mon_host": mon_host(monitors), "keyring": str(keyring)}
+    return Connection(user, seconds, CLIENT_SETTINGS | settings)
+
+
+def mon_host(monitors: Sequence[str]) -> str:
+    """Return Ceph's option of that name, in which a protocol can be given only with a number.
+
+    A name that does not resolve is left out, since the other monitors may still have a quorum.
+    """
+    found = []
+    for host, _, port in (monitor.rpartition(":") for monitor in monitors):
+        with suppress(socket.gaierror):
+            found.append(f"v2:{socket.gethostbyname(host)}:{port}")
+    if not found:
+        raise OSError(errno.EHOSTUNREACH, "No monitor's name resolves")
+    return ",".join(found)
 
 
 class _Session:
