@@ -41,7 +41,7 @@ from skyfacet.state.runs import (
     step_key,
     write_document,
 )
-from skyfacet.store import Ref, read
+from skyfacet.store import Ref, delete_many, read
 
 MAX_RECEIPTS = MAX_KEYS - 2
 """In one commit, which also expects `leader` and the run."""
@@ -116,8 +116,7 @@ class FencedRun:
         return [ref for each in rivals for ref in each.copies if ref not in named]
 
     def delete(self, superseded: Iterable[Ref]) -> None:
-        for ref in superseded:
-            self._runs.store.delete(ref.key)
+        delete_many(self._runs.store, (ref.key for ref in superseded))
 
     def discard_copy(self, facet: int, damaged: Ref, facet_count: int) -> None:
         """Stop naming a copy of a checkpoint that cannot be read, and tell the user."""

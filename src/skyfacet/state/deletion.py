@@ -23,7 +23,7 @@ from skyfacet.state.observations import Observations, copy_id
 from skyfacet.state.records import Observation, Run, decode
 from skyfacet.state.runs import ACTIVE, Runs, folder, folders_of, use_key
 from skyfacet.state.users import User
-from skyfacet.store import Store
+from skyfacet.store import Store, delete_many
 
 
 class Deletion:
@@ -75,8 +75,7 @@ class Deletion:
         if entry := self._catalog.get(f"trash/{place}"):
             with suppress(UnreadableError):
                 self._delete_named(place, entry.value)
-        for key in list(self._store.keys(place)):
-            self._store.delete(key)
+        delete_many(self._store, self._store.keys(place))
         if place.startswith("runs/"):
             for prefix in ("predicted/", "steps/"):
                 keys = self._catalog.versions(place.replace("runs/", prefix, 1))
@@ -109,8 +108,8 @@ class Deletion:
         elif place.startswith("observations/"):
             Observations(self._catalog, self._store).delete_objects(decode(Observation, record))
         else:
-            for tile in filter(None, decode(StoredImage, record).tiles):
-                self._store.delete(tile.key)
+            tiles = filter(None, decode(StoredImage, record).tiles)
+            delete_many(self._store, (tile.key for tile in tiles))
 
     def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
         """`attempt` checks the thing, and gives the change that hides its record at `key`."""

@@ -20,7 +20,7 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError, Unreada
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import Claim, decode, encode, readable
 from skyfacet.state.users import CLUSTER, User
-from skyfacet.store import Bytes, Ref, Store, checksum, find_missing
+from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing
 
 log = logging.getLogger(__name__)
 
@@ -150,8 +150,7 @@ class Models:
             return
         image = self.find(model)
         named = {ref.key for ref in image.tiles if ref} if image else set()
-        for spare in set(self._store.keys(f"{key}/")) - named:
-            self._store.delete(spare)
+        delete_many(self._store, sorted(set(self._store.keys(f"{key}/")) - named))
         self._catalog.commit({upload: version}, {}, [upload])
 
 

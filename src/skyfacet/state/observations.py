@@ -42,7 +42,7 @@ from skyfacet.state.records import Observation, Recipe, StoredPage, decode, enco
 from skyfacet.state.senders import MAX_CHUNKS, Deliveries, Delivery, Senders
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
-from skyfacet.store import Bytes, Ref, Store, checksum, read, write
+from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, read, write
 
 _PROBED_ROWS = 16  # of a page, before all of it is read to see whether it is full
 
@@ -383,16 +383,21 @@ class Observations:
                 keys += chunk_table.keys_in_page(
                     self._store, id, decode(StoredPage, entry.value).ref, number
                 )
-            for key in keys:
-                self._store.delete(key)
+            self._delete_with_last_after(keys)
             delete_all(self._catalog, [*rows, _stored_key(id, number), _latest_key(id), mark])
         if observation.table:
             with suppress(DamagedError, ConflictError):  # an earlier try may have deleted it
-                for key in ChunkTable(self._store, observation.table).object_keys(id):
-                    self._store.delete(key)
+                for number, page in enumerate(ChunkTable(self._store, observation.table).pages()):
+                    keys = chunk_table.keys_in_page(self._store, id, page, number)
+                    self._delete_with_last_after(keys)
         for ref in filter(None, (observation.table, observation.contents)):
             self._store.delete(ref.key)
         self._senders.delete(observation)
+
+    def _delete_with_last_after(self, keys: list[str]) -> None:
+        """The last may be the page that lists the others, which a second try would need."""
+        delete_many(self._store, keys[:-1])
+        delete_many(self._store, keys[-1:])
 
     def _create(self, wanted: Observation) -> Observation:
         key, wanted = _key(wanted.name), replace(wanted, created=time.time())

@@ -39,7 +39,7 @@ from skyfacet.state.records import (
     readable,
 )
 from skyfacet.state.sources import whole_source
-from skyfacet.store import Ref, Store, checksum, find_damage, read, write
+from skyfacet.store import Ref, Store, checksum, delete_many, find_damage, read, write
 
 T = TypeVar("T")
 
@@ -487,8 +487,9 @@ class Runs:
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
-            for key in [key for key in self.store.keys(folder(id)) if key not in named]:
-                self.store.delete(key)
+            delete_many(
+                self.store, (key for key in self.store.keys(folder(id)) if key not in named)
+            )
         self.catalog.commit({}, {}, [f"sweep/{id}"])
 
     def delete_objects(self, record: bytes) -> None:
@@ -497,9 +498,10 @@ class Runs:
         named = list(refs_in(run))
         with suppress(DamagedError):  # an earlier try has got as far as the manifests
             named = self.reachable(run)
-        for ref in named:
-            if ref.key.startswith(folder(run.id)):
-                self.store.delete(ref.key)
+        own = [ref.key for ref in named if ref.key.startswith(folder(run.id))]
+        documents = {ref.key for ref in refs_in(run)}
+        delete_many(self.store, (key for key in own if key not in documents))
+        delete_many(self.store, (key for key in own if key in documents))
 
     def _read_predicted_chunks(self, ref: Ref) -> PredictedChunks:
         return PredictedChunks(Plan.decode(bytes(read(self.store, ref))))

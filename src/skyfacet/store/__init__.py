@@ -19,6 +19,7 @@ from skyfacet.errors import BadInputError, DamagedError, MissingObjectError, Not
 Bytes = bytes | bytearray | memoryview
 
 _CHECKERS = 8
+_DELETERS = 32
 _PART = 8 * 2**20
 _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
@@ -108,6 +109,18 @@ def find_missing(store: Store, keys: Iterable[str]) -> list[str]:
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
         found = threads.map(lambda key: exists(store, key), keys)
         return [key for key, is_there in zip(keys, found, strict=True) if not is_there]
+
+
+def delete_many(store: Store, keys: Iterable[str]) -> None:
+    """Delete the objects in any order, several at once where each delete crosses a network."""
+    keys = list(keys)
+    if not store.remote or len(keys) < 2:
+        for key in keys:
+            store.delete(key)
+        return
+    with ThreadPoolExecutor(_DELETERS, "delete") as threads:
+        for start in range(0, len(keys), 32 * _DELETERS):
+            deque(threads.map(store.delete, keys[start : start + 32 * _DELETERS]), maxlen=0)
 
 
 def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
