@@ -8,7 +8,7 @@ import pytest
 
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Store, checksum, find_damage, read, write
+from skyfacet.store import Store, checksum, delete_many, find_damage, read, write
 from skyfacet.store.s3 import LARGEST_SINGLE_PUT
 
 
@@ -55,6 +55,8 @@ def test_a_listing_may_be_longer_than_a_page(store):
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(store.put, keys))
     assert sorted(store.keys("many/")) == keys
+    delete_many(store, keys[1:])
+    assert list(store.keys("many/")) == keys[:1]
 
 
 @pytest.mark.parametrize(

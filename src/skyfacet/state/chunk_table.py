@@ -144,11 +144,6 @@ class ChunkTable:
         """Give every chunk's `SUMMARY`, a page at a time."""
         return (np.frombuffer(read(self._store, page), SUMMARY) for page in self._pages)
 
-    def object_keys(self, observation_id: str) -> Iterator[str]:
-        """Yield the key of each object of chunks, and each page's after those that it names."""
-        for number, page in enumerate(self._pages):
-            yield from keys_in_page(self._store, observation_id, page, number)
-
 
 def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:
     count = min(most, page.size // SUMMARY.itemsize - first)
