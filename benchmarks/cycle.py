@@ -70,10 +70,13 @@ class Cycle:
         run = self.client.invert(self.name, self.simulation.image, self.options)
         return self.client.wait(run.id), time.monotonic() - began
 
-    def predict(self, pixels: np.ndarray) -> tuple[RunStatus, float]:
-        """As `invert`. The clock starts once the model has been uploaded."""
+    def upload(self, pixels: np.ndarray) -> str:
         model = Model.from_array(pixels, self.simulation.image.pixel)
-        stored = upload_model(self.client, model, self.simulation.pointing, None)
+        return upload_model(self.client, model, self.simulation.pointing, None)
+
+    def predict(self, model: np.ndarray | str) -> tuple[RunStatus, float]:
+        """As `invert`. The clock starts once the model has been uploaded."""
+        stored = self.upload(model) if isinstance(model, np.ndarray) else model
         began = time.monotonic()
         run = self.client.predict(self.name, stored, self.options)
         return self.client.wait(run.id), time.monotonic() - began

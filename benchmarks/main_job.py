@@ -19,7 +19,7 @@ from skyfacet.errors import BadInputError, SkyfacetError
 
 
 def parse() -> argparse.Namespace:
-    parser = setting.parser(__doc__)
+    parser = setting.parser(__doc__, shapes=True)
     add = parser.add_argument
     add("--observation", metavar="NAME", help="one that `skyfacet simulate PRESET` has sent")
     add("--only", choices=["invert", "predict"])
@@ -46,7 +46,7 @@ def major_cycle(
     client: Client, recipe: SimulationRecipe, arguments: argparse.Namespace
 ) -> Iterator[Timing]:
     if arguments.observation:
-        recipe = recipe_of(client, arguments.observation, arguments.preset)
+        recipe = recipe_of(client, arguments.observation, recipe.preset)
     options = RunOptions(facets=arguments.facets, checkpoint_seconds=arguments.checkpoint_seconds)
     cycle = Cycle(client, recipe, options, arguments.observation)
     print(f"{cycle.name}, seed {recipe.seed}, on {len(cycle.nodes)} nodes")

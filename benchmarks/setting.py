@@ -5,7 +5,7 @@ import os
 import secrets
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from pydantic import ByteSize, TypeAdapter
@@ -17,11 +17,19 @@ from skyfacet.machine import usable_cores
 from skyfacet.node.local import temporary_cluster
 from skyfacet.simulate import PRESETS
 
+SHAPES: dict[str, dict[str, float]] = {
+    "snapshot": {"dumps": 1, "antennas": 360, "size": 4096},
+    "sparse": {"dumps": 4, "size": 5632},  # 4 visibilities a pixel
+    "few-channels": {"channels": 4, "dumps": 1280, "size": 2048},
+}
+"""Variants of `standin` with about 1e8 visibilities, which are hard in other ways."""
 
-def parser(description: str | None) -> argparse.ArgumentParser:
+
+def parser(description: str | None, shapes: bool = False) -> argparse.ArgumentParser:
+    """With `shapes`, the preset may also be one of `SHAPES`, which only `recipes` understands."""
     parser = cluster_parser(description)
     add = parser.add_argument
-    add("preset", choices=PRESETS)
+    add("preset", choices=[*PRESETS, *(SHAPES if shapes else ())])
     add("--seed", type=int, help="of the first repeat (default: a new one)")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the preset")
     return parser
@@ -43,8 +51,10 @@ def cluster_parser(description: str | None) -> argparse.ArgumentParser:
 def recipes(arguments: argparse.Namespace) -> Iterator[SimulationRecipe]:
     """New data for each repeat."""
     first = secrets.randbelow(10**9) if arguments.seed is None else arguments.seed
+    preset = "standin" if arguments.preset in SHAPES else arguments.preset
+    options = SHAPES.get(arguments.preset, {}) | settings(arguments.set)
     for seed in range(first, first + arguments.repeats):
-        yield SimulationRecipe(preset=arguments.preset, seed=seed, options=settings(arguments.set))
+        yield SimulationRecipe(preset=preset, seed=seed, options=options)
 
 
 def local_cores(arguments: argparse.Namespace) -> int:
@@ -59,13 +69,19 @@ def scratch(arguments: argparse.Namespace) -> Iterator[Path]:
 
 @contextmanager
 def confined(cores: int) -> Iterator[None]:
-    """Processes that are started meanwhile may use only the first `cores` cores, for good."""
-    allowed = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, sorted(allowed)[:cores])
+    """Keep this process to the first `cores` cores. What it starts stays there for good."""
+    allowed = sorted(os.sched_getaffinity(0))
+    _keep_threads_to(allowed[:cores])
     try:
         yield
     finally:
-        os.sched_setaffinity(0, allowed)
+        _keep_threads_to(allowed)
+
+
+def _keep_threads_to(cores: list[int]) -> None:
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), cores)
 
 
 @contextmanager

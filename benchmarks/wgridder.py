@@ -8,6 +8,7 @@ import numpy as np
 from ducc0.wgridder import dirty2vis, vis2dirty
 
 from benchmarks.checks import generated
+from benchmarks.setting import confined
 from skyfacet.simulate import Simulation
 
 
@@ -39,33 +40,31 @@ class Tuning:
 
 
 class Wgridder:
-    """Only the call itself is timed: not converting, transposing, allocating or normalising."""
+    """Only the call itself is timed: not converting, transposing, allocating or normalising.
+
+    Its threads keep to the first cores, as a local cluster does.
+    """
 
     def __init__(self, simulation: Simulation, threads: int) -> None:
         self._simulation, self._threads = simulation, threads
         self._uvw = simulation.tracks.uvw(np.arange(simulation.tracks.rows))
         self._shape = len(self._uvw), len(simulation.frequencies)
+        self._data: dict[type, tuple[np.ndarray, np.ndarray | None]] = {}
 
     def invert(self, tuning: Tuning) -> tuple[np.ndarray, float]:
         """The [y, x] image and the seconds."""
-        simulation, size = self._simulation, self._simulation.image.size
-        weighted = simulation.preset.flagged or simulation.preset.uneven_weights
-        visibilities = np.empty(self._shape, tuning.complex)
-        weights = np.empty(self._shape, tuning.real) if weighted else None
-        for index, chunk in enumerate(generated(simulation)):
-            visibilities[self.place(index)] = chunk.visibilities
-            if weights is not None:
-                weights[self.place(index)] = chunk.weights
-        began = time.monotonic()
-        image = vis2dirty(
-            vis=visibilities,
-            wgt=weights,
-            npix_x=size,
-            npix_y=size,
-            double_precision_accumulation=tuning.precision == "mixed",
-            **self._settings(tuning),
-        )
-        seconds = time.monotonic() - began
+        size, (visibilities, weights) = self._simulation.image.size, self._in_memory(tuning)
+        with confined(self._threads):
+            began = time.monotonic()
+            image = vis2dirty(
+                vis=visibilities,
+                wgt=weights,
+                npix_x=size,
+                npix_y=size,
+                double_precision_accumulation=tuning.precision == "mixed",
+                **self._settings(tuning),
+            )
+            seconds = time.monotonic() - began
         total = visibilities.size if weights is None else weights.sum(dtype=np.float64)
         return image.T / np.float64(total), seconds
 
@@ -73,15 +72,31 @@ class Wgridder:
         """The [row, channel] visibilities and the seconds."""
         transposed = np.ascontiguousarray(model.T, tuning.real)
         visibilities = np.ones(self._shape, tuning.complex)  # so that its pages exist
-        began = time.monotonic()
-        dirty2vis(dirty=transposed, vis=visibilities, **self._settings(tuning))
-        return visibilities, time.monotonic() - began
+        with confined(self._threads):
+            began = time.monotonic()
+            dirty2vis(dirty=transposed, vis=visibilities, **self._settings(tuning))
+            return visibilities, time.monotonic() - began
 
     def place(self, index: int) -> tuple[np.ndarray, slice]:
         """Of a chunk, among all the visibilities."""
         sampling = self._simulation.sampling(index)
         first = sampling.first_channel
         return sampling.rows, slice(first, first + len(sampling.frequencies))
+
+    def _in_memory(self, tuning: Tuning) -> tuple[np.ndarray, np.ndarray | None]:
+        """All the visibilities and weights, which are kept for the next call of this precision."""
+        if tuning.real not in self._data:
+            self._data.clear()
+            preset = self._simulation.preset
+            visibilities = np.empty(self._shape, tuning.complex)
+            weighted = preset.flagged or preset.uneven_weights
+            weights = np.empty(self._shape, tuning.real) if weighted else None
+            for index, chunk in enumerate(generated(self._simulation)):
+                visibilities[self.place(index)] = chunk.visibilities
+                if weights is not None:
+                    weights[self.place(index)] = chunk.weights
+            self._data[tuning.real] = visibilities, weights
+        return self._data[tuning.real]
 
     def _settings(self, tuning: Tuning) -> dict[str, Any]:
         return {
