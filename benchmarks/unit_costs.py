@@ -57,6 +57,7 @@ CASES = [
     )
     for gridders in sizes
     for support, cells in ((8, None), (10, None), (10, 256), (10, 512))
+    if (preset, cells) != ("karoo", 256)  # its subgrids would be mostly margin, and not fit
 ]
 
 

@@ -1,12 +1,13 @@
 """Tables that are too long to plan chunk by chunk, or to hold."""
 
 import weakref
+from functools import partial
 
 import numpy as np
 import pytest
 
 from skyfacet.data.parts import ChunkPart
-from skyfacet.planning import Options, Resources, groups, make_plan, parts
+from skyfacet.planning import Duties, Options, Resources, groups, make_plan, parts
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit
 
@@ -24,6 +25,17 @@ def pages_of(simulation):
     return map(simulation.block_footprints, range(simulation.block_count))
 
 
+def sampling_of(simulation, member):
+    if isinstance(member, ChunkPart):
+        return member.sampling(simulation.sampling(member.chunk))
+    return simulation.sampling(member)
+
+
+def image_bytes(plan, samplings):
+    subgrids = Unit(plan.layout, samplings, "predict").subgrids
+    return sum(16 * np.prod(plan.layout.image_shape(subgrid)) for subgrid in subgrids)
+
+
 def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simulation):
     count = simulation.chunk_count
     assert len(groups.ChunkGroups.merge(simulation.image, pages_of(simulation)).sizes) < count / 3
@@ -32,9 +44,20 @@ def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simul
     assert np.array_equal(np.sort(plan.chunks), np.arange(count))
     assert plan.visibilities == simulation.visibilities == pytest.approx(plan.sizes.sum())
     for unit in range(0, plan.unit_count, plan.unit_count // 20):
-        subgrids = Unit(plan.layout, map(simulation.sampling, plan.unit(unit)), "predict").subgrids
-        points = sum(np.prod(plan.layout.image_shape(subgrid)) for subgrid in subgrids)
-        assert 0 < 16 * points <= plan.unit_image_bytes
+        assert 0 < image_bytes(plan, map(simulation.sampling, plan.unit(unit))) <= plan.unit_image_bytes
+
+
+@pytest.mark.parametrize("duties", [Duties(), Duties(True, True, True)])
+@pytest.mark.parametrize(("antennas", "dumps"), [(200, 16), (400, 4)])
+def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, duties):
+    simulation = Simulation("karoo", 1, antennas=antennas, dumps=dumps)
+    resources, options = Resources(256, 64, 4 * 2**30, 12 * 2**30), Options(duties=duties)
+    sampling = partial(sampling_of, simulation)
+    plan = parts.plan_with_parts(simulation.image, pages_of(simulation), resources, options, sampling)
+    assert 12 * plan.visibilities >= 60e9
+    assert len(plan.parts) < len(plan.chunks) / (5 if duties.subtracting else 50)
+    for unit in range(0, plan.unit_count, plan.unit_count // 30):
+        assert image_bytes(plan, map(sampling, plan.members(unit))) <= plan.unit_image_bytes
 
 
 def test_the_table_is_never_held_whole(simulation):
@@ -55,11 +78,7 @@ def test_chunks_of_every_batch_can_be_cut_into_parts(simulation, monkeypatch):
     limit = np.quantile(footprints["rows"], 0.98)
     monkeypatch.setattr(parts, "too_large", lambda found, *_: found["rows"] > limit)
 
-    def sampling(member):
-        if isinstance(member, ChunkPart):
-            return member.sampling(simulation.sampling(member.chunk))
-        return simulation.sampling(member)
-
+    sampling = partial(sampling_of, simulation)
     pages = pages_of(simulation)
     plan = parts.plan_with_parts(simulation.image, pages, RESOURCES, Options(), sampling)
     assert np.ptp(plan.parts["chunk"]) > 3 * groups.CHUNKS_AT_ONCE

@@ -27,7 +27,7 @@ from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
-from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.request import Duties, Options, Resources
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform.layout import Layout
 
@@ -68,7 +68,7 @@ def plan_with_parts(
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
     """
-    numbering = _PartNumbering()
+    numbering, spare = _PartNumbering(), _left_by(options.duties, resources)
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
         own_weights = (lambda number: weights(member(number))) if weights else None
@@ -81,7 +81,7 @@ def plan_with_parts(
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
             split = SplitChunks.cut(
-                found, sampling, lambda f: too_large(f, image, resources), first
+                found, sampling, lambda f: too_large(f, image, spare), first
             )
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
@@ -92,6 +92,13 @@ def plan_with_parts(
 
     plan = make_plan(image, members(), resources, options)
     return numbering.joined().named_in(plan)
+
+
+def _left_by(duties: Duties, resources: Resources) -> Resources:
+    """Take from each gridder roughly the share of its room that these duties will use."""
+    share = 0.35 * duties.subtracting + 0.1 * (duties.weighting + duties.correcting)
+    room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
+    return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))
 
 
 def too_large(
