@@ -185,7 +185,8 @@ def fit(units: Sequence[Measured]) -> Work:
     present = np.array(TRANSFORM_SECONDS)
     shares = np.array([np.array(unit.work) * present / unit.seconds for unit in units])
     # Some terms always occur together, and only the present values can tell those apart.
-    prior = 0.15 * np.eye(len(present))
+    # The last three, of images and contributions, are small and would otherwise be fitted as 0.
+    prior = np.diag([0.5] * (len(present) - 3) + [3] * 3)
     factors, _ = nnls(np.vstack([shares, prior]), np.r_[np.ones(len(units)), prior.diagonal()])
     return Work(*(factors * present))
 

@@ -44,7 +44,11 @@ def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simul
     assert np.array_equal(np.sort(plan.chunks), np.arange(count))
     assert plan.visibilities == simulation.visibilities == pytest.approx(plan.sizes.sum())
     for unit in range(0, plan.unit_count, plan.unit_count // 20):
-        assert 0 < image_bytes(plan, map(simulation.sampling, plan.unit(unit))) <= plan.unit_image_bytes
+        assert (
+            0
+            < image_bytes(plan, map(simulation.sampling, plan.unit(unit)))
+            <= plan.unit_image_bytes
+        )
 
 
 @pytest.mark.parametrize("duties", [Duties(), Duties(True, True, True)])
@@ -53,7 +57,9 @@ def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, d
     simulation = Simulation("karoo", 1, antennas=antennas, dumps=dumps)
     resources, options = Resources(256, 64, 4 * 2**30, 12 * 2**30), Options(duties=duties)
     sampling = partial(sampling_of, simulation)
-    plan = parts.plan_with_parts(simulation.image, pages_of(simulation), resources, options, sampling)
+    plan = parts.plan_with_parts(
+        simulation.image, pages_of(simulation), resources, options, sampling
+    )
     assert 12 * plan.visibilities >= 60e9
     assert len(plan.parts) < len(plan.chunks) / (5 if duties.subtracting else 50)
     for unit in range(0, plan.unit_count, plan.unit_count // 30):

@@ -41,22 +41,22 @@ class Work(NamedTuple):
 
 
 TRANSFORM_SECONDS = Work(
-    chunks=150e-6,
-    rows=400e-9,
-    visibilities=2.5e-9,
-    points=55e-9,
-    point_taps=0.6e-9,
-    steps=15e-9,
-    step_taps=1e-9,
-    merged_steps=9e-9,
-    lattice_points=25e-9,
-    fft_points=1.0e-9,
-    fft_traffic=0.5e-9,
-    layer_points=0.5e-9,
-    reached_cells=3e-9,
-    image_points=20e-9,
-    exchanged_bins=30e-9,
-    contributions=30e-6,
+    chunks=170e-6,
+    rows=350e-9,
+    visibilities=2.7e-9,
+    points=57e-9,
+    point_taps=0.29e-9,
+    steps=14e-9,
+    step_taps=0.94e-9,
+    merged_steps=11e-9,
+    lattice_points=27e-9,
+    fft_points=0.7e-9,
+    fft_traffic=0.59e-9,
+    layer_points=0.46e-9,
+    reached_cells=3.6e-9,
+    image_points=7.7e-9,
+    exchanged_bins=10e-9,
+    contributions=20e-6,
 )
 
 _SERVICE_SECONDS = Work(*[0.0] * len(Work._fields))._replace(

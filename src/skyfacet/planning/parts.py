@@ -80,9 +80,7 @@ def plan_with_parts(
         for batch in batches([whole] if isinstance(whole, np.ndarray) else whole):
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
-            split = SplitChunks.cut(
-                found, sampling, lambda f: too_large(f, image, spare), first
-            )
+            split = SplitChunks.cut(found, sampling, lambda f: too_large(f, image, spare), first)
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))

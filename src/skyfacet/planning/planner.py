@@ -182,7 +182,13 @@ class _Search:
     def cut(self, layout: Layout) -> Partition:
         budget, gridders = self._budget(layout), self._resources.gridders
         return Cutter(
-            budget.costs, self._chunks, gridders, budget.rows, budget.images, self._terms
+            budget.costs,
+            self._chunks,
+            gridders,
+            budget.rows,
+            budget.images,
+            self._terms,
+            self._by_planes(layout),
         ).cut(Partition.whole(len(self._chunks)))
 
     def best(self, units: Partition) -> tuple[tuple[float, ...], Layout]:
@@ -304,13 +310,23 @@ class _Search:
         model = CostModel(layout, samples, 1 + self._duties.subtracting)
         return _Budget(least + rest - samples, images, model, (taken + least) / self._room)
 
+    def _by_planes(self, layout: Layout) -> bool:
+        """Say whether units must go plane by plane. Any order is better, if memory is ample."""
+        return layout.plane_count > max(2, self._affordable_slots(layout) // 2)
+
+    def _affordable_slots(self, layout: Layout, overhead: int = 0) -> float:
+        """Leave a quarter of the room, for other runs and for the facets of a lost worker."""
+        spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
+        bare, one = (memory.facet_bytes(layout, slots, self._duties) for slots in (0, 1))
+        return (min(0.75 * spare, spare - overhead) / self._facets_each - bare) // (one - bare)
+
     def _slots_and_folds(
         self, layout: Layout, units: Boxes, overhead: int = 0
     ) -> tuple[int, float]:
         """How many spectra a facet should hold, and how many folds that comes to."""
         first, last = shapes.plane_range(layout, units)
         order = np.argsort(first + last, kind="stable")
-        if layout.plane_count <= 2:
+        if not self._by_planes(layout):
             first, last = np.zeros_like(first), np.full_like(last, layout.plane_count - 1)
         in_flight = min(len(order), 2 * self._resources.gridders - 1)
         highest = np.maximum.accumulate(last[order])[in_flight - 1 :]
@@ -318,12 +334,8 @@ class _Search:
         live = highest - lowest + 1 if len(order) > 1 else np.ones(1, int)
         wanted = int(live.max())
 
-        # Leave a quarter of the room, for other runs and for the facets of a worker that is lost.
-        spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
-        bare, one = (memory.facet_bytes(layout, slots, self._duties) for slots in (0, 1))
-        each = min(0.75 * spare, spare - overhead) / self._facets_each - bare
         useful = min(layout.plane_count, wanted + wanted // 2)  # units do not end in order
-        slots = int(np.clip(each // (one - bare), 1, useful))
+        slots = int(np.clip(self._affordable_slots(layout, overhead), 1, useful))
         visits = float((last - first + 1).sum())
         missed = np.maximum(0, 1 - slots / live).mean()
         return slots, min(visits, layout.plane_count + float(missed) * visits)

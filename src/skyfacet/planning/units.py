@@ -25,7 +25,7 @@ UNITS_PER_GRIDDER = 0.8  # at any price
 
 # A unit is halved if it takes longer than this share of one gridder's work, or than these seconds,
 # and its halves together take less than this many times as long.
-_WORTH_HALVING = ((0.75, np.inf, 1.7), (0.4, 60, 1.15), (0.1, 20, 1.04), (0, 0, 0.97))
+_WORTH_HALVING = ((0.75, np.inf, 1.3), (0.4, 60, 1.06), (0.15, 20, 1.02), (0, 0, 0.97))
 
 _BINS = 10  # along each axis; a cut is tried between each two
 _BALANCE = 0.3  # how much a cut is marked down for its larger half
@@ -105,6 +105,7 @@ class Cutter:
         row_bytes: The most that a unit may need for its rows' coordinates.
         image_bytes: The same for its subgrid images, with its terms for gains.
         term_bytes: What each row adds to those terms.
+        by_planes: Whether units must go in the order of their w-planes.
     """
 
     costs: CostModel
@@ -113,6 +114,7 @@ class Cutter:
     row_bytes: float
     image_bytes: float
     term_bytes: int
+    by_planes: bool
 
     def cut(self, start: Partition) -> Partition:
         """Cut these units further, and put them in the order to hand them out."""
@@ -161,7 +163,7 @@ class Cutter:
     def _worth_halving(self, seconds: Floats, halved: Floats, share: float) -> NDArray[np.bool_]:
         share = share if self.gridders > 1 else 1e9
         worth = seconds > share / UNITS_PER_GRIDDER
-        sweeps = 2 if self.costs.layout.plane_count > 2 else 1
+        sweeps = 2 if self.by_planes else 1
         for part, longest, price in _WORTH_HALVING:
             worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
         return worth
@@ -234,13 +236,13 @@ class Cutter:
     def _evened_out(self, units: Partition) -> Partition:
         """Put units in order, and halve those that would still be running when the rest had ended.
 
-        Units go plane by plane, so that facets need few spectra at once, and the costliest first.
+        The costliest go first, but plane by plane if facets cannot hold every plane's spectrum.
         Planes are swept towards w = 0 from below and then from above, to end where data are dense.
         """
         layout = self.costs.layout
         for rounds_left in range(3, -1, -1):
             boxes = units.boxes(self.chunks)
-            middles = np.add(*shapes.plane_range(layout, boxes)) * (layout.plane_count > 2)
+            middles = np.add(*shapes.plane_range(layout, boxes)) * self.by_planes
             above = middles > 2 * (-layout.low[SLAB] // layout.plane_slabs)
             seconds = self.costs.seconds(boxes)
             ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
