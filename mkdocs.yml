@@ -70,6 +70,7 @@ nav:
       - SECURITY.md
   - How it works:
       - docs/transform.md
+      - docs/planning.md
       - docs/architecture.md
       - docs/promises.md
       - docs/simulation.md

@@ -1,5 +1,8 @@
 # How a streamed `karoo` is cut into chunks
 
+This was replaced by [the order that a real ingest gives](time-order.md). Its claim that real ingest
+sorts rows across dumps was true only of small arrays.
+
 ## The problem
 
 The plan for 16 dumps cost three times what its samples need, and exchanged 1.7 TB. That is about

@@ -38,6 +38,7 @@ _MAX_SIZE_TIMES_WIDTH = 2**14
 # Many channels imply a large image, in which the same share is many more cells. So beyond this
 # width, the size is reduced in proportion once more, or a chunk could outgrow a gridder's memory.
 _WIDE_SHARE_TIMES_CHANNELS = 50
+_MIN_RING_ROWS = 16  # any more are always cut into eighths of a turn
 _ROW_SIZE = 16  # what a row's coordinates cost a pass, in visibilities
 
 # A key is the octave of the radius, followed by these bits of the radius within its octave (r), the
@@ -189,6 +190,8 @@ def group_edges(
         first, stop = _rows_before(keys, cells), _rows_before(keys, cells + span)
         starts.append(first)
         too_large = stop - first > limit.at_width(_cell_widths(cells, depth))
+        # A ring of however few rows spans the whole grid, and has rays along both axes.
+        too_large |= (depth < 2) & (stop - first > _MIN_RING_ROWS)
         if not too_large.any():
             break
         cells = np.concatenate([cells[too_large], cells[too_large] + span // 2])

@@ -14,7 +14,7 @@ from skyfacet.data.ordering import RowGroups
 from skyfacet.simulate.arrays import Tracks
 
 _CACHED_ROWS = 2**24  # in sorted blocks, at 4 bytes each
-_CACHED_KEY_RANGES = 256  # blocks
+_CACHED_KEY_RANGES = 2048  # blocks, of up to 100 kB each; a unit of the true run may touch them all
 _MIN_SINE_OF_ELEVATION = 0.05  # any lower, and a patch of the uv plane is not one of the ground
 
 
