@@ -176,13 +176,17 @@ def group_edges(
     """Cut a block's sorted `sort_keys` into groups. Returns where each starts and the last ends."""
     if not len(keys):
         return np.zeros(1, np.int64)
+    # Rows that are only some of a block's may lack its centre, and then a disc is a wide ring.
+    largest_disc = math.inf if limit is None else limit.longest_baseline / 8
     if limit is None:
         max_rows = max_group_rows(len(keys), frequencies)
         limit = RowLimit(max_rows, _widest_band(frequencies), longest_baseline(keys))
     octaves = np.arange(_OCTAVES + 1, dtype=np.int64)
     rows_within = _rows_before(keys, octaves << _OCTAVE_SHIFT)
     # The innermost octaves make one group, a half disc, for as far out as it is small enough.
-    disc = np.flatnonzero(rows_within <= limit.at_width(math.sqrt(2) * _radius_of(octaves)))[-1]
+    radii = _radius_of(octaves)
+    small = (rows_within <= limit.at_width(math.sqrt(2) * radii)) & (radii <= largest_disc)
+    disc = np.flatnonzero(small).max(initial=0)
     starts = [np.array([0, len(keys)])]
     cells = octaves[disc:-1] << _OCTAVE_SHIFT
     for depth in range(len(_KEY_BITS) + 1):

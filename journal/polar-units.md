@@ -1,0 +1,75 @@
+# Planning units for rays and lattices
+
+## The problem
+
+The planner knew a unit by its box in (u, v, w), and assumed that it held all its samples. Three things
+changed. Chunks became polar cells, whose boxes are mostly empty along a diagonal. The transform now
+streams samples through a budget of memory, and through a lattice where rays are dense, which depends on
+the ranges of direction and slope. And the true run's table grew to 7.3e7 footprints, or 4 GB.
+
+## Decisions
+
+**Two bounds on a unit.** A unit has a box and a polar region, and its towers are foreseen from whichever
+is smaller. Against the towers of real units, summed over ten units of a plan, the truth as a share of
+the estimate was:
+
+| | towers | points of images | points of layers |
+|---|---|---|---|
+| `wedge` | 1.00 | 0.98 | 0.91 |
+| `standin` | 1.00 | 0.92 | 0.85 |
+| `cored` | 1.00 | 0.92 | 0.77 |
+| `wide` | 1.01 | 0.81 | 0.84 |
+| `karoo`, 8 dumps | 0.81 | 0.75 | 0.65 |
+| a snapshot | 1.00 | 0.85 | 0.53 |
+
+One dump lies in a tilted plane, so each of its towers is far thinner than the unit. The model does not
+see that. Fitting a plane to each unit would, for nine more sums in every box; it was not tried.
+
+**Cuts by bins, along seven axes.** The old cutter sorted a unit's chunks along three axes and tried three
+quantiles. Chunks are now dropped into ten bins along each of u, v, w, radius, direction, slope and time,
+and every edge between bins is tried. Bins are powers of two wide, so cuts in direction fall on ingest's own edges.
+
+**How many units.** The simulated length of a pass, in core-nanoseconds a visibility, with each unit's cost
+wrong by a random 20%, and the number of units:
+
+| | `standin`, 8 gridders | 32 | `cored`, 32 | `wide`, 32 | `wedge`, 32 |
+|---|---|---|---|---|---|
+| halving more readily | 46.8; 111 | 50.7; 211 | 39.0; 114 | 460; 185 | 19.2; 173 |
+| the old thresholds | 47.1; 98 | 49.7; 180 | 38.7; 108 | 451; 155 | 19.4; 133 |
+| less readily (chosen) | 47.3; 74 | 49.5; 131 | 38.6; 73 | 449; 111 | 19.4; 79 |
+| the old, with 18 bins | 47.0; 109 | 48.7; 192 | 38.7; 122 | 459; 169 | 19.3; 138 |
+| the old, with 512 MiB for samples | 45.6; 72 | 49.7; 181 | 38.8; 108 | 447; 156 | 19.6; 143 |
+
+It hardly matters, so the fewest units won. What did matter for `wide` was to give up the order of planes
+where facets can hold them all: on 32 gridders that took 260 units down to 155.
+
+**Batches along a curve.** A unit that outgrows its budget runs its towers once for each batch. In time
+order every batch would cover the whole unit, so such a unit's chunks follow a Z-order curve. The
+alternative was one batch to a unit, which by calculation makes 240,000 units of the true run.
+
+**Groups in place of a table.** Pages are merged as they are read, 2 million chunks at a time, into 2 to 3
+million groups in all. The other design was to build the tree from a sample and then send every chunk down
+it. That reads the table twice, and a rare wide chunk that the sample missed would break the bounds on memory.
+
+## The cost model
+
+Sixteen terms were fitted to 184 real units of 46 plans, on a crowded machine. A unit's rms error was 24%.
+Left free, the fit set the terms for images and contributions to 0, to make up for the layers that it
+overestimates in sparse data, so those three are held near their first values.
+
+## Wrong guesses
+
+- That any 48 neighbours could be merged. The widest chunks stay within their bound only because they have
+  few rows, and a group of them took a third of a gridder's memory from every unit. They now stay alone.
+- That facets miss a plane as often all through a pass as at its worst moment. The first true plan had four
+  fifths of its cost in folds. That went away when this and the next guess were mended together.
+- That a layout chosen on one cut of the units would suit the next. The planner now keeps the cheapest of up
+  to three whole plans.
+
+## What is still wrong
+
+Sparse data at 65,536 pixels plan, but are dear. 60 GB of `karoo` exchange 6 to 10 times their input if the
+dumps are consecutive, and 20 to 45 times if they are spread over four hours. A subgrid of 64 facets has 200
+cells of margin however few rows cross it, and the bound on a sparse unit's images is 2 to 5 times the truth,
+which keeps units small. The true run gains little from lattices, since units that are long enough for one
+coordinator are too large for them, except near the centre.
