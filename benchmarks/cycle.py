@@ -1,7 +1,7 @@
 """The steps of a major cycle on a running service, each timed and reported."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fractions import Fraction
 
 import numpy as np
@@ -96,6 +96,9 @@ class Cycle:
     def require_exact_counts(self, run: RunStatus, facets: int) -> None:
         """An error of 1e-6 cannot show one lost chunk among millions, but the manifest can."""
         manifest, sent = self.client.manifest(run.id), self.simulation.tally()
+        if (observation := self.client.observation(self.name)).senders:  # each cuts its own files
+            last = self.client.ingest_progress(observation).deliveries[-1]
+            sent = replace(sent, chunks=last.indices.stop)
         inverted = run.kind == "invert"
         if len(manifest.counted) != (facets if inverted else 1):
             raise SystemExit(f"WRONG: run {run.id} has {len(manifest.counted)} sets of counts.")

@@ -122,16 +122,19 @@ class SparseModel:
     def error(self, client: Client, run: str) -> float:
         """Of a few rows of many chunks, by the direct sum."""
         simulation, image = self._simulation, self._simulation.image
+        # Senders' chunks are numbered in the order in which the senders began.
+        observation = client.observation(client.status(run).observation)
 
         def compare(index: int) -> np.ndarray:
-            chunk, sampling = client.predicted_chunk(run, index), simulation.sampling(index)
+            chunk = client.predicted_chunk(run, index)
             if chunk is None:
                 raise SystemExit(f"WRONG: run {run} is complete but lacks chunk {index}.")
+            sampling = chunk.sampling if observation.senders else simulation.sampling(index)
             rows = slice(None, None, 1 + len(sampling.uvw) // _ROWS_OF_CHUNK)
             where = sampling.uvw[rows], sampling.frequencies, image.size, image.pixel
             truth = reference.direct_predict(*where, *self._sky.points)
             return np.stack([chunk.visibilities[rows].ravel(), truth.ravel()])
 
-        chosen = np.unique(self._rng.integers(simulation.chunk_count, size=_CHUNKS)).tolist()
+        chosen = np.unique(self._rng.integers(observation.accepted.chunks, size=_CHUNKS)).tolist()
         with threadpool_limits(1):
             return reference.error(*np.hstack(list(in_threads(compare, chosen, usable_cores()))))

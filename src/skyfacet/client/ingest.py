@@ -55,6 +55,9 @@ VISIBILITIES_PER_PROCESS = 10**7
 REQUEST_SAMPLES = 2**21
 """Chunks travel together up to this size, which is 17 to 25 MB, and are stored as one object."""
 
+SEVERAL_SENDERS = "files-of-several-senders"
+"""The fingerprint of an observation whose files no one sender knows. Each declares its own."""
+
 _CHUNKS_PER_BATCH = 32
 _MIN_FILES_FOR_POOL = 4
 _POLL_SECONDS = 5.0  # at least, between two questions about the other senders' progress
@@ -246,7 +249,7 @@ def observations_of(
         stokes_name(name, stokes): NewObservation(
             owner=owner,
             pointing=replace(source.files.description.pointing, stokes=stokes),
-            fingerprint=source.files.fingerprint if senders == 1 else "files-of-several-senders",
+            fingerprint=source.files.fingerprint if senders == 1 else SEVERAL_SENDERS,
             senders=senders,
         )
         for stokes in parameters

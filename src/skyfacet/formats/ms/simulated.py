@@ -18,8 +18,9 @@ if TYPE_CHECKING:  # slow to import, and every process that reads a set imports 
     from skyfacet.simulate import Simulation
 
 _CORRELATIONS = {9: (0, 0), 10: (0, 1), 11: (1, 0), 12: (1, 1)}  # XX, XY, YX, YY
+_PARALLEL_HANDS = {9: (0, 0), 12: (1, 1)}
 _CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
-_BYTES_PER_SAMPLE = 49  # four correlations of data, weight and flag
+_BYTES_PER_CORRELATION = 12.25  # of data, weight and flag
 _PIECE_SAMPLES = 2**17
 _ALL = slice(None)
 _TOPOCENTRIC = 5
@@ -32,6 +33,7 @@ def write_simulation(
     tiled: bool = True,
     dumps: slice = _ALL,
     channels: slice = _ALL,
+    cross_hands: bool = True,
 ) -> None:
     """Write an unpolarised sky in linear correlations. The set appears only when whole.
 
@@ -41,14 +43,17 @@ def write_simulation(
         tiled: whether to store cells in tiles of whole rows, or in casacore's StandardStMan.
         dumps: the stretch of time to write.
         channels: the sub-band to write.
+        cross_hands: whether to write XY and YX, which are 0 and take half of the space.
     """
+    correlations = _CORRELATIONS if cross_hands else _PARALLEL_HANDS
     width = len(simulation.frequencies[channels])
     rows = len(range(simulation.tracks.dumps)[dumps]) * simulation.tracks.rows_per_dump
     with (
         atomic_output(path, replace=False) as draft,
-        closing(_create(draft, width, tiled)) as main,
+        closing(_create(draft, (width, len(correlations)), tiled)) as main,
     ):
-        needed, free = rows * width * _BYTES_PER_SAMPLE, shutil.disk_usage(draft).free
+        needed = rows * width * len(correlations) * _BYTES_PER_CORRELATION
+        free = shutil.disk_usage(draft).free
         if needed > free:
             raise BadInputError(
                 f"{path} would take {needed / 1e9:,.1f} GB and {free / 1e9:,.1f} GB are free: "
@@ -68,12 +73,13 @@ def write_simulation(
                 STATE_ID=np.full(len(dump.time), -1, np.int32),
             )
             weights = np.broadcast_to(dump.weights, dump.visibilities.shape)
-            _put_samples(main, start, dump.visibilities[:, channels], weights[:, channels])
-        _describe(main, simulation, channels)
+            _put_samples(
+                main, start, dump.visibilities[:, channels], weights[:, channels], len(correlations)
+            )
+        _describe(main, simulation, channels, correlations)
 
 
-def _create(path: Path, channels: int, tiled: bool) -> Table:
-    shape = channels, len(_CORRELATIONS)
+def _create(path: Path, shape: tuple[int, int], tiled: bool) -> Table:
     columns = [
         makearrcoldesc(name, 0, shape=shape, valuetype=kind) for name, kind in _CELL_COLUMNS.items()
     ]
@@ -95,14 +101,16 @@ def _append(table: Table, **columns: object) -> None:
         table.putcol(name, np.asarray(values), start, count)
 
 
-def _put_samples(main: Table, start: int, visibilities: np.ndarray, weights: np.ndarray) -> None:
+def _put_samples(
+    main: Table, start: int, visibilities: np.ndarray, weights: np.ndarray, correlations: int
+) -> None:
     step = max(1, _PIECE_SAMPLES // visibilities.shape[1])
     for first in range(0, len(visibilities), step):
         rows = slice(first, first + step)
-        spectrum = np.repeat(weights[rows, :, None], len(_CORRELATIONS), axis=2)
+        spectrum = np.repeat(weights[rows, :, None], correlations, axis=2)
         data = np.zeros(spectrum.shape, np.complex64)
         data[..., 0] = data[..., -1] = visibilities[rows]
-        weight = np.repeat(weights[rows].max(axis=1)[:, None], len(_CORRELATIONS), axis=1)
+        weight = np.repeat(weights[rows].max(axis=1)[:, None], correlations, axis=1)
         for name, values in {
             "DATA": data,
             "FLAG": spectrum == 0,
@@ -113,7 +121,9 @@ def _put_samples(main: Table, start: int, visibilities: np.ndarray, weights: np.
             main.putcol(name, values, start + first, len(values))
 
 
-def _describe(main: Table, simulation: Simulation, channels: slice) -> None:
+def _describe(
+    main: Table, simulation: Simulation, channels: slice, correlations: dict[int, tuple[int, int]]
+) -> None:
     """Fill the subtables."""
     pointing, frequencies = simulation.pointing, simulation.frequencies[channels]
     antennas = len(simulation.antenna_positions)
@@ -141,9 +151,9 @@ def _describe(main: Table, simulation: Simulation, channels: slice) -> None:
         },
         "DATA_DESCRIPTION": {"SPECTRAL_WINDOW_ID": [0], "POLARIZATION_ID": [0]},
         "POLARIZATION": {
-            "NUM_CORR": [len(_CORRELATIONS)],
-            "CORR_TYPE": [list(_CORRELATIONS)],
-            "CORR_PRODUCT": [list(_CORRELATIONS.values())],
+            "NUM_CORR": [len(correlations)],
+            "CORR_TYPE": [list(correlations)],
+            "CORR_PRODUCT": [list(correlations.values())],
         },
         "SPECTRAL_WINDOW": {
             "NUM_CHAN": [len(frequencies)],
