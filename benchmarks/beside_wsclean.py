@@ -1,11 +1,14 @@
 """From a Measurement Set to a FITS file: WSClean, and `skyfacet ingest` and `invert -o`, in turn.
 
-Both are whole commands, confined to the same cores. The cluster is already up.
+Both are whole commands, confined to the same cores. The cluster is already up. The set is in
+time order and in the page cache. Ingest's time includes making every visibility durable.
 """
 
 import argparse
 import math
 import os
+import shutil
+import statistics
 import sys
 from pathlib import Path
 
@@ -23,39 +26,56 @@ WSCLEAN = (
     "wsclean -use-wgridder -wgridder-accuracy 1e-6 -no-small-inversion -weight natural "
     "-no-update-model-required -name theirs -j {cores} -size {size} {size} -scale {scale} data.ms"
 )
+_CORES_PER_NODE = 8
 
 
 def main(arguments: argparse.Namespace) -> None:
     for recipe in setting.recipes(arguments):
         print(f"{recipe.preset}, seed {recipe.seed}", flush=True)
         with setting.scratch(arguments) as folder:
-            ours, theirs = compare(recipe, arguments, folder)
-        print(f"{ours}\n{theirs}; {theirs.seconds / ours.seconds:.2f} times ours", flush=True)
-        if not ours.right:
-            sys.exit("Our answer is wrong, so these times do not count.")
+            write_simulation(simulation_of(recipe), folder / "data.ms")
+            check = WholeCheck(recipe)
+            for cores in arguments.cores or [setting.local_cores(arguments)]:
+                if arguments.cores:
+                    arguments.nodes = math.ceil(cores / _CORES_PER_NODE)
+                    arguments.cores_per_node = cores // arguments.nodes
+                ratios = [compare(recipe, arguments, folder, check) for _ in range(arguments.turns)]
+                print(
+                    f"On {cores} cores WSClean takes {statistics.median(ratios):.2f} times as long."
+                )
 
 
-def compare(recipe: SimulationRecipe, arguments: argparse.Namespace, folder: Path) -> list[Timing]:
+def compare(
+    recipe: SimulationRecipe, arguments: argparse.Namespace, folder: Path, check: WholeCheck
+) -> float:
+    """Run both once, ours in a new cluster. Returns WSClean's time over ours."""
     simulation, cores = simulation_of(recipe), setting.local_cores(arguments)
     size, scale = simulation.image.size, f"{math.degrees(simulation.image.pixel)!r}deg"
-    write_simulation(simulation, folder / "data.ms")
-    os.sync()
     with setting.local_service(arguments, folder / "home"):
+        os.sync()
         ingest = timed("skyfacet ingest data.ms --name data", folder, cores)
         image = f"--size {size} --scale {scale} -o ours.fits"
         invert = timed(f"skyfacet invert data {image}", folder, cores)
-    theirs = timed(WSCLEAN.format(cores=cores, size=size, scale=scale), folder, cores)
-    check = WholeCheck(recipe)
+    shutil.rmtree(folder / "home")
+    os.sync()
+    seconds = timed(WSCLEAN.format(cores=cores, size=size, scale=scale), folder, cores)
 
     def timing(step: str, seconds: float, name: str) -> Timing:
-        error = check.error([(0, 0, fits.getdata(folder / name)[0, 0])])
+        error = check.error([(0, 0, fits.getdata(folder / name, memmap=False)[0, 0])])
+        (folder / name).unlink()
         return Timing(step, simulation.visibilities, seconds, cores, error)
 
-    return [
-        timing(f"ingest {ingest:.2f} s + invert {invert:.2f} s", ingest + invert, "ours.fits"),
-        timing("WSClean", theirs, "theirs-dirty.fits"),
-    ]
+    ours = timing(f"ingest {ingest:.2f} s + invert {invert:.2f} s", ingest + invert, "ours.fits")
+    theirs = timing("WSClean", seconds, "theirs-dirty.fits")
+    print(f"{ours}\n{theirs}; {theirs.seconds / ours.seconds:.2f} times ours", flush=True)
+    if not ours.right:
+        sys.exit("Our answer is wrong, so these times do not count.")
+    return theirs.seconds / ours.seconds
 
 
 if __name__ == "__main__":
-    main(setting.parser(__doc__).parse_args())
+    parser = setting.parser(__doc__)
+    add = parser.add_argument
+    add("--cores", type=int, nargs="+", help="compare on each of these numbers of cores")
+    add("--turns", type=int, default=1, help="of each program, on the same set and cores")
+    main(parser.parse_args())

@@ -5,11 +5,14 @@ The command and the cluster share the same cores. Every stored sample is read ba
 
 import argparse
 import os
+import shutil
 import sys
 from collections.abc import Iterator
 from functools import partial
+from pathlib import Path
 
 import numpy as np
+import psutil
 
 from benchmarks import setting
 from benchmarks.commands import timed
@@ -27,12 +30,39 @@ def main(arguments: argparse.Namespace) -> None:
         simulation = simulation_of(recipe)
         with setting.scratch(arguments) as folder:
             write_simulation(simulation, folder / "data.ms", tiled=not arguments.untiled)
-            with setting.local_service(arguments, folder / "home") as client:
-                os.sync()
-                seconds = timed("skyfacet ingest data.ms --name data", folder, cores)
-                if sum(stored(client, "data")) % 2**64 != sum(written(simulation)) % 2**64:
-                    sys.exit("The stored samples are wrong, so this time does not count.")
-        print(Timing(f"ingest, seed {recipe.seed}", simulation.visibilities, seconds, cores))
+            expected = sum(written(simulation)) % 2**64
+            for _ in range(arguments.ingests):
+                shutil.rmtree(folder / "home", ignore_errors=True)
+                with setting.local_service(arguments, folder / "home") as client:
+                    os.sync()
+                    before = counters(cores)
+                    seconds = timed("skyfacet ingest data.ms --name data", folder, cores)
+                    busy, moved = (counters(cores) - before) / simulation.visibilities
+                    if sum(stored(client, "data")) % 2**64 != expected:
+                        sys.exit("The stored samples are wrong, so this time does not count.")
+                read, kept = (
+                    size(folder / name) / simulation.visibilities
+                    for name in ("data.ms", "home/store")
+                )
+                print(
+                    Timing(f"ingest, seed {recipe.seed}", simulation.visibilities, seconds, cores)
+                )
+                print(
+                    f"  for each visibility: {1e9 * busy:.0f} ns of these cores, {read:.1f} bytes in "
+                    f"the set, {moved:.1f} sent, {kept:.1f} stored; load {os.getloadavg()[0]:.0f}"
+                )
+
+
+def counters(cores: int) -> np.ndarray:
+    """The busy seconds of the cores in use and the bytes sent over loopback, by any program."""
+    times = psutil.cpu_times(percpu=True)
+    used = [times[core] for core in sorted(os.sched_getaffinity(0))[:cores]]
+    busy = sum(each.user + each.system + each.irq + each.softirq for each in used)
+    return np.array([busy, psutil.net_io_counters(pernic=True)["lo"].bytes_sent])
+
+
+def size(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
 
 
 def stored(client: Client, name: str) -> Iterator[int]:
@@ -59,4 +89,5 @@ def digest(rows: np.ndarray, first: int, visibilities: np.ndarray, weights: np.n
 if __name__ == "__main__":
     parser = setting.parser(__doc__)
     parser.add_argument("--untiled", action="store_true", help="rather than tiles of whole rows")
+    parser.add_argument("--ingests", type=int, default=1, help="of each set, into a new cluster")
     main(parser.parse_args())

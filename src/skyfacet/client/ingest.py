@@ -48,7 +48,7 @@ if TYPE_CHECKING:  # each sending process would pay for importing both
 
 UPLOADS_PER_PROCESS = 2
 MAX_PROCESSES = 32
-PROCESS_BYTES = 2**30
+PROCESS_BYTES = 2**29
 VISIBILITIES_PER_PROCESS = 10**7
 """Fewer are sent sooner than a new process starts."""
 
@@ -195,9 +195,11 @@ def _simulation(preset: str, seed: int, options: tuple[tuple[str, float], ...]) 
 
 
 def suitable_processes(visibilities: int) -> int:
+    """More than there are cores, since each waits while the service makes its chunks durable."""
+    by_cores = len(os.sched_getaffinity(0)) * 3 // 2
     by_memory = psutil.virtual_memory().available // 2 // PROCESS_BYTES
     by_work = visibilities // VISIBILITIES_PER_PROCESS
-    return max(1, min(MAX_PROCESSES, len(os.sched_getaffinity(0)), by_memory, by_work))
+    return max(1, min(MAX_PROCESSES, by_cores, by_memory, by_work))
 
 
 def require_unused(api: Api, name: str) -> None:
@@ -219,7 +221,7 @@ def open_files(
         column: that holds the visibilities.
         field: its number or name; needed if a file has several.
         stokes: the parameters to make, such as "IQUV".
-        processes: at most. By default, one for each core.
+        processes: at most. By default, as many as suit the machine.
     """
     from skyfacet.formats.recordings import open_recording
 

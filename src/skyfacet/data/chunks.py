@@ -134,8 +134,9 @@ class Chunk:
             )
         if not (np.isfinite(self.weights).all() and self.weights.min() >= 0):
             raise BadInputError("Every weight must be finite and not negative: flag with weight 0.")
-        finite = np.isfinite(self.visibilities)
-        if not finite.all() and not (finite | (self.weights == 0)).all():
+        parts = np.ascontiguousarray(self.visibilities).view(self.visibilities.real.dtype)
+        all_finite = np.isfinite(parts).all()  # several times as fast as for complex numbers
+        if not (all_finite or (np.isfinite(self.visibilities) | (self.weights == 0)).all()):
             raise BadInputError("Some visibilities are not finite: give those samples weight 0.")
 
 
