@@ -48,8 +48,9 @@ def main(arguments: argparse.Namespace) -> None:
                     Timing(f"ingest, seed {recipe.seed}", simulation.visibilities, seconds, cores)
                 )
                 print(
-                    f"  for each visibility: {1e9 * busy:.0f} ns of these cores, {read:.1f} bytes in "
-                    f"the set, {moved:.1f} sent, {kept:.1f} stored; load {os.getloadavg()[0]:.0f}"
+                    f"  for each visibility: {1e9 * busy:.0f} ns of processor, {read:.1f} bytes in "
+                    f"the set, {moved:.1f} sent, {kept:.1f} stored; "
+                    f"load {os.getloadavg()[0]:.0f}"
                 )
 
 

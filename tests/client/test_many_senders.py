@@ -5,12 +5,15 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import product
 
+import httpx
 import numpy as np
 import pytest
 from casacore.tables import table
 
-from skyfacet.api.schemas import NewDelivery, NewObservation
-from skyfacet.client.ingest import open_files
+from skyfacet.api.schemas import NewDelivery, NewObservation, NodeInfo
+from skyfacet.client import Address
+from skyfacet.client.connection import BULK, Connection
+from skyfacet.client.ingest import nearby_urls, open_files
 from skyfacet.client.results import chunks_of_files
 from skyfacet.data import ordering
 from skyfacet.errors import BadInputError, ConflictError
@@ -167,3 +170,27 @@ def test_each_file_is_known_again_after_it_is_moved_flagged_and_given_a_model(
         assert main.getcol("MODEL_DATA").any()
     with pytest.raises(BadInputError, match="none of the 3 files"):
         chunks_of_files(client, "obs", paths[3:], count)
+
+
+def test_senders_keep_to_their_own_machine_only_when_every_machine_has_one():
+    hosts = "127.0.0.1", "192.0.2.1", "192.0.2.2"  # the last two are never assigned
+    nodes = [NodeInfo.model_construct(host=host, url=f"http://{host}:1") for host in hosts]
+    assert nearby_urls(nodes, senders=2) == ()
+    assert nearby_urls(nodes, senders=3) == (nodes[0].url,)
+
+    asked, down = [], set()
+
+    def answer(request):
+        asked.append(request.url.host)
+        if request.url.host in down:
+            raise httpx.ConnectError("refused")
+        return httpx.Response(204)
+
+    address = Address(tuple(node.url for node in nodes), "token")
+    connection = Connection(lambda: address, 1, httpx.MockTransport(answer))
+    connection.preferred = (nodes[0].url,)
+    for count in range(6):
+        if count == 3:
+            down.add(hosts[0])
+        connection.request("PUT", "/", BULK)
+    assert asked[:4] == [hosts[0]] * 4 and set(asked[4:]) == set(hosts[1:])

@@ -7,7 +7,7 @@ import re
 import ssl
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -69,6 +69,8 @@ class Connection:
         self._lock = threading.Lock()
         self._address: Address | None = None
         self._learnt: list[str] = []
+        self.preferred: Collection[str] = ()
+        """URLs that take all transfers for as long as any of them is neither busy nor silent."""
         self._failed: dict[str, float] = {}  # URL -> when it last did
         self._turns = itertools.count(random.randrange(2**16))
 
@@ -155,7 +157,7 @@ class Connection:
             if spread:
                 lately = time.monotonic() - SHUN_SECONDS
                 sound = [url for url in urls if self._failed.get(url, lately) <= lately]
-                if sound:
+                if sound := [url for url in sound if url in self.preferred] or sound:
                     return self._address, sound[next(self._turns) % len(sound)]
             return self._address, min(urls, key=lambda url: self._failed.get(url, 0.0))
 

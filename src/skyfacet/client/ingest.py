@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import socket
 import sys
 import time
 from bisect import bisect_right
@@ -22,6 +23,7 @@ from skyfacet.api.schemas import (
     IngestProgress,
     NewDelivery,
     NewObservation,
+    NodeInfo,
     ObservationInfo,
     SimulationRecipe,
 )
@@ -172,6 +174,11 @@ class Source:
         )
 
     @property
+    def machines(self) -> int:
+        """About how many senders and shards there are in all."""
+        return self.sender.of * round(self.chunk_count / max(1, len(self.indices)))
+
+    @property
     def is_whole(self) -> bool:
         """Whether nobody else has anything to send."""
         return self.sender.of == 1 and len(self.indices) == self.chunk_count
@@ -298,11 +305,11 @@ def ingest(
     `progress` is of the whole observation, whoever is sending the rest of it.
     """
     observations = _open_all(api, wanted, source)
-    api.nodes()
+    nearby = nearby_urls(api.nodes(), source.machines)
     try:
         destinations = _declare_all(api, observations, source)
         report = _Reporter(api, destinations, source, progress)
-        with closing(_send_all(api, destinations, source, processes)) as counts:
+        with closing(_send_all(api, destinations, source, processes, nearby)) as counts:
             for count in counts:
                 report.add(count)
     except BadInputError as error:
@@ -317,6 +324,24 @@ def ingest(
             f"to resume, or discard them with {commands}."
         ) from error
     return [_seal_if_complete(api, each, source) for each in observations]
+
+
+def nearby_urls(nodes: Sequence[NodeInfo], senders: int) -> tuple[str, ...]:
+    """Choose the nodes on this very machine, if there are senders enough to keep all nodes busy.
+
+    That saves each chunk one trip over the network. Fewer senders do better to use every node.
+    """
+    urls = {node.url: node.host for node in nodes if node.url}
+    if senders < len(set(urls.values())):
+        return ()
+    return tuple(url for url, host in urls.items() if _is_this_machine(host))
+
+
+def _is_this_machine(host: str) -> bool:
+    with suppress(OSError), socket.socket() as probe:
+        probe.bind((host, 0))
+        return True
+    return False
 
 
 def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) -> ObservationInfo:
@@ -425,7 +450,11 @@ def _as_stokes(description: Description, stokes: Stokes) -> Description:
 
 
 def _send_all(
-    api: Api, destinations: list[_Destination], source: Source, processes: int
+    api: Api,
+    destinations: list[_Destination],
+    source: Source,
+    processes: int,
+    nearby: tuple[str, ...],
 ) -> Generator[int, None, None]:
     """Yields how many more chunks have been dealt with."""
     by_stokes = {each.observation.pointing.stokes: each for each in destinations}
@@ -442,7 +471,7 @@ def _send_all(
     if processes == 1:
         yield from map(partial(_send, api), jobs(source.batches(map)))
         return
-    send = partial(_send_apart, api.connection.locate, api.connection.patience)
+    send = partial(_send_apart, api.connection.locate, api.connection.patience, nearby)
     with process_pool(processes) as pool:
 
         def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
@@ -484,15 +513,16 @@ def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
         yield parcel
 
 
-def _send_apart(locate: Locator, patience: float, job: Job) -> int:
+def _send_apart(locate: Locator, patience: float, nearby: tuple[str, ...], job: Job) -> int:
     with threadpool_limits(1):
-        return _send(_api_of_this_process(locate, patience), job)
+        return _send(_api_of_this_process(locate, patience, nearby), job)
 
 
 @lru_cache(maxsize=1)
-def _api_of_this_process(locate: Locator, patience: float) -> Api:
+def _api_of_this_process(locate: Locator, patience: float, nearby: tuple[str, ...]) -> Api:
     """Kept from batch to batch, with its connections and its knowledge of which nodes ail."""
     api = Api(Connection(locate, patience))
+    api.connection.preferred = nearby
     with suppress(UnavailableError):  # uploads are more patient
         api.nodes()
     return api
