@@ -57,8 +57,19 @@ Sixteen terms were fitted to 184 real units of 46 plans, on a crowded machine. A
 Left free, the fit set the terms for images and contributions to 0, to make up for the layers that it
 overestimates in sparse data, so those three are held near their first values.
 
+Six real units of the true run's plan, picked by cost, took 1.02 to 1.21 times their estimates. They
+exchanged 0.75 to 0.98 times what the plan said. Their images reached 0.66 of the bound, and the rest of
+their memory 0.65.
+
 ## Wrong guesses
 
+- That the cheapest cut is also the one to make at the end of a pass. It peeled small pieces off the long
+  units of the rim, and 2,000 gridders on 32 dumps of `karoo` were busy 77% of the time. Weighting the
+  larger half far more there gave 95%, for 0.5% more work. More rounds of such cuts gave nothing.
+- That a slow plan is better than none. With room for one plane of three, sparse `karoo` planned 34 times
+  the work that it needs with room for three, and said nothing. That is now refused, with the memory to give.
+- That larger images for a unit, or smaller chunks, would mend sparse data at 65,536 pixels. Three times as
+  many chunks and twice the memory together took the exchange only from 27 times the input to 19.
 - That any 48 neighbours could be merged. The widest chunks stay within their bound only because they have
   few rows, and a group of them took a third of a gridder's memory from every unit. They now stay alone.
 - That facets miss a plane as often all through a pass as at its worst moment. The first true plan had four

@@ -133,6 +133,30 @@ def test_a_small_wide_image_gets_no_more_facets_than_the_horizon_requires():
     assert max(samples.errors().values()) < 5e-7
 
 
+def test_a_pass_that_would_keep_folding_its_planes_is_refused_with_the_memory_that_it_needs():
+    simulation = Simulation("karoo", 1, antennas=400, dumps=6)
+    image, footprints = simulation.image, simulation.footprints()
+    cramped = Resources(256, 32, 6 * GIB, 5632 * MIB)
+    with pytest.raises(BadInputError, match="again and again") as refusal:
+        make_plan(image, footprints, cramped)
+    (advised,) = re.findall(r"at least ([\d,]+) MiB", str(refusal.value))
+    roomy = replace(cramped, facet_memory=int(advised.replace(",", "")) * MIB)
+    plan = make_plan(image, footprints, roomy)
+    assert plan.fold_seconds < 2 * plan.costs.sum()
+
+
+def test_a_crowd_of_gridders_finishes_together_although_units_go_plane_by_plane():
+    simulation = Simulation("karoo", 1, antennas=1000, dumps=6)
+    plan = make_plan(
+        simulation.image, simulation.footprints(), Resources(500, 64, 4 * GIB, 8 * GIB)
+    )
+    busy = np.zeros(500)
+    for cost in plan.costs:
+        busy[busy.argmin()] += cost
+    assert plan.slots < plan.layout.plane_count
+    assert busy.mean() >= 0.9 * busy.max()
+
+
 def test_bad_footprints_are_refused():
     image, footprints = _observation("demo")
     with pytest.raises(BadInputError, match="at least one chunk"):

@@ -1,7 +1,7 @@
 """Choose the cheapest layout that fits in memory, and cut the observation into units for it."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import fields, replace
 from functools import cache, partial
 from operator import itemgetter
@@ -29,6 +29,8 @@ _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
 _TRIAL_CHUNKS = 4000
 _TRIAL_UNITS = 300
 _MAX_CUTS = 3
+_MAX_REFOLDING = 10  # times the rest of the pass
+_LONG_REFOLDING = 600  # seconds
 _WORTH_RECUTTING = 0.98
 
 # Shares of what a gridder has to work in.
@@ -68,6 +70,7 @@ def make_plan(
     fit = partial(_nearest_fit, image, groups, options)
     plan = fit(resources)
     if _excess(plan, resources) <= 1:
+        _require_enough_slots(plan, resources, fit)
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
     # A plan grows with the room that it has, so find caps that the next plan really fits.
@@ -80,6 +83,27 @@ def make_plan(
         )
         plan = fit(enough)
     raise _too_large(image, resources, enough, options.duties)
+
+
+def _require_enough_slots(plan: Plan, given: Resources, fit: Callable[[Resources], Plan]) -> None:
+    """Refuse a pass that would mostly fold the same planes again, if more memory would help."""
+    hosts = min(given.facet_workers, plan.layout.facet_count)
+    threads = hosts * min(memory.FOLD_THREADS, math.ceil(given.gridders / given.facet_workers))
+    once_each = plan.layout.plane_count * costs.fold_seconds(plan.layout)
+    usual = plan.costs.sum() + once_each
+    if plan.fold_seconds < max(_MAX_REFOLDING * usual, _LONG_REFOLDING * threads):
+        return
+    facets_each = math.ceil(plan.layout.facet_count / given.facet_workers)
+    step = 1.1 * facets_each * memory.spectrum_bytes(plan.layout) / 0.75 / memory.SLACK
+    for slots in (1, 2, 3, 4, 6, 8, 12):
+        cap = math.ceil((given.facet_memory + slots * step) / MIB) * MIB
+        if fit(replace(given, facet_memory=cap)).fold_seconds < usual:
+            raise BadInputError(
+                f"Facet workers can hold only {plan.slots} of this image's w-planes, and would "
+                f"spend {plan.fold_seconds / threads / 60:,.0f} minutes transforming the "
+                f"{plan.layout.plane_count} again and again: give each at least {cap // MIB:,} MiB "
+                f"instead of {given.facet_memory // MIB:,}, add nodes, or ask for a smaller image."
+            )
 
 
 def _nearest_fit(

@@ -29,9 +29,11 @@ _WORTH_HALVING = ((0.75, np.inf, 1.3), (0.4, 60, 1.06), (0.15, 20, 1.02), (0, 0,
 
 _BINS = 10  # along each axis; a cut is tried between each two
 _BALANCE = 0.3  # how much a cut is marked down for its larger half
+_LATE_BALANCE = 4.0  # the same at the end of a pass, when other gridders would be idle
 _TRIAL_CHUNKS = 16_000  # cuts are tried on a sample of about this many
 _MIN_TRIAL_CHUNKS = 48  # of each unit
 _UNITS_AT_ONCE = 512
+_EVENING_ROUNDS = 3
 
 _ARRIVAL = AXES
 """One more axis to cut along: the chunks' numbers, which follow time, and are all different."""
@@ -129,7 +131,7 @@ class Cutter:
             if not halve.any():
                 finished.append(units)
                 break
-            halves = self._best_halves(units.only(halve))
+            halves = self._best_halves(units.only(halve), _BALANCE)
             half_boxes = halves.boxes(self.chunks)
             half_seconds = self.costs.seconds(half_boxes)
             # A lattice that is too large for both halves may still fit their halves.
@@ -168,13 +170,13 @@ class Cutter:
             worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
         return worth
 
-    def _best_halves(self, units: Partition) -> Partition:
+    def _best_halves(self, units: Partition, balance: float) -> Partition:
         """Halve each unit, which must have two chunks or more, where that costs least."""
         count = len(units.sizes)
         sample = units.sampled(max(_MIN_TRIAL_CHUNKS, _TRIAL_CHUNKS // count))
         stands_for = units.sizes / sample.sizes
         batches = np.array_split(np.arange(count), -(-count // _UNITS_AT_ONCE))
-        cuts = [self._best_cuts(sample.take(own), stands_for[own]) for own in batches]
+        cuts = [self._best_cuts(sample.take(own), stands_for[own], balance) for own in batches]
         axes, places = (
             np.concatenate(each).repeat(units.sizes) for each in zip(*cuts, strict=True)
         )
@@ -192,7 +194,9 @@ class Cutter:
         # The bits of a float rise with its logarithm, and are the same on every processor.
         return (twice + 1).view(np.int64) * 2.0**-52 if axis == RADIUS else twice / 2
 
-    def _best_cuts(self, sample: Partition, stands_for: Floats) -> tuple[Indices, Floats]:
+    def _best_cuts(
+        self, sample: Partition, stands_for: Floats, balance: float
+    ) -> tuple[Indices, Floats]:
         """Choose an axis and a place on it for each unit, by sorting its chunks into bins.
 
         Bins are powers of two wide, so that cuts in direction fall on the edges that ingest made.
@@ -229,7 +233,7 @@ class Cutter:
         excess = np.maximum(self._outbox_bytes(halves) / self.image_bytes, 1)
         seconds = (self.costs.seconds(halves, any_lattice_fits=True) * excess**0.5).reshape(2, -1)
         scores = np.full(shape, np.inf)
-        scores.flat[cuts] = seconds.sum(axis=0) + _BALANCE * seconds.max(axis=0)
+        scores.flat[cuts] = seconds.sum(axis=0) + balance * seconds.max(axis=0)
         axes, bins = np.divmod(scores.swapaxes(0, 1).reshape(count, -1).argmin(axis=1), _BINS)
         return axes, places[axes, np.arange(count), bins]
 
@@ -240,7 +244,7 @@ class Cutter:
         Planes are swept towards w = 0 from below and then from above, to end where data are dense.
         """
         layout = self.costs.layout
-        for rounds_left in range(3, -1, -1):
+        for rounds_left in range(_EVENING_ROUNDS, -1, -1):
             boxes = units.boxes(self.chunks)
             middles = np.add(*shapes.plane_range(layout, boxes)) * self.by_planes
             above = middles > 2 * (-layout.low[SLAB] // layout.plane_slabs)
@@ -256,7 +260,7 @@ class Cutter:
             late = (overrun > 0.03 * share) & (units.sizes > 1) & (seconds > 2 * SHORTEST_UNIT)
             if not (rounds_left and late.any()):
                 break
-            halves = self._best_halves(units.only(late))
+            halves = self._best_halves(units.only(late), _LATE_BALANCE)
             both = self.costs.seconds(halves.boxes(self.chunks)).reshape(-1, 2)
             saved = np.minimum(overrun[late], seconds[late] - both.max(axis=1))
             price = (both.sum(axis=1) - seconds[late]) * late.sum() / self.gridders
