@@ -1,130 +1,182 @@
-"""How soon a pass streams again after a node is killed for good, paused or cut off.
+"""The seconds that a fault adds to an invert, a predict or an ingest, from submit to complete.
 
-Each node has a network namespace of its own, beside three etcd members. The fault strikes while
-every gridder is busy, and lasts until the run is complete. Every answer is checked. The figures:
+Each job is first timed undisturbed. It is then repeated with the fault early, halfway and late.
+The fault lasts until the job is complete, and every answer is checked.
 
-streaming   until the node's facets have new homes, and visibilities are gridded at 80% of the
-            earlier rate over the next 10 s. Those gridded again for a lost facet count.
-caught up   until every facet has as much as when the fault struck, so lost work has been redone.
+By default the cluster is on this machine: each node, and each of three etcd members, has a network
+namespace of its own, and this program applies the faults.
 
-Use data of even density and a small image, so that all units grid at about the same rate.
+With SKYFACET_URL set, it uses that cluster, and something else must apply the faults. Give
+--timetable, whose entries are JOB:FAULT:SHARE:TIME. Each job is submitted so that the Unix time
+TIME falls at that share of it, and FAULT is only a label.
 """
 
+import argparse
 import os
+import secrets
 import time
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 from itertools import product
 from pathlib import Path
+from statistics import median
 
 import numpy as np
 
 from benchmarks import setting
-from benchmarks.main_job import figures
-from benchmarks.passes import KINDS, RepeatedPass
-from skyfacet.api.schemas import CHECKPOINT_SECONDS, LiveInfo
+from benchmarks.passes import RepeatedPass
+from skyfacet.api.schemas import CHECKPOINT_SECONDS, SimulationRecipe
+from skyfacet.cli.parsing import settings
 from skyfacet.client import Client
-from skyfacet.errors import UnavailableError
+from skyfacet.client.ingest import simulation_of
+from skyfacet.errors import SkyfacetError
 from skyfacet.state.backends import open_catalog
 from tests.faults import sandbox
 from tests.faults.clusters import NetworkCluster, Setup
-from tests.faults.network import CLIENTS
+from tests.faults.network import CLIENTS, Host
 from tests.faults.servers import paused
 from tests.support.clusters import Nodes
 
-WINDOW, ENOUGH = 10.0, 0.8
-STREAMING = ("the gridders", "the facet workers")
-TARGETS = {"worker": 30, "head": 90}
+JOBS = ("invert", "predict", "ingest")
+SHARES = (0.15, 0.5, 0.85)
+MEDIAN_AIM, WORST_AIM = 10.0, 20.0
+BASELINE_RUNS = 3
+
+Fault = AbstractContextManager[None]
+Check = Callable[[], str]
+"""Checks a job's answer, and says what befell it. It exits if the answer is wrong."""
+
+Job = Callable[[], Check]
+"""Submits a job, and returns when it is complete."""
+
+
+# The faults
 
 
 @contextmanager
-def killed(cluster: NetworkCluster, node: str) -> Iterator[None]:
+def crashed(cluster: NetworkCluster, node: str) -> Iterator[None]:
     cluster.nodes[node].kill()
     yield
     cluster.start_nodes()
 
 
-def stopped(cluster: NetworkCluster, node: str) -> AbstractContextManager[None]:
+def frozen(cluster: NetworkCluster, node: str) -> Fault:
     return paused(cluster.node_processes(node))
 
 
-def cut_off(cluster: NetworkCluster, node: str) -> AbstractContextManager[None]:
+def silent(cluster: NetworkCluster, node: str) -> Fault:
+    return _cut_off(cluster, [cluster.nodes[node].host])
+
+
+def silent_with_etcd(cluster: NetworkCluster, node: str) -> Fault:
+    """As if the node and etcd's leader were one machine."""
+    return _cut_off(cluster, [cluster.nodes[node].host, cluster.etcd_leader().host])
+
+
+@contextmanager
+def slow_link(cluster: NetworkCluster, node: str) -> Iterator[None]:
+    """Its link carries 100 Mbit/s each way. A store in a folder is not behind that link."""
     host = cluster.nodes[node].host
-    others = [each for each in cluster.network.hosts if each != host]
-    return cluster.network.parted([host], [CLIENTS, *others])
+    ends = [(host.prefix, "eth0"), ([], host.name)]
+    limit = ["root", "tbf", "rate", "100mbit", "burst", "128kb", "latency", "50ms"]
+    for prefix, device in ends:
+        sandbox.run(*prefix, "tc", "qdisc", "add", "dev", device, *limit)
+    yield
+    for prefix, device in ends:
+        sandbox.run(*prefix, "tc", "qdisc", "del", "dev", device, "root")
 
 
-def split(cluster: NetworkCluster, node: str) -> AbstractContextManager[None]:
-    """From the other nodes only: it still reaches the catalog, and can keep its lease."""
-    others = [each.host for name, each in cluster.nodes.items() if name != node]
-    return cluster.network.parted([cluster.nodes[node].host], others)
+def _cut_off(cluster: NetworkCluster, hosts: list[Host]) -> Fault:
+    others = [each for each in cluster.network.hosts if each not in hosts]
+    return cluster.network.parted(hosts, [CLIENTS, *others])
 
 
-FAULTS = {"killed": killed, "paused": stopped, "cut-off": cut_off, "split": split}
+FAULTS = {
+    "worker-silent": silent,
+    "worker-crashed": crashed,
+    "worker-frozen": frozen,
+    "worker-slow-link": slow_link,
+    "leader-silent": silent,
+    "leader-crashed": crashed,
+    "leader-frozen": frozen,
+    "leader-with-etcd-silent": silent_with_etcd,
+}
 
 
-class Trace:
-    """What the coordinators published, by their clock, which is also ours."""
-
-    def __init__(self) -> None:
-        self.reports: list[LiveInfo] = []
-        self.times, self._gridded = [time.time()], [0]  # over all coordinators
-
-    def follow(self, client: Client, run: str, until: float) -> None:
-        """Until so much of the pass has been streamed, or the run ends."""
-        while not self.reports or self.reports[-1].streamed < until:
-            time.sleep(0.25)
-            with suppress(UnavailableError):
-                status = client.status(run)
-                if status.ended:
-                    return
-                if status.live and status.live.updated > self.times[-1]:
-                    self._add(status.live)
-
-    def _add(self, live: LiveInfo) -> None:
-        before = self.reports[-1].gridded if self.reports else 0
-        more = live.gridded - before if live.gridded >= before else live.gridded
-        self.reports.append(live)
-        self.times.append(live.updated)
-        self._gridded.append(self._gridded[-1] + more)
-
-    def rate(self, start: float, stop: float) -> float:
-        first, last = np.interp([start, stop], self.times, self._gridded)
-        return (last - first) / (stop - start)
-
-    def streaming_again(self, node: str, rate: float) -> float:
-        for live in self.reports:
-            housed = node not in live.placement and live.waiting_for in STREAMING
-            start, stop = live.updated, min(live.updated + WINDOW, self.times[-1])
-            if housed and stop > start + WINDOW / 2 and self.rate(start, stop) >= ENOUGH * rate:
-                return start
-        return np.inf
-
-    def caught_up(self, streamed: float) -> float:
-        behind = max(live.updated for live in self.reports if live.streamed <= streamed)
-        return min((each for each in self.times if each > behind), default=behind)
+# The jobs
 
 
-def lose_a_node(
-    cluster: NetworkCluster, client: Client, run: str, role: str, fault: str, share: float
-) -> str:
-    trace = Trace()
-    trace.follow(client, run, share)
-    leader = cluster.leader()
-    node = next(name for name in cluster.names if (name == leader) == (role == "head"))
-    rate = trace.rate(trace.times[-1] - WINDOW, trace.times[-1])
-    struck, streamed = time.time(), trace.reports[-1].streamed
-    with FAULTS[fault](cluster, node):
-        trace.follow(client, run, np.inf)
-    again = trace.streaming_again(node, rate) - struck
-    profile = (trace.rate(at, at + 5) / rate for at in np.arange(struck, trace.times[-1], 5))
-    return (
-        f"{role} {fault}: streaming after {again:.0f} s{' MISSED' * (again > TARGETS[role])}, "
-        f"caught up after {trace.caught_up(streamed) - struck:.0f} s; "
-        f"struck {struck - trace.times[0]:.0f} s in, at {rate:.2g} visibilities/s; "
-        f"load {os.getloadavg()[0]:.0f}\n"
-        f"  % of that rate, every 5 s: {' '.join(f'{100 * each:.0f}' for each in profile)}"
+def job_of(client: Client, kind: str, arguments: argparse.Namespace) -> Job:
+    recipe = next(setting.recipes(arguments))
+    if kind == "ingest":
+        options = recipe.options | settings(arguments.ingest_set)
+        return partial(_ingest, client, recipe.model_copy(update={"options": options}))
+    passes = RepeatedPass(client, recipe, kind)
+    return lambda: partial(passes.verdict, passes.timed(arguments.checkpoint_seconds)[0])
+
+
+def _ingest(client: Client, recipe: SimulationRecipe) -> Check:
+    name = f"ingested-{secrets.token_hex(4)}"
+    client.simulate(recipe.preset, name, seed=recipe.seed, options=recipe.options)
+
+    def check() -> str:
+        simulation, accepted = simulation_of(recipe), client.observation(name).accepted
+        right = (accepted.chunks, accepted.visibilities) == (
+            simulation.chunk_count,
+            simulation.visibilities,
+        )
+        for index in np.linspace(0, simulation.chunk_count - 1, 16).astype(int).tolist():
+            stored, sent = client.chunk(name, index), simulation.chunk(index)
+            right &= np.array_equal(stored.visibilities, sent.visibilities)
+        if not right:
+            raise SystemExit(f"WRONG: {name} is not what was sent.")
+        client.delete_observation(client.observation(name))
+        return "exact"
+
+    return check
+
+
+def timed(job: Job) -> tuple[float, Check]:
+    began = time.monotonic()
+    check = job()
+    return time.monotonic() - began, check
+
+
+def undisturbed(kind: str, job: Job) -> float:
+    """Return the job's median seconds, after a first run that warms the cluster up."""
+    times = []
+    for _ in range(1 + BASELINE_RUNS):
+        seconds, check = timed(job)
+        times.append(seconds)
+        check()
+    print(f"{kind} undisturbed: {', '.join(f'{each:.1f}' for each in times[1:])} s", flush=True)
+    return median(times[1:])
+
+
+def report(kind: str, fault: str, share: float, added: float, check: Check) -> None:
+    load = os.getloadavg()[0]
+    print(
+        f"  {kind}, {fault} at {share:.0%}: {added:+.1f} s; {check()}; load {load:.0f}", flush=True
     )
+
+
+# On this machine
+
+
+def with_fault(cluster: NetworkCluster, job: Job, fault: str, delay: float) -> tuple[float, Check]:
+    """Time the job with the fault `delay` seconds in, on a cluster that has fully recovered."""
+    nodes = Nodes(open_catalog(cluster.catalog_url))
+    nodes.await_engine(cluster.names)
+    leader = (nodes.await_standby() if nodes.leader().redis else nodes.leader()).node
+    # Facets go first to the first nodes by name, so this worker has some.
+    node = next(name for name in cluster.names if (name == leader) == fault.startswith("leader"))
+    with ExitStack() as faults, ThreadPoolExecutor(1) as pool:
+        outcome = pool.submit(timed, job)
+        time.sleep(delay)
+        faults.enter_context(FAULTS[fault](cluster, node))
+        return outcome.result()
 
 
 @contextmanager
@@ -138,17 +190,7 @@ def network_cluster(root: Path, setup: Setup) -> Iterator[NetworkCluster]:
         sandbox.run("umount", "--lazy", cluster.mount_point, cluster.store_disk)
 
 
-def main() -> None:
-    parser = setting.parser(__doc__)
-    add = parser.add_argument
-    add("--kind", choices=KINDS, default="invert")
-    add("--roles", nargs="+", choices=TARGETS, default=list(TARGETS))
-    add("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
-    add("--strike-at", type=float, default=0.4, metavar="SHARE", help="of the pass")
-    add("--checkpoint-seconds", type=float, default=CHECKPOINT_SECONDS)
-    parser.set_defaults(nodes=8, gridder_memory=Setup.gridder_memory)
-    parser.set_defaults(facet_memory=Setup.facet_memory)
-    arguments = parser.parse_args()
+def on_this_machine(arguments: argparse.Namespace) -> None:
     sandbox.enter()
     caps = str(int(arguments.gridder_memory)), str(int(arguments.facet_memory))
     setup = Setup("directory", arguments.nodes, arguments.cores_per_node or 1, *caps)
@@ -157,15 +199,60 @@ def main() -> None:
         network_cluster(root, setup) as cluster,
         Client(locate=cluster.locate) as client,
     ):
-        nodes = Nodes(open_catalog(cluster.catalog_url))
-        passes = RepeatedPass(client, next(setting.recipes(arguments)), arguments.kind)
-        print(figures(passes.plan), flush=True)
-        for _, role, fault in product(range(arguments.repeats), arguments.roles, arguments.faults):
-            time.sleep(5)  # by when a node that has woken up knows that it was given up
-            nodes.await_engine(cluster.names)
-            run = passes.submit(arguments.checkpoint_seconds)
-            print(lose_a_node(cluster, client, run, role, fault, arguments.strike_at))
-            print(f"  {passes.verdict(client.wait(run))}", flush=True)
+        for kind in arguments.jobs:
+            job = job_of(client, kind, arguments)
+            baseline = undisturbed(kind, job)
+            for fault, _ in product(arguments.faults, range(arguments.repeats)):
+                added = []
+                for share in arguments.shares:
+                    seconds, check = with_fault(cluster, job, fault, share * baseline)
+                    rested = time.monotonic() + arguments.rest
+                    added.append(seconds - baseline)
+                    report(kind, fault, share, added[-1], check)
+                    time.sleep(max(rested - time.monotonic(), 0))
+                missed = median(added) > MEDIAN_AIM or max(added) > WORST_AIM
+                print(
+                    f"{kind}, {fault}: median {median(added):+.1f} s, worst {max(added):+.1f} s"
+                    f"{' MISSED' * missed}",
+                    flush=True,
+                )
+
+
+# On any cluster
+
+
+def by_timetable(arguments: argparse.Namespace) -> None:
+    entries = [entry.split(":") for entry in arguments.timetable]
+    with Client() as client:
+        jobs = {kind: job_of(client, kind, arguments) for kind in {entry[0] for entry in entries}}
+        baselines = {kind: undisturbed(kind, job) for kind, job in jobs.items()}
+        for kind, fault, share, strike in entries:
+            wait = float(strike) - float(share) * baselines[kind] - time.time()
+            if wait < 0:
+                print(f"  {kind}, {fault} at {share}: skipped, {-wait:.0f} s too late", flush=True)
+                continue
+            time.sleep(wait)
+            try:
+                seconds, check = timed(jobs[kind])
+                report(kind, fault, float(share), seconds - baselines[kind], check)
+            except SkyfacetError as error:
+                print(f"  {kind}, {fault} at {share}: FAILED: {error}", flush=True)
+
+
+def main() -> None:
+    parser = setting.parser(__doc__)
+    add = parser.add_argument
+    add("--jobs", nargs="+", choices=JOBS, default=JOBS)
+    add("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    add("--shares", nargs="+", type=float, default=SHARES, help="of the job, at which to strike")
+    add("--ingest-set", action="append", default=[], metavar="NAME=NUMBER", help="as --set")
+    add("--checkpoint-seconds", type=float, default=CHECKPOINT_SECONDS)
+    add("--rest", type=float, default=12.0, metavar="SECONDS", help="after each fault has ended")
+    add("--timetable", nargs="+", metavar="JOB:FAULT:SHARE:TIME")
+    parser.set_defaults(nodes=5, gridder_memory=Setup.gridder_memory)
+    parser.set_defaults(facet_memory=Setup.facet_memory)
+    arguments = parser.parse_args()
+    (by_timetable if arguments.timetable else on_this_machine)(arguments)
 
 
 if __name__ == "__main__":

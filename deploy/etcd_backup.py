@@ -21,7 +21,7 @@ from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
 from skyfacet.certificates import Keys, sync
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
-from skyfacet.state.nodes import LEADER, LEASE, NODES
+from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
 
 _START_SECONDS = 120.0
 
@@ -84,7 +84,7 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
 def _forget_nodes(member: Member) -> None:
     """Remove the leader, so that no fence from before the restore is valid after it."""
     catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
-    delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES)])
+    delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES), *catalog.versions(ROSTERS)])
 
 
 @contextmanager

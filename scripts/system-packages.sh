@@ -25,6 +25,7 @@ python_packages() {
 }
 
 need g++ g++
+command -v valkey-server >/dev/null || need redis-server redis-server
 if [ "$1" = test-tools ]; then
     need wsclean wsclean
     need chromium chromium
@@ -64,7 +65,7 @@ fi
 # shellcheck disable=SC2086 # a word for each package
 as_root env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq -o DPkg::Lock::Timeout=300 --no-install-recommends $missing
-for server in etcd prometheus; do
+for server in etcd prometheus redis-server; do
     case $missing in
     *$server*) as_root systemctl disable $server.service 2>/dev/null || true ;;
     esac

@@ -7,15 +7,17 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from skyfacet.node.election import (
     GIVE_WAY_SECONDS,
+    HEAD_START_SECONDS,
     LEASE_SECONDS,
     RELUCTANT_SECONDS,
     Election,
     Health,
     Proposal,
     View,
+    choose_standbys,
     should_give_way,
 )
-from skyfacet.state.records import Node
+from skyfacet.state.records import Leader, Node
 
 WELL, UNFIT = Health(), Health(unfit=True)
 
@@ -77,7 +79,7 @@ def test_a_follower_takes_over_when_the_lease_has_stood_still(world):
 
 def test_a_paused_follower_does_not_count_the_pause(world):
     world.now += 3600
-    world.run("b", 3)
+    world.run("b", LEASE_SECONDS - 1)
     assert world.leaders() == ["a"]
 
 
@@ -149,6 +151,65 @@ def test_a_leader_that_gave_way_returns_for_longer_if_nobody_steps_in(world):
     assert world.leaders() == []
     world.run("a", 2 * GIVE_WAY_SECONDS - 1, a=UNFIT)
     assert world.leaders() == ["a"]
+
+
+@pytest.fixture
+def with_standby() -> World:
+    """Node a leads epoch 1, b is a plain follower, and c is the standby."""
+    world = World("abc")
+    world.run("abc", 3, a=Health(standbys=("c",)))
+    return world
+
+
+WARM = Health(holds_epoch=1)
+
+
+def test_a_standby_wins_the_election_and_keeps_the_session(with_standby):
+    with_standby.run("bc", LEASE_SECONDS, c=WARM)
+    assert with_standby.view.leader == Leader(2, "c", "c:1", session=1, deposed="a")
+
+
+@pytest.mark.parametrize("health", [WELL, Health(holds_epoch=0)])
+def test_a_node_without_the_present_state_waits_and_then_starts_cold(with_standby, health):
+    with_standby.run("b", LEASE_SECONDS + HEAD_START_SECONDS - 1, b=health)
+    assert with_standby.leaders() == ["a"]
+    with_standby.run("b", 1, b=health)
+    assert with_standby.view.leader == Leader(2, "b", "b:1", session=2, deposed="a")
+
+
+def test_a_restarted_leader_leaves_the_lease_to_its_standby(with_standby):
+    with_standby.restart("a")
+    with_standby.run("abc", 1, c=WARM)
+    assert with_standby.view.leader == Leader(2, "c", "c:1", session=1)
+
+
+def test_a_leader_replaces_its_own_head_only_if_it_still_has_the_state(with_standby):
+    with_standby.run("abc", 1, a=Health(spent_epoch=1, holds_epoch=1), c=WARM)
+    assert with_standby.view.leader == Leader(2, "a", "a:1", session=1)
+    with_standby.run("abc", 1, a=Health(standbys=("c",)))
+    with_standby.run("abc", 1, a=Health(spent_epoch=2), c=Health(holds_epoch=2))
+    assert with_standby.view.leader == Leader(3, "c", "c:1", session=1)
+
+
+def test_an_unreadable_leader_is_replaced_and_no_epoch_is_used_twice(world):
+    world.view = replace(world.view, leader=None, fence=world.view.lease_version + 1)
+    world.run("ab", LEASE_SECONDS + 1)
+    assert len(world.leaders()) == 1 and world.view.leader.epoch > 1
+
+
+def test_an_unreadable_lease_is_written_again_and_its_beat_goes_on(world):
+    world.run("ab", 20)
+    beat, world.view = world.view.lease.beat, replace(world.view, lease=None)
+    world.run("ba", 1)
+    assert (world.leaders(), world.view.leader.epoch) == (["a"], 1)
+    assert world.view.lease.beat >= beat
+
+
+def test_standbys_have_redis_and_have_joined_and_are_not_changed_needlessly():
+    heirs = [node(name, 7, has_redis=True) for name in "abcd"]
+    heirs += [node("y", 6, has_redis=True), node("z", 7)]
+    assert choose_standbys((), heirs, Leader(7, "d", "")) == ("b", "c")
+    assert choose_standbys(("a", "gone"), heirs, Leader(7, "d", "")) == ("a", "c")
 
 
 def node(name: str, epoch: int, **fields: bool) -> Node:

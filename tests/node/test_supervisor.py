@@ -15,11 +15,10 @@ import pytest
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.errors import BadInputError
-from skyfacet.node.election import LEASE_SECONDS
 from skyfacet.node.membership import read_view
-from skyfacet.node.settings import reserve_port
+from skyfacet.node.settings import REDIS_SERVER, reserve_port
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.nodes import all_nodes
+from skyfacet.state.nodes import LEADER, LEASE, all_nodes, all_rosters
 from skyfacet.store import checksum
 from tests.support.clusters import (
     LocalCluster,
@@ -51,14 +50,82 @@ def follower(cluster: Nodes) -> str:
     return next(name for name in NAMES if name != cluster.leader().node)
 
 
+def workers(cluster: Nodes, names: list[str]) -> list[psutil.Process]:
+    return [cluster.process(name, role) for name in names for role in ("gridder", "facet_worker")]
+
+
+def await_adoption(cluster: Nodes, names: list[str], kept: list[psutil.Process]) -> None:
+    """The present coordinator has staffed these nodes, and with just the workers that they had."""
+
+    def staffed() -> bool:
+        rosters = all_rosters(cluster.catalog)
+        return all(rosters[name].fence == cluster.fence() for name in names)
+
+    wait_for(staffed, "the new coordinator's rosters")
+    time.sleep(2)  # in which supervisors kill whatever is not on them
+    assert workers(cluster, names) == kept and not any(map(has_ended, kept))
+
+
 @kill_or_pause
-def test_a_lost_head_is_replaced_in_a_new_epoch(cluster, fault):
-    old = cluster.leader()
-    engine = [cluster.process(old.node, role) for role in ("head", "coordinator")]
-    engine += [cluster.process(name, "gridder") for name in NAMES]
+def test_without_redis_a_lost_head_is_replaced_with_every_worker(tmp_path, monkeypatch, fault):
+    monkeypatch.setenv(REDIS_SERVER, "off")
+    with local_cluster(tmp_path, nodes=len(NAMES)) as cluster:
+        old = cluster.await_engine(NAMES)
+        engine = [cluster.process(old.node, role) for role in ("head", "coordinator")]
+        engine += [cluster.process(name, "gridder") for name in NAMES]
+        engine[0].send_signal(fault)
+        cluster.await_engine(NAMES, after_epoch=old.epoch)
+        await_end(engine)
+
+
+@kill_or_pause
+@pytest.mark.parametrize("role", ["head", "redis"])
+def test_workers_outlive_the_head_and_its_redis(cluster, role, fault):
+    old, kept = cluster.await_standby(), workers(cluster, NAMES)
+    engine = [cluster.process(old.node, each) for each in (role, "head", "coordinator")]
     engine[0].send_signal(fault)
-    cluster.await_engine(NAMES, after_epoch=old.epoch)
+    assert cluster.await_engine(NAMES, after_epoch=old.epoch).session == old.session
     await_end(engine)
+    await_adoption(cluster, NAMES, kept)
+
+
+def test_workers_outlive_two_frozen_leaders_and_their_waking(tmp_path):
+    names = ["node0", "node1", "node2"]
+    with local_cluster(tmp_path, nodes=len(names)) as cluster:
+        for _ in range(2):
+            cluster.await_engine(names)
+            old = cluster.await_standby()
+            others = [name for name in names if name != old.node]
+            kept, frozen = workers(cluster, others), cluster.processes(old.node)
+            deposed = [cluster.process(old.node, role) for role in ("head", "coordinator")]
+            signal_all(frozen, signal.SIGSTOP)
+            assert cluster.await_engine(others, after_epoch=old.epoch).session == old.session
+            await_adoption(cluster, others, kept)
+
+            # Its supervisor sleeps on, so nothing but the fence stops the old coordinator.
+            signal_all(frozen[1:], signal.SIGCONT)
+            await_end(deposed[1:])
+            time.sleep(5)  # in which the old head could do its worst
+            signal_all(frozen[:1], signal.SIGCONT)
+            await_end(deposed)
+            await_adoption(cluster, others, kept)
+
+
+def test_when_every_copy_of_the_heads_state_is_lost_the_start_is_cold(cluster):
+    old, lost = cluster.await_standby(), workers(cluster, NAMES)
+    servers = [cluster.process(name, "redis") for name in NAMES]
+    signal_all(servers, signal.SIGSTOP)
+    signal_all(servers, signal.SIGKILL)
+    await_end(lost)
+    assert cluster.await_engine(NAMES, after_epoch=old.epoch).session > old.session
+
+
+@pytest.mark.parametrize("keys", [[LEADER], [LEASE], [LEADER, LEASE]], ids=" and ".join)
+def test_unreadable_records_of_the_election_are_replaced(cluster, keys):
+    old = cluster.leader()
+    cluster.catalog.commit({}, dict.fromkeys(keys, b"{nonsense"))
+    wait_for(lambda: read_view(cluster.catalog).lease, "a lease")
+    cluster.await_engine(NAMES, after_epoch=old.epoch if LEADER in keys else 0)
 
 
 @kill_or_pause
@@ -108,7 +175,7 @@ def test_a_paused_leader_is_deposed_and_then_follows(cluster):
 def test_an_outage_of_the_catalog_leaves_the_engine_alone(cluster):
     fence, workers = cluster.fence(), [cluster.process(name, "facet_worker") for name in NAMES]
     cluster.up.suspend()  # it serves the catalog
-    time.sleep(LEASE_SECONDS + 7)
+    time.sleep(17)
     cluster.up.resume()
     beat = read_view(cluster.catalog).lease.beat
     wait_for(lambda: read_view(cluster.catalog).lease.beat > beat + 2, "the lease to be renewed")
@@ -204,7 +271,7 @@ def test_a_node_with_another_store_neither_leads_nor_works_nor_accepts_data(tmp_
     base, fence = free_port_base(), cluster.fence()
     with node(tmp_path, "astray", "--cores=1", f"--port-base={base}", f"--store={tmp_path}/other"):
         url = wait_for(lambda: cluster.nodes().get("astray"), "a report").url
-        time.sleep(LEASE_SECONDS)  # the lease is free, and any other node would take it
+        time.sleep(10)  # the lease is free, and any other node would take it
         assert cluster.fence() == fence and not cluster.nodes()["astray"].reaches_store
         assert not cluster.processes("astray", "raylet")
 

@@ -19,9 +19,10 @@ from skyfacet import allocator, runtime
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.killable import ForkServer, StoppedError
-from skyfacet.node import engine, membership, processes, supervisor
+from skyfacet.node import dismissals, engine, membership, processes, supervisor
+from skyfacet.node.processes import Launch
 from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
-from skyfacet.runtime.simulated.actors import Head, SimulatedRuntime
+from skyfacet.runtime.simulated.actors import Head, HeadState, Relay, SimulatedRuntime
 from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
 from skyfacet.runtime.simulated.library import EventLoop, simulated_library
 from skyfacet.runtime.simulated.network import Network
@@ -50,6 +51,9 @@ class Node:
     supervisor: Process | None = None
     processes: dict[str, Process] = field(default_factory=dict)  # the latest, by keeper's name
     api: Context | None = None
+    relay: Relay = field(default_factory=Relay)
+    redis: HeadState = field(default_factory=HeadState)  # what its latest Redis holds
+    primary: str | None = None  # the node whose Redis that one replicates
 
 
 class Cluster:
@@ -69,6 +73,7 @@ class Cluster:
         self.fences: dict[Process, int] = {}
         """For each coordinator, the version of `leader` that it was started with."""
         self._heads: dict[int, Head] = {}  # by epoch
+        self._redis_server = world.random.choice(["redis"] * 5 + [None])
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -79,6 +84,11 @@ class Cluster:
             patch.object(supervisor, "ManagedProcess", self._keeper_class()),
             patch.object(supervisor, "kill_strays", _nothing),
             patch.object(engine, "raylet_command", lambda *_: []),  # slow, and never run
+            patch.object(supervisor, "Relay", lambda _: self._own_node().relay),
+            patch.object(supervisor, "RedisServer", lambda *_: _Redis(self, self._own_node())),
+            patch.object(supervisor, "redis_server", lambda: self._redis_server),
+            patch.object(membership, "redis_server", lambda: self._redis_server),
+            patch.multiple(dismissals, children_of=_children_of, name_of_process=_name, kill=_kill),
             patch.object(supervisor.MemoryCaps, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
             patch.object(FacetWorker, "probe", runtime.served_by("control")(_named_probe())),
@@ -86,6 +96,7 @@ class Cluster:
             patch("psutil.virtual_memory", lambda: memory),
             patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
             patch("gc.collect", _nothing),
+            patch("skyfacet.scheduler.links.PAYLOAD_BYTES", 0),  # a delay stands for a slow link
         ]
         plan_as_if_large()
         runtime.use(self.runtime)
@@ -135,6 +146,9 @@ class Cluster:
         finally:
             process.on_exit.remove(on_exit)
 
+    def _own_node(self) -> Node:
+        return self.nodes[this_thread().process.machine.name]
+
     def _open_store(self) -> IdentifiedStore:
         return IdentifiedStore(HedgedStore(self.store, self.store), lambda: STORE_IDENTITY)
 
@@ -153,7 +167,7 @@ class Cluster:
             """The real rules for restarting, over simulated processes."""
 
             def _start(self, launch: processes.Launch) -> None:
-                process, self._health_check = cluster._launch(self.name, launch.term)
+                process, self._health_check = cluster._launch(self.name, launch)
                 self._process = SimpleNamespace(
                     pid=process.pid,
                     kill=process.kill,
@@ -165,17 +179,20 @@ class Cluster:
 
         return ManagedProcess
 
-    def _launch(self, name: str, term: int) -> tuple[Process, Callable[[], bool]]:
+    def _launch(self, name: str, launch: Launch) -> tuple[Process, Callable[[], bool]]:
         """Start one of the calling supervisor's children. Return it and its health check."""
-        parent = this_thread().process
+        parent, term = this_thread().process, launch.term
         node = self.nodes[parent.machine.name]
         node.processes[name] = process = self.world.process(node.machine, name, parent)
         if name == "api":
             node.api = Context(self.catalog, self._open_store(), Limits())
         elif name == "head":
-            self._heads[term] = Head(process)
+            on_redis = any("redis" in flag for flag in launch.command[1:])
+            self._heads[term] = Head(process, node.redis if on_redis else HeadState())
+        elif name == "redis":
+            node.redis, node.primary = HeadState(), None
         elif name == "raylet":
-            process.spawn(self._be_raylet, term)
+            process.spawn(self.runtime.run_raylet, node.relay, self._heads)
         else:
             self.fences[process] = term
             beats: list[None] = []
@@ -183,16 +200,13 @@ class Cluster:
             return process, lambda: bool(beats) and not beats.clear()
         return process, lambda: process.running
 
-    def _be_raylet(self, epoch: int) -> None:
-        while epoch not in self._heads:
-            time.sleep(0.1)
-        self.runtime.run_raylet(self._heads[epoch])
-
     def _coordinate(self, node: Node, fence: int, beat: Callable[[], None]) -> None:
         """Any exception but `DeposedError` is a bug, and ends the simulation."""
         time.sleep(self.world.random.random())
         own = node.processes["head"]
-        self.runtime.attach(next(head for head in self._heads.values() if head.process is own))
+        self.runtime.attach(
+            next(head for head in self._heads.values() if head.process is own), fence
+        )
         runs, heartbeat = Runs(self.catalog, self._open_store()), SimpleNamespace(touch=beat)
 
         async def coordinate() -> None:
@@ -206,6 +220,46 @@ class Cluster:
 
         process = this_thread().process
         EventLoop().run_to_the_end(coordinate())
+
+
+class _Redis:
+    """Stands in for a supervisor's client of its Redis. A replica catches up when it is asked."""
+
+    def __init__(self, cluster: Cluster, node: Node) -> None:
+        self.command = ["redis"]
+        self._cluster, self._node = cluster, node
+
+    def replicate(self, primary: str | None) -> bool:
+        self._node.primary = primary and primary.partition(":")[0]
+        return self._node.processes["redis"].running
+
+    def is_in_step(self) -> bool | None:
+        node, primary = self._node, self._cluster.nodes[self._node.primary]
+        servers = (each.processes.get("redis") for each in (node, primary))
+        connected = self._cluster.network.connected(node.machine, primary.machine)
+        if not (connected and all(each and each.running for each in servers)):
+            return None
+        node.redis = primary.redis.copy()
+        return True
+
+
+def _relative(pid: int) -> Process | None:
+    """Return the calling process's living descendant with this id."""
+    return next((each for each in this_thread().process.family() if each.pid == pid), None)
+
+
+def _children_of(pid: int) -> list[int]:
+    parent = _relative(pid)
+    return [child.pid for child in parent.children if child.alive] if parent else []
+
+
+def _name(pid: int) -> str:
+    return _relative(pid).name
+
+
+def _kill(pid: int) -> None:
+    if process := _relative(pid):
+        process.kill()
 
 
 class _Child:
@@ -228,7 +282,7 @@ _ALLOCATOR = "reuse_buffers", "return_memory", "reset_peak_memory", "peak_memory
 def _node(name: str, cores: int) -> Node:
     # A gridder with a larger cap would fault in a reserve of real memory.
     caps = {"gridder_memory": 1000 * MIB, "facet_memory": 2000 * MIB}
-    settings = NodeSettings(name, "catalog", "store", "", name, 80, Ports(1, 2), cores, **caps)
+    settings = NodeSettings(name, "catalog", "store", "", name, 80, Ports(1, 2, 3), cores, **caps)
     return Node(Machine(name), settings)
 
 

@@ -26,6 +26,7 @@ T = TypeVar("T")
 ROLES = {
     "api": "-m skyfacet.service",
     "head": "/gcs_server ",
+    "redis": "/redis.conf",
     "raylet": "/raylet/raylet ",
     "coordinator": "-m skyfacet.coordinator",
     "gridder": "ray::Gridder",
@@ -45,6 +46,16 @@ class Nodes:
 
     def leader(self) -> Leader:
         return wait_for(lambda: read_view(self.catalog).leader, "a leader")
+
+    def await_standby(self) -> Leader:
+        """Wait until a standby could take over from the present leader, and keep the workers."""
+
+        def ready() -> Leader | None:
+            view = read_view(self.catalog)
+            holders = {node.name for node in self.nodes().values() if node.standby}
+            return view.leader if view.lease and holders & set(view.lease.standbys) else None
+
+        return wait_for(ready, "a standby")
 
     def fence(self) -> int:
         return read_view(self.catalog).fence

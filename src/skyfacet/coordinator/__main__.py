@@ -26,7 +26,7 @@ OBJECTS_BETWEEN_COLLECTIONS = 100_000
 
 def main() -> None:
     parser = argparse.ArgumentParser(description="Started by the leading node's supervisor.")
-    for name in ("catalog", "store", "engine", "host", "node"):
+    for name in ("catalog", "store", "engine", "host", "node", "folder"):
         parser.add_argument(f"--{name}", required=True)
     parser.add_argument("--fence", type=int, required=True, help="the version of `leader`")
     parser.add_argument("--heartbeat", type=Path, help="a file to touch while the loop runs")
@@ -37,7 +37,8 @@ def main() -> None:
         catalog = open_catalog(flags.catalog)
         runs = Runs(catalog, open_cluster_store(flags.store, catalog))
         identity = asyncio.run(retry_until_available(establish_store, flags.store, catalog))
-        runtime = RayRuntime.attach(flags.engine, flags.host, flags.store, identity)
+        RayRuntime.attach(flags.engine, flags.host, flags.folder)
+        runtime = RayRuntime(flags.store, identity, flags.fence)
         coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
         asyncio.new_event_loop().run_until_complete(coordinator.run())
     except* DeposedError:

@@ -1,23 +1,28 @@
-"""The coordinator's workers: starting them, calling them, and replacing those that fail.
+"""The coordinator's workers: adopting or starting them, calling them, and replacing any that fail.
 
-There is one rule. A worker whose call fails in transit, or is not answered in time, is killed
-and replaced. So the coordinator never has to wonder what a living worker has heard.
+There is one rule. A worker whose call fails in transit, or is not answered in time, is retired
+and replaced. So the coordinator never has to wonder what a worker that it still uses has heard.
+A retired worker is struck off its node's roster in the catalog, and its supervisor kills it.
 """
 
 import asyncio
 import logging
-import secrets
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
-from skyfacet.runtime import Method, P, Runtime, T, TransportError
+from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
+from skyfacet.scheduler.links import Links
 from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR, Silence
 from skyfacet.scheduler.stragglers import Speeds, Stranding
-from skyfacet.state.records import Node
+from skyfacet.state.commits import DeposedError
+from skyfacet.state.nodes import worker_name
+from skyfacet.state.records import Leader, Node, Roster
 from skyfacet.workers.actor import Actor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -25,12 +30,28 @@ from skyfacet.workers.gridder import Gridder
 log = logging.getLogger(__name__)
 
 START_SECONDS = 120.0
+RESTART_SECONDS = 0.25
 SETTLE_SECONDS = 10.0
-PINGS_PER_SECOND = 50
-PINGS_PER_PROBE = 3
+"""The longest that facets wait to be placed for a node that is joining."""
+
+REPLACEMENT_SECONDS = 5.0
+"""The same, for the replacement of a facet worker on a node that is otherwise well."""
+
+GRIDDER_PINGS_PER_SECOND = 50
+NODE_PINGS_PER_SECOND = 250
+NODE_PING_SECONDS = 0.5
+"""Between pings of each facet worker, which stands for its node."""
+
+LATE_SECONDS = 1.0
+"""Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
+
+PROBE_SECONDS = 3.0
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
-SILENCE = {Gridder: 8.0, FacetWorker: 15.0}
-"""How long a ping may go unanswered. Losing a facet worker by mistake costs far more."""
+
+LINK_SECONDS = 1.0
+LINK_TIMINGS_PER_SECOND = 50
+LINK_PEERS = 3
+"""A node times its link with only so many others, since each pair keeps a connection."""
 
 Role = type[Gridder] | type[FacetWorker]
 
@@ -58,46 +79,89 @@ class Clock:
 class _Member:
     calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
     heard: float = 0.0  # when it last answered
+    pinged: float | None = None  # when it was sent a ping that it has not answered
 
 
 class Fleet:
+    """The workers of one coordinator. Use it from the coordinator's event loop only."""
+
     def __init__(
         self,
         runtime: Runtime,
+        fence: int,
         clock: Clock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
-        on_loss: Callable[[Worker, bool], None],  # with whether it was a facet worker
-        on_overflow: Callable[
-            [Worker], None
-        ],  # follows a facet worker's loss, if it was to its cap
+        on_loss: Callable[[Worker, bool], None],
+        on_overflow: Callable[[Worker], None],
     ) -> None:
+        """Make a fleet with no workers.
+
+        Args:
+            runtime: Through which workers are started and called.
+            fence: The version of `leader` that this coordinator was started with.
+            clock: By which deadlines expire.
+            spawn: Starts a task whose failure ends the coordinator.
+            on_loss: Told of each retired worker, and whether it was a facet worker.
+            on_overflow: Told next, if that facet worker had passed its memory cap.
+        """
         self.gridders: set[Worker] = set()
         self.facet_workers: set[Worker] = set()
         self.speeds = Speeds()
-        self._stranding = Stranding()
-        self._runtime = runtime
-        self._clock = clock
-        self._spawn = spawn
-        self._on_loss = on_loss
-        self._on_overflow = on_overflow
+        self.links = Links()
+        self.busy = False
+        """Whether any pass is under way. Links are timed only then."""
+        self.deposed = False
+        """Whether it is known that a later coordinator has taken the workers over."""
+        self._stranding, self._silence = Stranding(), Silence()
+        self._runtime, self._fence, self._clock, self._spawn = runtime, fence, clock, spawn
+        self._on_loss, self._on_overflow = on_loss, on_overflow
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
         self._members: dict[Worker, _Member] = {}
         self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
         self._node_of: dict[str, str] = {}  # the name of each
-        self._expected: dict[str, float] = {}  # nodes with no facet worker yet, and since when
+        self._heard: dict[str, float] = {}  # when each node with a working member last answered
+        self._joining: dict[str, float] = {}  # nodes with no facet worker yet, and a deadline
+        self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
         self._known: set[str] = set()
+        self._not_awaited: str | None = None
+        self._epoch: int | None = None  # for the workers' logs
+        self._serial = 0  # of the latest worker that was named
+        self._rosters: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        self._unwritten: set[str] = set()  # nodes whose roster has changed
+        self._roster_changed = asyncio.Event()
+        self._unannounced: list[tuple[Worker, bool]] = []  # as `on_loss` was told
+
+    def inherit(self, rosters: Mapping[str, Roster], leader: Leader | None) -> None:
+        """Adopt these rosters' workers if they live, and do not wait for a deposed leader."""
+        self._rosters.update({node: dict(roster.workers) for node, roster in rosters.items()})
+        if leader:
+            self._epoch, self._not_awaited = leader.epoch, leader.deposed
 
     @property
     def settling(self) -> bool:
         """A facet worker is about to be ready. Placing facets without it would crowd the rest."""
         now = self._clock.now()
-        return any(now < since + SETTLE_SECONDS for since in self._expected.values())
+        replacing = (until for node, until in self._replacing.items() if node in self._heard)
+        return any(now < until for until in (*self._joining.values(), *replacing))
+
+    @property
+    def sluggish(self) -> set[Worker]:
+        """The facet workers that have a slow processor or a slow link."""
+        behind_slow_links = (each for each in self.facet_workers if each.node in self.links.slow)
+        return self.speeds.sluggish.union(behind_slow_links if self.links.slow else ())
+
+    def is_benched(self, gridder: Worker) -> bool:
+        """Return whether it is behind a slow link, and others can take any unit that it could."""
+        slow = self.links.slow
+        return gridder.node in slow and any(
+            each.node not in slow and each.memory >= gridder.memory for each in self.gridders
+        )
 
     def reconcile(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
         """Staff each new raylet as its node's record asks, and retire the staff of dead ones."""
         working = {node.name: node for node in nodes if node.cores}
         for name in working.keys() - self._known:
-            self._expected[name] = self._clock.now()
+            self._await_node(name)
         self._known |= working.keys()
         for each in working.values():
             if killed := self._processes.pop((each.name, each.overflowed), None):
@@ -106,16 +170,28 @@ class Fleet:
         reaches_store = {name: node.reaches_store for name, node in working.items()}
         stranded = self._stranding.update(reaches_store, self._clock.now())
         alive = {id: name for id, name in raylets.items() if name not in stranded}
-        for raylet in self._raylets.keys() - alive.keys():
+        for raylet in sorted(self._raylets.keys() - alive.keys()):
             for worker in self._raylets.pop(raylet):
                 self._retire(worker, "its node has left, or alone cannot reach the store")
-            self._expected.pop(self._node_of.pop(raylet), None)
-        for raylet in alive.keys() - self._raylets.keys():
+            if (name := self._node_of.pop(raylet)) not in self._node_of.values():
+                self._joining.pop(name, None)
+                self.links.forget(name)
+        for raylet in sorted(alive.keys() - self._raylets.keys()):
             if node := working.get(alive[raylet]):
-                self._raylets[raylet], self._node_of[raylet] = [], node.name
-                self._spawn(self._employ(FacetWorker, raylet, node.name, node.facet_memory))
-                for _ in range(node.cores):
-                    self._spawn(self._employ(Gridder, raylet, node.name, node.gridder_memory))
+                self._staff(raylet, node, alive)
+
+    async def changed_rosters(self, most: int) -> dict[str, Roster]:
+        """Wait until rosters have changed, and return up to `most`. The caller must commit them."""
+        while not self._unwritten:
+            self._roster_changed.clear()
+            await self._roster_changed.wait()
+        nodes = sorted(self._unwritten)[:most]
+        self._unwritten.difference_update(nodes)
+        return {
+            node: Roster(self._fence, self._serial, dict(self._rosters[node])) for node in nodes
+        }
+
+    # Calls
 
     async def call(
         self,
@@ -135,105 +211,245 @@ class Fleet:
         try:
             return await outcome
         finally:
-            if reply.done():
-                member.heard = self._clock.now()
             del member.calls[outcome]
 
     def announce(self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs) -> None:
         """Call every facet worker, and wait for none."""
-
-        async def tell(worker: Worker) -> None:
-            with suppress(WorkerLostError):
-                await self.call(worker, START_SECONDS, method, *args, **kwargs)
-
         for worker in self.facet_workers:
-            self._spawn(tell(worker))
+            self._spawn(self._tell(worker, method, *args, **kwargs))
+
+    async def _tell(
+        self, worker: Worker, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
+    ) -> None:
+        with suppress(WorkerLostError):
+            await self.call(worker, START_SECONDS, method, *args, **kwargs)
 
     def _answered(
         self, worker: Worker, reply: asyncio.Future[Any], outcome: asyncio.Future[Any]
     ) -> None:
         error = reply.exception()
-        if outcome.done():
-            return
-        if error is None:
-            outcome.set_result(reply.result())
+        if isinstance(error, FencedError):
+            self.deposed = True  # the caller is cancelled when the next tick ends the coordinator
         elif isinstance(error, TransportError):
             self._retire(worker, str(error))
-        else:
-            outcome.set_exception(error)
+        elif member := self._members.get(worker):
+            member.heard = self._heard[worker.node] = self._clock.now()
+            if outcome.done():
+                return
+            if error is None:
+                outcome.set_result(reply.result())
+            else:
+                outcome.set_exception(error)
 
-    def enforce_deadlines(self) -> None:
+    # Finding failures
+
+    def tick(self) -> None:
+        """Retire the workers and nodes that are overdue, and tell their peers.
+
+        Raises:
+            DeposedError: If a worker has heard from a later coordinator.
+        """
+        if self.deposed:
+            raise DeposedError
         now = self._clock.now()
+        self._silence.tick(now)
         for worker, member in list(self._members.items()):
             if member.calls and now > min(member.calls.values()):
                 self._retire(worker, "it did not answer in time")
+            elif member.pinged is not None and now > member.pinged + LATE_SECONDS:
+                self._judge_silence(worker, member.pinged, now)
+        self._announce_losses()
+
+    def _judge_silence(self, worker: Worker, since: float, now: float) -> None:
+        if now > since + self._silence.limit(worker.node, WORKER_FLOOR, now):
+            self._retire(worker, f"it was silent for {now - since:.1f} s")
+        elif worker in self.facet_workers:
+            gridders = sorted(each for each in self.gridders if each.node == worker.node)
+            pings = [at for each in gridders if (at := self._members[each].pinged) is not None]
+            if gridders and not pings:
+                self._spawn(self._second_opinion(gridders[0]))
+            elif (not pings or now > min(pings) + LATE_SECONDS) and self._silence.is_lost(
+                worker.node, since, self._heard, now
+            ):
+                for each in (worker, *gridders):
+                    self._retire(each, f"its node was silent for {now - since:.1f} s")
+
+    async def _second_opinion(self, gridder: Worker) -> None:
+        with suppress(WorkerLostError):
+            await self._ping(gridder)
+
+    async def _ping(self, worker: Worker) -> None:
+        if (member := self._members.get(worker)) is None:
+            raise WorkerLostError
+        sent = self._clock.now()
+        member.pinged = sent if member.pinged is None else member.pinged
+        await self.call(worker, CEILING, Actor.ping)
+        member.pinged, now = None, self._clock.now()
+        self._silence.record(worker.node, now - sent, now)
 
     def _retire(self, worker: Worker, reason: str) -> None:
         if (member := self._members.pop(worker, None)) is None:
             return
         log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
+        was_facet_worker = worker in self.facet_workers
+        if was_facet_worker or worker in self.gridders:
+            self._unannounced.append((worker, was_facet_worker))
+        if was_facet_worker and worker.node not in self.links.slow:
+            self._replacing[worker.node] = self._clock.now() + REPLACEMENT_SECONDS
         self.gridders.discard(worker)
-        if was_facet_worker := worker in self.facet_workers:
-            self._expected[worker.node] = self._clock.now()  # its replacement
         self.facet_workers.discard(worker)
+        if not any(each.node == worker.node for each in (*self.facet_workers, *self.gridders)):
+            self._heard.pop(worker.node, None)
         self.speeds.forget(worker)
+        self._strike_off(worker)
         self._on_loss(worker, was_facet_worker)
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())
-        asyncio.get_running_loop().run_in_executor(None, self._runtime.kill, worker.name)
 
-    async def _employ(self, role: Role, raylet: str, node: str, memory: int) -> None:
+    def _announce_losses(self) -> None:
+        """Tell the peers of retired workers, which would each take many seconds to find out."""
+        lost, self._unannounced = self._unannounced, []
+        if names := [worker.name for worker, _ in lost]:
+            # Gridders call facet workers, but never each other.
+            gridders = self.gridders if any(was_host for _, was_host in lost) else ()
+            for worker in sorted((*self.facet_workers, *gridders)):
+                self._spawn(self._tell(worker, Actor.give_up_on, names))
+
+    # Staffing
+
+    def _await_node(self, node: str) -> None:
+        if node != self._not_awaited:
+            self._joining[node] = self._clock.now() + SETTLE_SECONDS
+
+    def _staff(self, raylet: str, node: Node, alive: Mapping[str, str]) -> None:
+        """Adopt the raylet's workers from the node's roster, and start those that it lacks."""
+        self._raylets[raylet], self._node_of[raylet] = [], node.name
+        self._await_node(node.name)
+        roster = self._rosters[node.name]
+        found = sorted(name for name, id in roster.items() if id == raylet)
+        self._rosters[node.name] = {
+            name: id for name, id in roster.items() if id != raylet and id in alive
+        }
+        places: list[tuple[Role, int]] = [(FacetWorker, node.facet_memory)]
+        for role, memory in places + [(Gridder, node.gridder_memory)] * node.cores:
+            name = next((each for each in found if f"/{role.__name__}/" in each), None)
+            if name:
+                found.remove(name)
+                self._rosters[node.name][name] = raylet
+            self._spawn(self._employ(role, raylet, node.name, memory, name))
+        self._note_change(node.name)
+
+    def _strike_off(self, worker: Worker) -> None:
+        self._rosters[worker.node].pop(worker.name, None)
+        self._note_change(worker.node)
+
+    def _note_change(self, node: str) -> None:
+        self._unwritten.add(node)
+        self._roster_changed.set()
+
+    async def _employ(
+        self, role: Role, raylet: str, node: str, memory: int, inherited: str | None
+    ) -> None:
         """Keep one worker of this role on the raylet, for as long as the raylet lives."""
         staff = self._raylets.get(raylet)
         while staff is not None and self._raylets.get(raylet) is staff:  # not a later spell's
-            worker = Worker(f"{node}/{role.__name__}/{secrets.token_hex(4)}", node, memory)
-            if role is FacetWorker:
-                self._expected.setdefault(node, self._clock.now())
+            worker = Worker(inherited or self._enrol(role, raylet, node), node, memory)
             try:
-                await asyncio.to_thread(self._runtime.start, role, worker.name, raylet, memory)
-            except TransportError:
-                log.exception("Ray did not create %s", worker.name)
+                if inherited:
+                    await asyncio.to_thread(self._runtime.adopt, worker.name)
+                else:
+                    await asyncio.to_thread(self._runtime.start, role, worker.name, raylet, memory)
+            except TransportError as error:
+                log.warning("Ray does not have %s: %s", worker.name, error)
+                self._strike_off(worker)
             else:
                 self._members[worker] = _Member()
                 staff.append(worker)
                 if self._raylets.get(raylet) is not staff:
                     self._retire(worker, "its node left while it was being made")
-                await self._watch(role, worker)
+                with suppress(WorkerLostError):
+                    await self._welcome(role, worker, WORKER_FLOOR if inherited else START_SECONDS)
+                    await (self._watch_gridder if role is Gridder else self._watch_host)(worker)
                 staff.remove(worker)
-            await asyncio.sleep(0.1)
+                if inherited and role is FacetWorker:
+                    self._joining.pop(node, None)  # its node may have gone with the last leader
+                self._runtime.give_up([worker.name])
+            inherited = None
+            await asyncio.sleep(RESTART_SECONDS)
 
-    async def _watch(self, role: Role, worker: Worker) -> None:
-        """Returns when the worker is lost."""
-        with suppress(WorkerLostError):
-            pid = await self.call(worker, START_SECONDS, Actor.ping)
-            if worker in self._members:
-                (self.gridders if role is Gridder else self.facet_workers).add(worker)
-            if role is FacetWorker:
-                self._expected.pop(worker.node, None)
-                self._processes[worker.node, pid] = worker
-            for turn in count():
-                period = max(1.0, len(self._members) / PINGS_PER_SECOND)
-                await (
-                    self._quiet_for(period, worker) if role is Gridder else asyncio.sleep(period)
-                )
-                if role is FacetWorker and turn % PINGS_PER_PROBE == 0:
-                    await self._probe(worker)
-                else:
-                    await self.call(worker, SILENCE[role], Actor.ping)
+    def _enrol(self, role: Role, raylet: str, node: str) -> str:
+        """Name a new worker. It is on every roster from now on, so none can have it killed."""
+        self._serial += 1
+        name = worker_name(node, role.__name__, self._fence, self._serial)
+        self._rosters[node][name] = raylet
+        self._note_change(node)
+        return name
 
-    async def _quiet_for(self, seconds: float, worker: Worker) -> None:
-        """A worker that keeps answering other calls needs no ping."""
+    async def _welcome(self, role: Role, worker: Worker, seconds: float) -> None:
+        """Make the first call, which also shuts every earlier coordinator out of the worker."""
+        pid, jobs = await self.call(worker, seconds, Actor.introduce, self._epoch)
+        for job in jobs:
+            await self.call(worker, CEILING, Actor.end, job)
+        if worker not in self._members:
+            raise WorkerLostError
+        (self.gridders if role is Gridder else self.facet_workers).add(worker)
+        if role is FacetWorker:
+            self._joining.pop(worker.node, None)
+            self._replacing.pop(worker.node, None)
+            self._processes[worker.node, pid] = worker
+            if worker.node == self._not_awaited:
+                self._not_awaited = None
+
+    async def _watch_gridder(self, worker: Worker) -> None:
+        """Ping it whenever it has answered no other call for a while, until it is lost."""
         while member := self._members.get(worker):
-            if (left := member.heard + seconds - self._clock.now()) <= 0:
-                return
-            await asyncio.sleep(left)
+            period = max(1.0, len(self._members) / GRIDDER_PINGS_PER_SECOND)
+            if (left := member.heard + period - self._clock.now()) > 0:
+                await asyncio.sleep(left)
+            else:
+                await self._ping(worker)
 
-    async def _probe(self, worker: Worker) -> None:
+    async def _watch_host(self, worker: Worker) -> None:
+        """Ping a facet worker often, and now and then measure its speed, until it is lost."""
+        self._spawn(self._keep_probing(worker))
+        self._spawn(self._keep_timing_link(worker))
         while True:
-            seconds = await self.call(worker, SILENCE[FacetWorker], FacetWorker.probe)
-            if worker in self._members:
-                self.speeds.record(worker, seconds)
-            if not self.speeds.in_doubt(worker):
+            nodes = len(self.facet_workers)
+            await asyncio.sleep(max(NODE_PING_SECONDS, nodes / NODE_PINGS_PER_SECOND))
+            await self._ping(worker)
+
+    async def _keep_probing(self, worker: Worker) -> None:
+        with suppress(WorkerLostError):
+            for turn in count():
+                period = PROBE_SECONDS * max(1.0, len(self._members) / GRIDDER_PINGS_PER_SECOND)
+                soon = turn == 0 or self.speeds.in_doubt(worker)
+                await asyncio.sleep(DOUBT_SECONDS if soon else period)
+                seconds = await self.call(worker, CEILING, FacetWorker.probe)
+                if worker in self._members:
+                    self.speeds.record(worker, seconds)
+
+    async def _keep_timing_link(self, host: Worker) -> None:
+        """Time the link of a facet worker's node, and retire the node's workers if it turns slow.
+
+        That frees the pass of everything there at once. Their replacements are left idle.
+        """
+        node, turns, doubts = host.node, count(), 0
+        while host in self._members:
+            doubts = doubts + 1 if self.links.in_doubt(node) else 0
+            period = max(LINK_SECONDS, len(self.facet_workers) / LINK_TIMINGS_PER_SECOND)
+            await asyncio.sleep(0 if 0 < doubts < 2 * LINK_PEERS else period)
+            if not (self.busy or node in self.links.slow) or len(self.facet_workers) < LINK_PEERS:
+                continue
+            ring = sorted(self.facet_workers)
+            if host not in ring:
                 return
-            await asyncio.sleep(DOUBT_SECONDS)
+            turn = next(turns)
+            peer = ring[(ring.index(host) + 1 + turn % min(LINK_PEERS, len(ring) - 1)) % len(ring)]
+            staff = [host, *sorted(each for each in self.gridders if each.node == node)]
+            timer = staff[doubts % len(staff)]
+            with suppress(WorkerLostError):
+                seconds = await self.call(timer, CEILING, Actor.time_link, peer.name)
+                if host in self._members and self.links.record(node, seconds, self._clock.now()):
+                    for worker in staff:
+                        self._retire(worker, "its node's link is slow")

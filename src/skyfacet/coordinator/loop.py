@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from skyfacet.catalog import MAX_KEYS
 from skyfacet.coordinator.drainer import Drainer
 from skyfacet.coordinator.fleet import Clock, Fleet
 from skyfacet.coordinator.housekeeping import chores
@@ -27,7 +28,7 @@ from skyfacet.runtime import Runtime
 from skyfacet.scheduler.dispatch import choose
 from skyfacet.scheduler.messages import Released, Worker, explain
 from skyfacet.scheduler.overflows import Overflows
-from skyfacet.scheduler.placement import Demand, Homes
+from skyfacet.scheduler.placement import Demand, Homes, spared
 from skyfacet.scheduler.run_quarantine import RunQuarantine, Tenant
 from skyfacet.scheduler.schedule import Fail
 from skyfacet.scheduler.sharing import Sharing
@@ -40,7 +41,7 @@ from skyfacet.state.commits import (
     publish_standing,
 )
 from skyfacet.state.drains import all_drains
-from skyfacet.state.nodes import live_nodes
+from skyfacet.state.nodes import all_rosters, leader_of, live_nodes, write_rosters
 from skyfacet.state.records import Live, Run, Standing
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
@@ -121,7 +122,10 @@ class Coordinator:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
         self._runtime, self._clock = runtime, Clock()
         self._tasks = asyncio.TaskGroup()
-        self._fleet = Fleet(runtime, self._clock, self._spawn, self._worker_lost, self._overflowed)
+        self._node = node
+        self._fleet = Fleet(
+            runtime, fence, self._clock, self._spawn, self._worker_lost, self._overflowed
+        )
         self._drainer = Drainer(runs.catalog, node, fence)
         self._overflows, self._quarantine = Overflows(), RunQuarantine()
         self._sharing = Sharing(Standing(), self._clock.now())
@@ -137,7 +141,7 @@ class Coordinator:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
         self._sharing = Sharing(await retry_until_available(self._runs.standing), self._clock.now())
         async with self._tasks:
-            for loop in (self._follow_nodes, self._follow_queue, self._tick):
+            for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
             for chore in (self._keep_standing, *chores(self._runs)):
                 self._spawn(_restarting(chore))
@@ -147,6 +151,9 @@ class Coordinator:
 
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog
+        leader = await retry_until_available(leader_of, catalog)
+        rosters = await retry_until_available(all_rosters, catalog)
+        self._fleet.inherit(rosters, leader)
         nodes = await retry_until_available(live_nodes, catalog)
         self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
         while True:
@@ -158,6 +165,14 @@ class Coordinator:
                 self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes)
                 if not any(entry.in_transit for entry in self._queue.values()):
                     await self._drainer.report([each.schedule for each in self._passes])
+
+    async def _keep_rosters(self) -> None:
+        while True:
+            rosters = await self._fleet.changed_rosters(MAX_KEYS)
+            if not await retry_until_available(
+                write_rosters, self._runs.catalog, self._fence, rosters
+            ):
+                raise DeposedError
 
     async def _follow_queue(self) -> None:
         while True:
@@ -180,7 +195,8 @@ class Coordinator:
         while True:
             if self._heartbeat:
                 self._heartbeat.touch()
-            self._fleet.enforce_deadlines()
+            self._fleet.busy = bool(self._passes)
+            self._fleet.tick()
             self._share()
             self._admit()
             self._move_facets()
@@ -329,15 +345,21 @@ class Coordinator:
     # Sharing the workers
 
     def _demands(self, now: float) -> dict[str, Demand]:
-        demands, sluggish = {}, self._fleet.speeds.sluggish
+        demands, avoided = {}, self._avoided()
         for id, entry in self._queue.items():
             if demand := entry.demand(now):
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._quarantine.is_suspect(id, entry.reach)
-                shunned = {*demand.shunned, *sluggish}
+                shunned = {*demand.shunned, *avoided}
                 demand = self._sharing.classified(id, demand, len(self._fleet.gridders))
                 demands[id] = replace(demand, shunned=shunned, alone=alone)
         return demands
+
+    def _avoided(self) -> set[Worker]:
+        """Return the facet workers that get facets only when the rest are full."""
+        sluggish = self._fleet.sluggish
+        usable = self._drainer.staying(self._fleet.facet_workers) - sluggish
+        return sluggish | spared(usable, self._node)
 
     def _admitted(self) -> set[str]:
         return {id for id, entry in self._queue.items() if entry.admitted.done()}
@@ -383,7 +405,7 @@ class Coordinator:
 
     def _move_facets(self) -> None:
         now, fleet = self._clock.now(), self._fleet
-        workers, sluggish = self._drainer.staying(fleet.facet_workers), fleet.speeds.sluggish
+        workers, sluggish = self._drainer.staying(fleet.facet_workers), fleet.sluggish
         demands = {id: each for id, each in self._demands(now).items() if each.held}
         for each in self._passes:
             others = [demand for id, demand in demands.items() if id != each.job.run]
@@ -391,7 +413,7 @@ class Coordinator:
                 self._drainer.vacate(each.schedule, now)
                 each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
                 if not fleet.settling:
-                    each.schedule.rebalance(others, workers - sluggish, now)
+                    each.schedule.rebalance(others, workers - self._avoided(), now)
 
     def _feed_all(self) -> None:
         """In rounds, so that everyone gets a first unit before anyone gets a second."""
@@ -404,7 +426,7 @@ class Coordinator:
             pass
 
     def _feed_one(self, gridder: Worker) -> bool:
-        if gridder.node in self._drainer.leaving:
+        if gridder.node in self._drainer.leaving or self._fleet.is_benched(gridder):
             return False
         passes = {each.schedule: each for each in self._passes if each.streaming}
         barred = self._sharing.backfill.barred(gridder)

@@ -1,6 +1,6 @@
 """Who leads: a state machine over two catalog keys, with no I/O and no clock of its own.
 
-The leader rewrites `lease` every second. A follower that has watched the lease stand still for
+The leader rewrites `lease` twice a second. A follower that has watched the lease stand still for
 long enough claims `leader` by compare-and-swap, with the next epoch. Timing only decides how soon
 that happens. Safety rests on the version of `leader`, which every commit of a coordinator expects.
 
@@ -8,15 +8,23 @@ A node learns that it leads only by reading back the record that it proposed, so
 to know whether a commit succeeded, failed, or is still on its way.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from skyfacet.catalog import ABSENT
 from skyfacet.state.records import Leader, Lease, Node
 
+STEP_SECONDS = 0.5
+"""Between a node's looks at the two keys, and so between renewals of the lease."""
+
 BEAT_SECONDS = 1.0
-LEASE_SECONDS = 10.0
+LEASE_SECONDS = 3.0
 """How long a follower watches the lease stand still before it takes over."""
+
+HEAD_START_SECONDS = 2.0
+"""A node that would have to restart every worker waits this much longer, if a standby need not."""
+
+STANDBYS = 2
 
 RELUCTANT_SECONDS = 30.0
 """The same, for a node that has reason to think that any other would lead better."""
@@ -24,12 +32,12 @@ RELUCTANT_SECONDS = 30.0
 GIVE_WAY_SECONDS = 20.0
 """How long a leader stays on while it is unfit. A new epoch's nodes must join within this."""
 
-_LONGEST_STEP = 1.5 * BEAT_SECONDS
+_LONGEST_STEP = 2 * STEP_SECONDS
 
 
 @dataclass(frozen=True)
 class View:
-    """The two keys, as of one moment."""
+    """The two keys, as of one moment. A record that cannot be read is None, but has a version."""
 
     leader: Leader | None = None
     fence: int = ABSENT  # the version of `leader`
@@ -45,6 +53,8 @@ class Health:
     spent_fence: int | None = None  # its coordinator has ended, and may have commits in flight
     unfit: bool = False
     relieved_fence: int | None = None  # its coordinator has saved all, because it is being drained
+    holds_epoch: int | None = None  # its Redis has the state of that epoch's head
+    standbys: tuple[str, ...] = ()  # whom it has chosen, if it leads
 
 
 @dataclass(frozen=True)
@@ -57,11 +67,15 @@ class Proposal:
 
 
 class Election:
-    """One node's part. Call `step` once a beat, and try to commit what it returns."""
+    """One node's part. Call `step` every `STEP_SECONDS`, and try to commit what it returns."""
 
-    def __init__(self, name: str, engine: str, may_lead: bool = True) -> None:
+    def __init__(
+        self, name: str, engine: str, may_lead: bool = True, redis: str | None = None
+    ) -> None:
+        """`engine` and `redis` are the addresses of the node's head and Redis when it leads."""
         self._name = name
-        self._engine = engine
+        self._engine, self._redis = engine, redis
+        self._beat, self._since_beat = 0, 0.0
         self._may_lead = may_lead
         self._claim: Leader | None = None
         self._last: tuple[View, float] | None = None
@@ -80,12 +94,15 @@ class Election:
         # A long gap means that this node or the catalog stood still, and perhaps the leader too.
         elapsed = min(now - then, _LONGEST_STEP)
         self._silence = self._silence + elapsed if view == previous else 0.0
+        self._beat = view.lease.beat if view.lease else self._beat
         if self.leads(view):
             return self._lead(view, elapsed, health)
         self._unfit_for = 0.0
-        if self._may_lead and self._is_vacant(view, health, just_started=previous is None):
-            return self._open_epoch(view)
-        return None
+        if not self._may_lead:
+            return None
+        if self._is_own_remnant(view, just_started=previous is None):
+            return self._reopen(view, health)
+        return self._open_epoch(view, health) if self._is_vacant(view, health) else None
 
     def lost_contact(self) -> None:
         """The catalog did not answer, so the leader may not have been able to renew either."""
@@ -95,7 +112,7 @@ class Election:
         if not self.leads(view):
             return None
         self._claim = None
-        return Proposal(view, Lease(_next_beat(view), released=True))
+        return self._release(view)
 
     def _lead(self, view: View, elapsed: float, health: Health) -> Proposal | None:
         assert view.leader is not None
@@ -109,27 +126,71 @@ class Election:
             self._gave_way_in = view.leader.epoch
             return self.resign(view)
         if health.spent_epoch == view.leader.epoch:
-            return self._open_epoch(view)
-        refenced = view.leader if health.spent_fence == view.fence else None
-        return Proposal(view, Lease(_next_beat(view)), refenced)
+            return self._reopen(view, health)
+        self._since_beat += elapsed
+        beats, self._since_beat = divmod(self._since_beat, BEAT_SECONDS)
+        lease = Lease(self._beat + int(beats), standbys=health.standbys)
+        return Proposal(view, lease, view.leader if health.spent_fence == view.fence else None)
 
-    def _is_vacant(self, view: View, health: Health, just_started: bool) -> bool:
-        if view.leader is None or view.lease is None:
+    def _is_own_remnant(self, view: View, just_started: bool) -> bool:
+        """Whether the record names this node's earlier self, or its own last epoch.
+
+        A namesake that is still running is deposed only once, because only a first look counts.
+        """
+        if not view.leader or view.leader.node != self._name:
+            return False
+        replacing = self._claim is not None and self._claim.epoch == view.leader.epoch + 1
+        return (just_started or replacing) and self._gave_way_in != view.leader.epoch
+
+    def _is_vacant(self, view: View, health: Health) -> bool:
+        if view.fence == ABSENT:
             return True
-        if view.leader.node == self._name and self._gave_way_in != view.leader.epoch:
-            # This node's earlier self, or its own last epoch. A namesake that is still
-            # running is deposed only once, because only a first look counts.
-            replacing = self._claim is not None and self._claim.epoch == view.leader.epoch + 1
-            if just_started or replacing:
-                return True
-        if health.unfit or self._gave_way_in == view.leader.epoch:
+        if health.unfit or (view.leader and self._gave_way_in == view.leader.epoch):
             return self._silence >= RELUCTANT_SECONDS
-        return view.lease.released or self._silence >= LEASE_SECONDS
+        wait = 0.0 if view.lease and view.lease.released else LEASE_SECONDS
+        return self._silence >= wait + HEAD_START_SECONDS * self._defers(view, health)
 
-    def _open_epoch(self, view: View) -> Proposal:
-        epoch = view.leader.epoch + 1 if view.leader else 1
-        self._claim = Leader(epoch, self._name, self._engine)
-        return Proposal(view, Lease(_next_beat(view)), self._claim)
+    def _defers(self, view: View, health: Health) -> bool:
+        """Whether a standby could keep the workers alive, where this node could not."""
+        standbys = set(view.lease.standbys if view.lease else ()) - {self._name}
+        return bool(standbys) and not _is_warm(view, health)
+
+    def _reopen(self, view: View, health: Health) -> Proposal:
+        """Replace this node's own head, or leave that to a standby if its state is lost here."""
+        if not self._defers(view, health):
+            return self._open_epoch(view, health)
+        self._claim = None
+        return self._release(view)
+
+    def _release(self, view: View) -> Proposal:
+        standbys = view.lease.standbys if view.lease else ()
+        return Proposal(view, Lease(self._beat + 1, released=True, standbys=standbys))
+
+    def _open_epoch(self, view: View, health: Health) -> Proposal:
+        last = view.leader
+        # Every epoch took a commit, so the catalog's versions are a bound if the record is lost.
+        epoch = 1 + (last.epoch if last else max(view.fence, view.lease_version))
+        session = last.session if last and _is_warm(view, health) else epoch
+        fell_silent = last and last.node != self._name and self._silence >= LEASE_SECONDS
+        deposed = last.node if last and fell_silent else None
+        self._claim = Leader(epoch, self._name, self._engine, session, self._redis, deposed)
+        return Proposal(view, Lease(self._beat + 1), self._claim)
+
+
+def _is_warm(view: View, health: Health) -> bool:
+    return view.leader is not None and health.holds_epoch == view.leader.epoch
+
+
+def choose_standbys(
+    present: Sequence[str], heirs: Iterable[Node], leader: Leader
+) -> tuple[str, ...]:
+    """Return the nodes that are to replicate the head's state, keeping the `present` ones.
+
+    Nodes with no workers come first, and then the last by name, which are the last to get facets.
+    """
+    able = [n for n in heirs if n.has_redis and n.epoch == leader.epoch and n.name != leader.node]
+    able.sort(key=lambda node: (node.name in present, not node.cores, node.name), reverse=True)
+    return tuple(sorted(node.name for node in able[:STANDBYS]))
 
 
 def should_give_way(leader: Node, epoch: int, live: Sequence[Node], failing: bool) -> bool:
@@ -139,7 +200,3 @@ def should_give_way(leader: Node, epoch: int, live: Sequence[Node], failing: boo
     absent = sum(node.epoch != epoch and node.reaches_store for node in live)
     cut_off = joined < absent  # a node without the store stays away under any leader
     return bool(rivals) and (cut_off or failing or not leader.reaches_store)
-
-
-def _next_beat(view: View) -> int:
-    return view.lease.beat + 1 if view.lease else 1

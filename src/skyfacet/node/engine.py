@@ -12,10 +12,8 @@ import importlib.util
 import json
 import os
 import secrets
-import socket
 import subprocess
 import sys
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,7 +22,13 @@ from skyfacet.allocator import ONE_ARENA
 from skyfacet.certificates import Keys
 from skyfacet.machine import LOOPBACK
 from skyfacet.node.processes import ONE_BLAS_THREAD, python_module
-from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, engine_token
+from skyfacet.node.settings import (
+    API_TOKEN,
+    ENGINE_SECRET,
+    NodeSettings,
+    engine_token,
+    redis_password,
+)
 from skyfacet.node.tether import tethered
 from skyfacet.runtime import NODE_LABEL
 
@@ -40,7 +44,12 @@ _CONFIG = {
     "health_check_period_ms": 1000,
     "health_check_timeout_ms": 2000,
     "health_check_failure_threshold": 3,
-    "gcs_rpc_server_reconnect_timeout_s": 15,
+    # Raylets and workers outlive their head, and join its successor as soon as it listens.
+    "gcs_rpc_server_reconnect_timeout_s": 120,
+    "gcs_grpc_max_reconnect_backoff_ms": 500,
+    "grpc_client_check_connection_status_interval_milliseconds": 200,
+    "maximum_gcs_destroyed_actor_cached_count": 1000,
+    "maximum_gcs_dead_worker_cached_count": 1000,
     "grpc_client_keepalive_time_ms": 5000,
     "grpc_client_keepalive_timeout_ms": 5000,
     "raylet_liveness_self_check_interval_ms": 3000,
@@ -102,6 +111,8 @@ def environment(host: str, keys: Keys | None) -> dict[str, str]:
     if keys:
         files = {"SERVER_CERT": keys.certificate, "SERVER_KEY": keys.key, "CA_CERT": keys.ca}
         tls = {"RAY_USE_TLS": "1"} | {f"RAY_TLS_{name}": str(path) for name, path in files.items()}
+        files = {"CLIENT_CERT": keys.certificate, "CLIENT_KEY": keys.key, "CA_CERT": keys.ca}
+        tls |= {f"RAY_REDIS_{name}": str(path) for name, path in files.items()}
     inherited = {
         name: value
         for name, value in os.environ.items()
@@ -121,8 +132,11 @@ def environment(host: str, keys: Keys | None) -> dict[str, str]:
     }
 
 
-def head_command(node: NodeSettings, folders: Folders) -> list[str]:
+def head_command(node: NodeSettings, folders: Folders, redis: bool, tls: bool) -> list[str]:
+    """With `redis`, the head keeps its state in the node's Redis, and needs `head_variables`."""
+    state = {"redis_address": node.host, "redis_port": node.ports.redis, "redis_enable_ssl": tls}
     flags = {
+        **({**state, "fromenv": "redis_password"} if redis else {}),
         "config_list": base64.b64encode(b"{}").decode(),
         "gcs_server_port": node.ports.head,
         "node_ip_address": node.host,
@@ -134,13 +148,18 @@ def head_command(node: NodeSettings, folders: Folders) -> list[str]:
     return [_ray_file("core/src/ray/gcs/gcs_server"), *_spell(flags)]
 
 
-def raylet_command(node: NodeSettings, folders: Folders, head: str, leading: bool) -> list[str]:
+def head_variables() -> dict[str, str]:
+    """The head takes the password from its environment, since any user can read a command line."""
+    return {"FLAGS_redis_password": redis_password()}
+
+
+def raylet_command(node: NodeSettings, folders: Folders, head: str) -> list[str]:
     workers = node.cores + 1 if node.cores else 0
-    resources = {"CPU": workers, "gridder": node.cores, "facet_worker": min(node.cores, 1)}
+    # There are two places for each worker, so that a replacement need not wait for a kill.
+    resources = {"CPU": workers, "gridder": 2 * node.cores, "facet_worker": 2 * min(node.cores, 1)}
     resources["object_store_memory"] = _OBJECT_STORE_BYTES
     flags = {
         "gcs_address": head,
-        "head": leading,  # the coordinator attaches to the raylet that says so
         "node_name": node.name,
         "labels": json.dumps({NODE_LABEL: node.name}),
         "static_resource_list": ",".join(f"{key},{n}" for key, n in resources.items() if n),
@@ -190,10 +209,8 @@ def _worker_command(raylet: dict[str, object]) -> str:
 def _become_raylet(flags: dict[str, object]) -> None:
     from ray._raylet import GcsClient  # type: ignore[attr-defined]
 
-    _await_listener(str(flags["gcs_address"]))
     head = GcsClient(address=flags["gcs_address"])
-    if flags["head"]:
-        head.internal_kv_put(b"session_name", _SESSION.encode(), True, b"session")
+    head.internal_kv_put(b"session_name", _SESSION.encode(), False, b"session")
     flags["cluster_id"] = head.cluster_id.hex()
     flags["node_id"] = secrets.token_hex(_NODE_ID_BYTES)
     flags["python_worker_command"] = _worker_command(flags)
@@ -204,17 +221,6 @@ def _become_raylet(flags: dict[str, object]) -> None:
         Path(str(flags[name])).unlink(missing_ok=True)
     raylet = _ray_file("core/src/ray/raylet/raylet")
     os.execv(raylet, [raylet, *_spell(flags)])
-
-
-def _await_listener(address: str) -> None:
-    """Ray's own client waits whole seconds between attempts. The supervisor bounds this wait."""
-    host, port = address.rsplit(":", 1)
-    while True:
-        try:
-            socket.create_connection((host, int(port)), timeout=2.0).close()
-            return
-        except OSError:
-            time.sleep(0.1)
 
 
 def _spell(flags: Mapping[str, object]) -> list[str]:

@@ -250,7 +250,7 @@ def _lay_out(
             scratch=str(home / "nodes" / f"node{index}"),
             host=LOOPBACK,
             api_port=api_port,
-            ports=Ports(head=reserve(), raylet=reserve()),
+            ports=Ports(head=reserve(), raylet=reserve(), redis=reserve()),
             cores=cores,
             gridder_memory=gridder_memory,
             facet_memory=facet_memory,

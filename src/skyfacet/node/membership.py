@@ -9,35 +9,43 @@ import math
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
 
 import psutil
 
-from skyfacet.catalog import ABSENT, Catalog
+from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import UnavailableError
 from skyfacet.logs import identify
 from skyfacet.node.election import (
     BEAT_SECONDS,
+    STEP_SECONDS,
     Election,
     Health,
     Proposal,
     View,
+    choose_standbys,
     should_give_way,
 )
+from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
-from skyfacet.state.drains import drain_of
+from skyfacet.state.drains import DRAINS, all_drains, heirs
 from skyfacet.state.identity import IdentifiedStore, WrongStoreError
-from skyfacet.state.nodes import LEADER, LEASE, lease_beat, live_nodes, report, withdraw
-from skyfacet.state.records import Leader, Lease, Node, decode, encode
+from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
+from skyfacet.state.records import Drain, Leader, Lease, Node, Roster, decode, encode, readable
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _REPORT_SECONDS = 4.0
 _STORE_CHECK_SECONDS = 5.0
 _STORE_PATIENCE = 15.0
 _FAREWELL_SECONDS = 2.0
+_MAX_PROPOSALS = 4
+"""Under way at once, while the catalog is slow to answer them."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +55,8 @@ class Term:
     leader: Leader
     fence: int
     leading: bool
+    standby: bool = False  # it is to replicate the head's state
+    roster: Roster | None = None
 
 
 @dataclass(frozen=True)
@@ -60,6 +70,7 @@ class Condition:
     spent_epoch: int | None = None
     spent_fence: int | None = None
     failing: bool = False
+    holds_epoch: int | None = None  # its Redis has the state of that epoch's head
     # These change all the time, so they go with reports but never cause one.
     gridder_resident: int = field(default=0, compare=False)
     facet_resident: int = field(default=0, compare=False)
@@ -79,7 +90,10 @@ class Membership:
         self._settings = settings
         self._catalog = catalog
         self._store = store
-        self._election = Election(settings.name, settings.engine, settings.may_lead)
+        self._redis = settings.redis if redis_server() else None
+        self._election = Election(settings.name, settings.engine, settings.may_lead, self._redis)
+        self._proposals: list[threading.Thread] = []
+        self._standbys: tuple[int, tuple[str, ...]] = (0, ())  # with the epoch that they are for
         self._beat: int | None = None
         self._outdone = False
         self._reported: tuple[Condition, float] | None = None
@@ -90,7 +104,7 @@ class Membership:
 
     def __enter__(self) -> "Membership":
         self._threads = [
-            self._repeat(self._take_part, BEAT_SECONDS, self._resign),
+            self._repeat(self._take_part, STEP_SECONDS, self._resign),
             self._repeat(self._report, 0.1, lambda: withdraw(self._catalog, self._settings.name)),
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
@@ -107,13 +121,14 @@ class Membership:
     ) -> threading.Thread:
         def loop() -> None:
             while not self._leaving.is_set():
+                due = time.monotonic() + period
                 try:
                     action()
                 except Exception as error:  # a node whose thread had died would never recover
                     log.warning("%s", error, exc_info=not isinstance(error, UnavailableError))
-                    self._leaving.wait(BEAT_SECONDS + min(period, BEAT_SECONDS))
+                    self._leaving.wait(min(max(period, STEP_SECONDS), 2 * BEAT_SECONDS))
                 else:
-                    self._leaving.wait(period)
+                    self._leaving.wait(due - time.monotonic())
             with suppress(UnavailableError):
                 farewell()
 
@@ -126,33 +141,63 @@ class Membership:
             self._beat = lease_beat(self._catalog)
             return
         try:
-            view = read_view(self._catalog)
-            health = self._health(self._election.leads(view))
-            proposal = self._election.step(view, time.monotonic(), health)
-            self._publish(view)
+            view, drain = self._look()
+            proposal = self._election.step(view, time.monotonic(), self._health(view, drain))
             if proposal is not None:
-                propose(self._catalog, proposal)
+                self._propose(proposal)
                 if proposal.leader is not None:
-                    self._publish(read_view(self._catalog))
+                    self._look()
         except UnavailableError:
             self._election.lost_contact()
             raise
 
-    def _health(self, leading: bool) -> Health:
-        node, condition = self._settings, self.condition
-        drain = drain_of(self._catalog, node.name) if node.may_lead else None
-        unfit = self._outdone if leading else drain is not None or not self._reaches_store()
-        relieved = drain.stand_down if drain else None
-        return Health(condition.spent_epoch, condition.spent_fence, unfit, relieved)
+    def _look(self) -> tuple[View, Drain | None]:
+        """Read all that concerns this node in one request, and publish the term."""
+        name = self._settings.name
+        entries = self._catalog.get_many([LEADER, LEASE, DRAINS + name, ROSTERS + name])
+        view = _view_of(entries)
+        self._publish(view, _record(entries, ROSTERS + name, Roster))
+        return view, _record(entries, DRAINS + name, Drain)
+
+    def _propose(self, proposal: Proposal) -> None:
+        """Commit in a thread, so that one dead member of the catalog cannot outlast the lease.
+
+        The next look finds a live member, and the lease is renewed through that one.
+        """
+
+        def commit() -> None:
+            try:
+                propose(self._catalog, proposal)
+            except UnavailableError as error:
+                log.warning("%s", error)
+
+        self._proposals = [each for each in self._proposals if each.is_alive()]
+        if len(self._proposals) < _MAX_PROPOSALS:
+            self._proposals.append(threading.Thread(target=commit, daemon=True))
+            self._proposals[-1].start()
+            self._proposals[-1].join(STEP_SECONDS)
+
+    def _health(self, view: View, drain: Drain | None) -> Health:
+        condition, leading = self.condition, self._election.leads(view)
+        epoch, standbys = self._standbys
+        return Health(
+            spent_epoch=condition.spent_epoch,
+            spent_fence=condition.spent_fence,
+            unfit=self._outdone if leading else drain is not None or not self._reaches_store(),
+            relieved_fence=drain.stand_down if drain else None,
+            holds_epoch=condition.holds_epoch,
+            standbys=standbys if view.leader and view.leader.epoch == epoch else (),
+        )
 
     def _resign(self) -> None:
         if proposal := self._election.resign(read_view(self._catalog)):
             propose(self._catalog, proposal)
 
-    def _publish(self, view: View) -> None:
-        self._beat = view.lease.beat if view.lease else 0
+    def _publish(self, view: View, roster: Roster | None) -> None:
+        self._beat = view.lease.beat if view.lease else self._beat or 0
         if view.leader is not None:
-            term = Term(view.leader, view.fence, self._election.leads(view))
+            standby = view.lease is not None and self._settings.name in view.lease.standbys
+            term = Term(view.leader, view.fence, self._election.leads(view), standby, roster)
             if self.term is None or term.fence != self.term.fence:
                 identify(epoch=term.leader.epoch)
                 log.info(
@@ -164,7 +209,9 @@ class Membership:
         """Report any change at once, and otherwise every few seconds."""
         condition, now = self.condition, time.monotonic()
         last, then = self._reported or (None, now)
-        if self._beat is None or (condition == last and now - then < _REPORT_SECONDS):
+        leading = self.term is not None and self.term.leading
+        period = BEAT_SECONDS if leading and not self._standbys[1] else _REPORT_SECONDS
+        if self._beat is None or (condition == last and now - then < period):
             return
         node = self._describe(condition, self._beat)
         report(self._catalog, node)
@@ -172,9 +219,14 @@ class Membership:
         if (term := self.term) and term.leading:
             live = live_nodes(self._catalog)
             self._outdone = should_give_way(node, term.leader.epoch, live, condition.failing)
+            # A state on which no coordinator has run yet may be why none can, so it is not copied.
+            proven = condition.holds_epoch == term.leader.epoch
+            able = heirs(live, all_drains(self._catalog)) if proven else []
+            chosen = choose_standbys(self._standbys[1], able, term.leader)
+            self._standbys = term.leader.epoch, chosen
 
     def _describe(self, condition: Condition, beat: int) -> Node:
-        node, memory = self._settings, psutil.virtual_memory()
+        node, memory, term = self._settings, psutil.virtual_memory(), self.term
         return Node(
             name=node.name,
             host=node.host,
@@ -190,6 +242,8 @@ class Membership:
             memory_kills=condition.memory_kills,
             overflowed=condition.overflowed,
             may_lead=node.may_lead,
+            standby=condition.holds_epoch == condition.epoch and not (term and term.leading),
+            has_redis=self._redis is not None,
             reaches_store=self._reaches_store(),
             gridder_resident=condition.gridder_resident,
             facet_resident=condition.facet_resident,
@@ -212,14 +266,22 @@ class Membership:
 
 
 def read_view(catalog: Catalog) -> View:
-    entries = catalog.scan("lea")  # both keys, in one request
+    return _view_of(catalog.get_many([LEADER, LEASE]))
+
+
+def _view_of(entries: Mapping[str, Entry]) -> View:
     leader, lease = entries.get(LEADER), entries.get(LEASE)
     return View(
-        decode(Leader, leader.value) if leader else None,
+        _record(entries, LEADER, Leader),
         leader.version if leader else ABSENT,
-        decode(Lease, lease.value) if lease else None,
+        _record(entries, LEASE, Lease),
         lease.version if lease else ABSENT,
     )
+
+
+def _record(entries: Mapping[str, Entry], key: str, kind: type[T]) -> T | None:
+    """Return the record under this key, or None if it is absent or cannot be read."""
+    return readable({key: entries[key]} if key in entries else {}, partial(decode, kind)).get(key)
 
 
 def propose(catalog: Catalog, proposal: Proposal) -> None:

@@ -4,7 +4,7 @@ import hmac
 import os
 import re
 import socket
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from skyfacet.certificates import Authority
 from skyfacet.errors import BadInputError
@@ -13,10 +13,11 @@ from skyfacet.node.tls import Tls, client_hello
 
 API_TOKEN = "SKYFACET_TOKEN"
 ENGINE_SECRET = "SKYFACET_ENGINE_SECRET"
+REDIS_SERVER = "SKYFACET_REDIS_SERVER"
 ENGINE_TLS = "SKYFACET_ENGINE_TLS"
 
 _NAME = re.compile(r"[A-Za-z0-9]([\w.-]{0,61}[A-Za-z0-9])?", re.ASCII)  # a valid Ray label
-_SPARE_PORTS = 16  # for the facet worker, the coordinator, and workers being replaced
+_SPARE_PORTS = 14  # for the facet worker, the coordinator, and workers being replaced
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,8 @@ class Ports:
 
     head: int
     raylet: int
+    redis: int
+    relay: int = 0  # on loopback only
     objects: int = 0
     first_worker: int = 0
     last_worker: int = 0
@@ -32,7 +35,9 @@ class Ports:
     @classmethod
     def above(cls, base: int, cores: int) -> "Ports":
         """The ports from `base` + 1 to `base` + `cores` + 19."""
-        ports = cls(base + 1, base + 2, base + 3, base + 4, base + 3 + cores + _SPARE_PORTS)
+        ports = replace(
+            cls(*range(base + 1, base + 7)), last_worker=base + 5 + cores + _SPARE_PORTS
+        )
         if base < 1024 or ports.last_worker > 65535:
             raise BadInputError(
                 f"Choose a port base from 1024 to {65535 - (ports.last_worker - base)}."
@@ -78,10 +83,20 @@ class NodeSettings:
         """Where the Ray head listens when this node leads."""
         return f"{self.host}:{self.ports.head}"
 
+    @property
+    def redis(self) -> str:
+        """Where its Redis listens, if it has one."""
+        return f"{self.host}:{self.ports.redis}"
+
 
 def engine_token() -> str:
     """Ray's token, which lets its holder run any code on any node."""
     return _derived_secret(b"skyfacet engine").hex()
+
+
+def redis_password() -> str:
+    """The password of every node's Redis, which holds the state of Ray's head."""
+    return _derived_secret(b"skyfacet redis").hex()
 
 
 def engine_authority() -> Authority | None:

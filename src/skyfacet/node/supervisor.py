@@ -1,7 +1,8 @@
 """One node: a light process from which all the node's other processes descend.
 
 supervisor -+- API - its forks
-            +- raylet - gridders and the facet worker
+            +- raylet - gridders and the facet worker   (new ones only after a cold start)
+            +- Redis           (on the leader and its standbys, with the head's state)
             +- Ray head        (on the leader; a new one for each epoch)
             +- coordinator     (on the leader; a new one for each version of `leader`)
 """
@@ -20,6 +21,8 @@ from threading import Event
 from skyfacet.logs import EPOCH, NODE, log_to_stderr
 from skyfacet.machine import LOOPBACK, api_processes
 from skyfacet.node import engine
+from skyfacet.node.dismissals import Dismissals
+from skyfacet.node.head_state import RedisServer, redis_server
 from skyfacet.node.health_checks import GRPC_GREETING, Reply, Touched
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import Condition, Membership, Term
@@ -33,18 +36,26 @@ from skyfacet.node.processes import (
     python_module,
     sole_use,
 )
+from skyfacet.node.relay import Relay
 from skyfacet.node.settings import ENGINE_SECRET, NodeSettings, engine_authority, reserve_port
 from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
-from skyfacet.state.records import decode
+from skyfacet.state.records import Leader, decode
 
 log = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.25
 _STARTING_TICK_SECONDS = 0.05
 _TRIM_SECONDS = 30.0
+_HASTE_SECONDS = 5.0
+"""For so long after its start, or after a change of leader, a node uses the shorter tick."""
+
 _FAILING = 3  # coordinators lost in quick succession
+_CUT_OFF_SECONDS = 10.0
+"""A raylet hears from its head every few seconds. After so long it no longer counts as joined."""
+
+_CLOCK_STEP_SECONDS = 2.0
 
 
 class Supervisor:
@@ -55,13 +66,23 @@ class Supervisor:
         self._folders = folders
         self._heartbeat = folders.run / "heartbeat"
         self._metrics = folders.run / "metrics"
-        self._head_command = engine.head_command(settings, folders)
         self._caps = MemoryCaps(settings.gridder_memory, settings.facet_memory)
         host, ports, logs = settings.host, settings.ports, folders.logs
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
         authority = engine_authority()
         keys = authority.issue(folders.run / "keys", [host, LOOPBACK]) if authority else None
         for_ray = engine.environment(host, keys)
+        program = redis_server() if settings.may_lead else None
+        self._state = RedisServer(program, settings, folders.run, keys) if program else None
+        self._state_set_for: tuple[int | None, int] | None = None  # a Redis's process and epoch
+        self._holds_epoch: int | None = None
+        self._lost_epoch: int | None = None  # in which this node led, and lost the head's state
+        self._head_commands = {
+            on_redis: engine.head_command(settings, folders, on_redis, bool(keys))
+            for on_redis in (False, True)
+        }
+        self._relay, self._dismissals = Relay(ports.relay), Dismissals()
+        self._wall_offset = time.time() - time.monotonic()
         ray_greeting = client_hello("h2") if keys else GRPC_GREETING
         api_check = partial(Reply, host, settings.api_port or 0, settings.greeting)
         head_check = partial(Reply, host, ports.head, ray_greeting)
@@ -74,24 +95,34 @@ class Supervisor:
         self._coordinator = ManagedProcess(
             "coordinator", logs, for_ray, partial(Touched, self._heartbeat), once_per_term=True
         )
-        self._managed = (self._coordinator, self._raylet, self._head, self._api)
+        self._redis = ManagedProcess(
+            "redis", logs, for_api, lambda: self._redis_answers, patience=12.0
+        )
+        self._managed = (self._coordinator, self._raylet, self._head, self._redis, self._api)
 
     def tend(self, term: Term | None) -> Condition:
         self._api.keep(self._api_launch())
+        epoch, spent_epoch = 0, None
         if term is not None:
-            epoch = term.leader.epoch
-            self._head.keep(Launch(self._head_command, epoch) if term.leading else None)
+            self._relay.point_at(term.leader.engine, term.leader.epoch)
+            spent_epoch = self._tend_head(term)
             self._raylet.keep(self._raylet_launch(term))
-            attachable = term.leading and self._head.serving == self._raylet.serving == epoch
+            has_raylet = self._raylet.serving == term.leader.session
+            # It needs a second or two for its imports, so it does not wait for the head to answer.
+            attachable = term.leading and self._head.pid is not None and has_raylet
             self._coordinator.keep(self._coordinator_launch(term) if attachable else None)
+            self._dismissals.enforce(self._raylet.pid, term.roster)
+            if has_raylet and self._relay.silence < _CUT_OFF_SECONDS:
+                epoch = term.leader.epoch
         kill_strays(self._managed)
         self._caps.enforce(self._raylet.pid)
         return Condition(
-            epoch=self._raylet.serving or 0,
+            epoch=epoch,
+            holds_epoch=self._holds_epoch,
             workers=self._caps.workers,
             memory_kills=self._caps.kills,
             overflowed=self._caps.overflowed,
-            spent_epoch=self._head.spent,
+            spent_epoch=spent_epoch,
             spent_fence=self._coordinator.spent,
             failing=self._coordinator.failures >= _FAILING,
             gridder_resident=self._caps.gridder_resident,
@@ -101,6 +132,84 @@ class Supervisor:
     def stop(self) -> None:
         for managed in self._managed:
             managed.stop()
+        self._relay.close()
+        if self._state:
+            self._state.close()
+
+    def _tend_head(self, term: Term) -> int | None:
+        """Keep the head and its Redis as the term asks. Return the epoch if it needs a new head."""
+        leader, clock_went_back = term.leader, self._clock_went_back()
+        if not term.leading:
+            self._head.keep(None)
+            self._tend_replica(term)
+            return None
+        warm = leader.session != leader.epoch
+        # A Redis that keeps failing must not leave the cluster without a head.
+        on_redis = self._state is not None and (warm or self._redis.failures < _FAILING)
+        is_ready = self._tend_primary(leader) if on_redis else True
+        if warm and self._coordinator.failures >= _FAILING:  # perhaps the state is to blame
+            self._lost_epoch = leader.epoch
+        if self._lost_epoch == leader.epoch:
+            self._holds_epoch = None
+            self._head.keep(None)
+            self._redis.keep(None)  # or an empty primary would empty its replicas
+            return leader.epoch
+        if self._head.failures > 1:
+            self._holds_epoch = None
+        elif on_redis and self._coordinator.serving == term.fence:
+            self._holds_epoch = leader.epoch
+        if is_ready:
+            command = self._head_commands[on_redis]
+            self._head.keep(Launch(command, leader.epoch, engine.head_variables()))
+        if clock_went_back and self._head.pid:
+            log.warning("The clock went back, which would stop Ray's timers: replacing the head")
+            self._head.stop()
+        return self._head.spent
+
+    def _tend_primary(self, leader: Leader) -> bool:
+        """Keep this node's Redis as the head's, and return whether it is ready for the head."""
+        assert self._state
+        if self._lost_epoch == leader.epoch:
+            return False
+        failures = self._redis.failures
+        self._keep_redis(leader)
+        promoted = self._state_set_for == (self._redis.pid, leader.epoch)
+        lacks_state = leader.session != leader.epoch and self._holds_epoch != leader.epoch - 1
+        if self._redis.failures > failures or (lacks_state and not promoted):
+            self._lost_epoch = leader.epoch
+            return False
+        return self._set_up_redis(None, leader.epoch)
+
+    def _tend_replica(self, term: Term) -> None:
+        leader = term.leader
+        self._keep_redis(leader if term.standby and leader.redis else None)
+        if self._state and self._set_up_redis(leader.redis, leader.epoch):
+            in_step = self._state.is_in_step()
+            if in_step is not None:
+                self._holds_epoch = leader.epoch if in_step else None
+
+    def _keep_redis(self, leader: Leader | None) -> None:
+        """Keep a Redis for this leader's session, or none. Each new process starts empty."""
+        before = self._redis.pid
+        wanted = Launch(self._state.command, leader.session) if self._state and leader else None
+        self._redis.keep(wanted)
+        if self._redis.pid != before:
+            self._holds_epoch = None
+
+    def _set_up_redis(self, primary: str | None, epoch: int) -> bool:
+        """Tell Redis once in each epoch whom to replicate. Return whether it has been told."""
+        assert self._state
+        wanted = self._redis.pid, epoch
+        if self._state_set_for != wanted and self._redis.serving and self._state.replicate(primary):
+            self._state_set_for = wanted
+        return self._state_set_for == wanted
+
+    def _redis_answers(self) -> bool:
+        return self._state is not None and self._state.answers()
+
+    def _clock_went_back(self) -> bool:
+        before, self._wall_offset = self._wall_offset, time.time() - time.monotonic()
+        return self._wall_offset < before - _CLOCK_STEP_SECONDS
 
     def _api_launch(self) -> Launch | None:
         if self._settings.api_port is None:
@@ -112,9 +221,8 @@ class Supervisor:
         return Launch(command, variables={"PROMETHEUS_MULTIPROC_DIR": str(self._metrics)})
 
     def _raylet_launch(self, term: Term) -> Launch:
-        leader = term.leader
-        command = engine.raylet_command(self._settings, self._folders, leader.engine, term.leading)
-        return Launch(command, leader.epoch, {EPOCH: str(leader.epoch)})
+        command = engine.raylet_command(self._settings, self._folders, self._relay.address)
+        return Launch(command, term.leader.session, {EPOCH: str(term.leader.session)})
 
     def _coordinator_launch(self, term: Term) -> Launch:
         command = self._command(
@@ -123,6 +231,7 @@ class Supervisor:
             node=self._settings.name,
             fence=term.fence,
             heartbeat=self._heartbeat,
+            folder=self._folders.run,
         )
         return Launch(command, term.fence, {EPOCH: str(term.leader.epoch)})
 
@@ -138,7 +247,10 @@ def run_node(settings: NodeSettings) -> None:
     os.environ[NODE] = settings.name
     log_to_stderr("INFO", "supervisor")
     engine_authority()  # refuses bad settings before anything is started
-    for port in filter(None, (settings.api_port, settings.ports.head, settings.ports.raylet)):
+    ports = settings.ports
+    if settings.may_lead and not redis_server():
+        log.warning("There is no redis-server, so a new leader will restart every worker")
+    for port in filter(None, (settings.api_port, ports.head, ports.raylet, ports.redis)):
         reserve_port(settings.host, port).close()
     catalog = open_catalog(settings.catalog)
     store = open_cluster_store(settings.store, catalog)
@@ -156,17 +268,20 @@ def _supervise(
     supervisor: Supervisor, membership: Membership, folders: engine.Folders, stopping: Event
 ) -> None:
     """Until asked to stop, or until the scratch folder is lost and the node must start afresh."""
-    started = trimmed = time.monotonic()
+    changed = trimmed = time.monotonic()
+    fence = None
     while not stopping.is_set() and folders.are_intact():
         try:
             membership.condition = supervisor.tend(membership.term)
         except OSError as error:  # out of memory, processes or disk, perhaps not for long
             log.error("cannot start a process: %s", error)
         now = time.monotonic()
+        if membership.term and membership.term.fence != fence:
+            fence, changed = membership.term.fence, now
         if now - trimmed > _TRIM_SECONDS:
             trim_logs(folders.logs)
             trimmed = now
-        stopping.wait(_STARTING_TICK_SECONDS if now - started < 5 else _TICK_SECONDS)
+        stopping.wait(_STARTING_TICK_SECONDS if now - changed < _HASTE_SECONDS else _TICK_SECONDS)
     supervisor.stop()  # before the lease is released
 
 

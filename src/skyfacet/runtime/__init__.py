@@ -1,4 +1,4 @@
-"""The runtime: how worker processes are started, called and killed.
+"""The runtime: how worker processes are started and called.
 
 There are two implementations. `ray` runs workers as Ray actors. `simulated` runs a whole cluster
 in one process, in virtual time. The product takes its clock, random numbers, threads and locks
@@ -6,8 +6,12 @@ from the standard library, and the simulated runtime replaces those while it is 
 needs to do nothing special to be simulated.
 """
 
-from collections.abc import Callable, Mapping
-from concurrent.futures import Future
+import os
+import threading
+from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from pathlib import Path
 from typing import Any, ClassVar, Concatenate, ParamSpec, Protocol, TypeVar
 
 from skyfacet.store import Store
@@ -20,12 +24,18 @@ Method = Callable[Concatenate[Any, P], T]
 """A method of a worker's class, such as `Gridder.grid`. Its signature gives a call its types."""
 
 DEFAULT_POOL = "work"
+CONTROL_POOL = "control"
+_NAME_TAG = "skyfacet-worker:"
 NODE_LABEL = "skyfacet/node"
 """The label by which a node tells the runtime its name."""
 
 
 class TransportError(Exception):
     """A request or its reply was lost. The worker may or may not have carried the request out."""
+
+
+class FencedError(Exception):
+    """The worker has heard from a later coordinator, and did not carry the request out."""
 
 
 class Role(Protocol):
@@ -48,22 +58,106 @@ class Runtime(Protocol):
         """Return the name of each live node, by an id that changes whenever the node rejoins."""
 
     def start(self, role: type[Role], name: str, node_id: str, memory: int) -> None:
-        """Start a worker with a cap of `memory` bytes. It ends when the calling process does.
+        """Start a worker with a cap of `memory` bytes. It outlives the calling process.
 
         Raises `TransportError` if the request was not accepted.
         """
 
+    def adopt(self, name: str) -> None:
+        """Find a worker that another process started. Raises `TransportError` if it is unknown."""
+
     def send(self, name: str, method: Method[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """Call a worker. The future gets its result, its exception, or `TransportError`.
 
-        Calls may overtake each other, and a call to a paused worker may never be answered.
+        Calls may overtake each other, and a call to a paused worker may never be answered. A
+        coordinator's calls carry its fence, and get `FencedError` once a later one has called.
         """
 
-    def kill(self, name: str) -> None:
-        """Ask for a worker to be killed. One that cannot be reached may run on for a while."""
+    def give_up(self, names: Iterable[str]) -> None:
+        """Fail this process's calls to these workers, now and in future, with `TransportError`."""
 
     def forget_peers(self) -> None:
         """Close this worker's connections to other workers."""
+
+
+class FencedWorker:
+    """A worker as its runtime calls it: it obeys only the latest coordinator that has called.
+
+    Calls of the control pool are short, and include all that free something. They hold the lock
+    throughout, so none from an earlier coordinator can take effect after a later one's first call.
+    """
+
+    def __init__(self, worker: Any) -> None:
+        self._worker, self._fence, self._lock = worker, 0, threading.Lock()
+
+    def call(self, fence: int | None, method: str, *args: Any, **kwargs: Any) -> Any:
+        """Call the named method. `fence` is the calling coordinator's, or None for a peer."""
+        bound = getattr(self._worker, method)
+        if fence is not None:
+            with self._lock:
+                if fence < self._fence:
+                    raise FencedError
+                self._fence = fence
+                if pool_of(bound) == CONTROL_POOL:
+                    return bound(*args, **kwargs)
+        return bound(*args, **kwargs)
+
+
+class OpenCalls:
+    """One process's unanswered calls, by worker, so that they can be given up."""
+
+    MAX_REMEMBERED = 10_000
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._open: dict[Future[Any], str] = {}
+        self._given_up: dict[str, None] = {}
+
+    def begin(self, name: str) -> Future[Any]:
+        """Return the future of a new call. It has failed already if the worker was given up."""
+        outcome = Future[Any]()
+        with self._lock:
+            wanted = name not in self._given_up
+            self._open[outcome] = name
+        if not wanted:
+            self.settle(outcome, None, _given_up(name))
+        return outcome
+
+    def settle(self, outcome: Future[Any], result: object, error: BaseException | None) -> None:
+        """End a call with its result or its error, unless it has ended already."""
+        with self._lock:
+            self._open.pop(outcome, None)
+        with suppress(InvalidStateError):
+            outcome.set_exception(error) if error else outcome.set_result(result)
+
+    def give_up(self, names: Iterable[str]) -> None:
+        with self._lock:
+            self._given_up |= dict.fromkeys(names)
+            doomed = [each for each in self._open.items() if each[1] in self._given_up]
+            while len(self._given_up) > self.MAX_REMEMBERED:
+                del self._given_up[next(iter(self._given_up))]
+        for outcome, name in doomed:
+            self.settle(outcome, None, _given_up(name))
+
+
+def _given_up(name: str) -> TransportError:
+    return TransportError(f"The coordinator has retired {name}.")
+
+
+def name_this_process(name: str) -> None:
+    """Show a worker's name to its supervisor. An open file in memory needs no room on any disk."""
+    os.memfd_create(f"{_NAME_TAG}{name}")
+
+
+def name_of_process(pid: int) -> str | None:
+    """Return the name that a process has given itself with `name_this_process`, if any."""
+    with suppress(OSError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(OSError):
+                _, tag, name = str(descriptor.readlink()).partition(f"/memfd:{_NAME_TAG}")
+                if tag:
+                    return name.removesuffix(" (deleted)")
+    return None
 
 
 def served_by(pool: str) -> Callable[[F], F]:

@@ -2,6 +2,7 @@
 
 import gc
 import inspect
+from collections.abc import Iterable
 from concurrent.futures import Future
 from functools import cache, partial
 from typing import Any
@@ -16,30 +17,38 @@ from skyfacet.logs import log_to_stderr
 from skyfacet.runtime import (
     DEFAULT_POOL,
     NODE_LABEL,
+    FencedWorker,
     Method,
+    OpenCalls,
     P,
     Role,
     T,
     TransportError,
+    name_this_process,
     pool_of,
     use,
 )
 from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
 
+NAMESPACE = "skyfacet"
+"""Workers are detached actors with names in this namespace, so that any coordinator finds them."""
+
 
 class RayRuntime:
     """A `Runtime` for a process that is attached to Ray. Its workers open the given store."""
 
-    def __init__(self, store_url: str, identity: str) -> None:
-        self._store = store_url, identity
+    def __init__(self, store_url: str, identity: str, fence: int | None = None) -> None:
+        self._store, self._fence = (store_url, identity), fence
         self._handles: dict[str, ActorHandle] = {}
+        self._calls = OpenCalls()
 
-    @classmethod
-    def attach(cls, head: str, host: str, store_url: str, identity: str) -> "RayRuntime":
-        """Attach this process, which runs at the address `host`, to the Ray head at `head`."""
-        ray.init(address=head, _node_ip_address=host, log_to_driver=False)
-        return cls(store_url, identity)
+    @staticmethod
+    def attach(head: str, host: str, folder: str) -> None:
+        """Attach this process to the head at `head`, by the raylet with this host and folder."""
+        ray.init(
+            head, namespace=NAMESPACE, log_to_driver=False, _node_ip_address=host, _temp_dir=folder
+        )
 
     def nodes(self) -> dict[str, str]:
         alive = (each for each in ray.nodes() if each["Alive"])
@@ -48,59 +57,79 @@ class RayRuntime:
     def start(self, role: type[Role], name: str, node_id: str, memory: int) -> None:
         place = {"label_selector": {"ray.io/node-id": node_id}, "resources": {role.ROLE: 1}}
         try:
-            actor = _actor_class(role).options(name=name, **place)
-            self._handles[name] = actor.remote(*self._store, memory)
+            actor = _actor_class(role).options(name=name, lifetime="detached", **place)
+            self._handles[name] = actor.remote(name, *self._store, memory)
         except RayError as error:
             raise TransportError(str(error)) from error
 
+    def adopt(self, name: str) -> None:
+        self._handle(name)
+
     def send(self, name: str, method: Method[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        outcome = Future[T]()
+        outcome: Future[T] = self._calls.begin(name)
+        if outcome.done():
+            return outcome
         try:
-            if (handle := self._handles.get(name)) is None:
-                handle = self._handles[name] = ray.get_actor(name)
-            reply = getattr(handle, method.__name__).remote(*args, **kwargs).future()
-        except (ValueError, RayError) as error:  # Ray no longer knows the name
-            outcome.set_exception(TransportError(str(error)))
+            remote = getattr(self._handle(name), method.__name__)
+            reply = remote.remote(self._fence, *args, **kwargs).future()
+        except (TransportError, RayError) as error:
+            self._calls.settle(outcome, None, TransportError(str(error)))
         else:
-            reply.add_done_callback(partial(_pass_on, outcome))
+            reply.add_done_callback(partial(self._pass_on, outcome))
         return outcome
 
-    def kill(self, name: str) -> None:
-        ray.kill(self._handles.pop(name))
+    def give_up(self, names: Iterable[str]) -> None:
+        self._calls.give_up(names := list(names))
+        for name in names:
+            self._handles.pop(name, None)
 
     def forget_peers(self) -> None:
         self._handles.clear()
 
+    def _handle(self, name: str) -> ActorHandle:
+        if (handle := self._handles.get(name)) is None:
+            try:
+                handle = self._handles[name] = ray.get_actor(name, NAMESPACE)
+            except (ValueError, RayError) as error:  # Ray does not know the name
+                raise TransportError(str(error)) from error
+        return handle
 
-def _pass_on(outcome: Future[T], reply: Future[T]) -> None:
-    error = reply.exception()
-    if error is None:
-        outcome.set_result(reply.result())
-    elif isinstance(error, RayTaskError):
-        outcome.set_exception(error.cause)
-    else:
-        outcome.set_exception(TransportError(str(error)))
+    def _pass_on(self, outcome: Future[Any], reply: Future[Any]) -> None:
+        error = reply.exception()
+        if error is None:
+            self._calls.settle(outcome, reply.result(), None)
+        else:
+            cause = error.cause if isinstance(error, RayTaskError) else TransportError(str(error))
+            self._calls.settle(outcome, None, cause)
 
 
 @cache
 def _actor_class(role: Any) -> Any:
-    """Derive a Ray actor from a role. It keeps the role's name, which titles its process."""
+    """Make a Ray actor that wraps a role. It takes the role's name, which titles its process."""
 
-    def set_up(self: Any, store_url: str, identity: str, memory: int) -> None:
+    def set_up(self: Any, name: str, store_url: str, identity: str, memory: int) -> None:
+        name_this_process(name)
         log_to_stderr("INFO", role.ROLE)
         allocator.reuse_buffers()
         threadpool_limits(1)
         use(RayRuntime(store_url, identity))
         store = open_store(store_url, create=False, cache_puts=role.CACHE_PUTS)
-        role.__init__(self, IdentifiedStore(store, lambda: identity), memory)
+        self.worker = FencedWorker(role(IdentifiedStore(store, lambda: identity), memory))
         gc.freeze()  # or tidying would walk all the libraries, and hold up a run's next step
 
+    def forward(name: str, pool: str) -> Any:
+        def method(self: Any, fence: int | None, *args: Any, **kwargs: Any) -> Any:
+            return self.worker.call(fence, name, *args, **kwargs)
+
+        method.__name__ = name
+        return method if pool == DEFAULT_POOL else ray.method(concurrency_group=pool)(method)
+
     methods = {
-        name: ray.method(concurrency_group=pool_of(method))(method)
+        name: forward(name, pool_of(method))
         for name, method in inspect.getmembers(role, inspect.isfunction)
-        if pool_of(method) != DEFAULT_POOL
+        if not name.startswith("_")
     }
     pools = dict(role.THREAD_POOLS)
     threads: Any = {"max_concurrency": pools.pop(DEFAULT_POOL), "concurrency_groups": pools}
-    actor = type(role.__name__, (role,), {**methods, "__init__": set_up})
+    actor = type(role.__name__, (), {**methods, "__init__": set_up})
     return ray.remote(num_cpus=0, **threads)(actor)

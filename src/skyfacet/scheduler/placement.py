@@ -14,6 +14,9 @@ MAX_RUNS = 8
 SMALL_SECONDS = 20.0
 """A run is small if all the gridders together would do it in this time."""
 
+MIN_HOSTS = 4
+"""The leader is spared facets if so many other nodes can share them."""
+
 Homes = dict[Worker, Sequence[int]]
 
 
@@ -41,6 +44,15 @@ class Demand:
 
 def is_small(core_seconds: float, gridders: int) -> bool:
     return core_seconds <= SMALL_SECONDS * gridders
+
+
+def spared(workers: Collection[Worker], leader: str) -> set[Worker]:
+    """Return the leading node's facet worker, unless the others would be much busier without it.
+
+    The loss of a leader that holds no facets costs only an election.
+    """
+    own = {worker for worker in workers if worker.node == leader}
+    return own if len(workers) - len(own) >= MIN_HOSTS else set()
 
 
 def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:

@@ -23,11 +23,6 @@ def end_drain(catalog: Catalog, node: str) -> None:
     catalog.commit({}, {}, [DRAINS + node])
 
 
-def drain_of(catalog: Catalog, node: str) -> Drain | None:
-    key = DRAINS + node
-    return readable(catalog.get_many([key]), partial(decode, Drain)).get(key)
-
-
 def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
     """By node, each with its version."""
     entries = catalog.scan(DRAINS)

@@ -4,14 +4,16 @@ Machines' clocks may disagree by any amount, so a report's age is counted in bea
 lease. The beat stops while the catalog is out of reach, so an outage makes no node look dead.
 """
 
+from collections.abc import Mapping
 from functools import partial
 
 from skyfacet.catalog import Catalog
-from skyfacet.state.records import Lease, Node, decode, encode, readable
+from skyfacet.state.records import Leader, Lease, Node, Roster, decode, encode, readable
 
 LEADER = "leader"
 LEASE = "lease"
 NODES = "nodes/"
+ROSTERS = "rosters/"
 
 LIVE_BEATS = 15
 """A node is alive until its last report is this many beats, or about as many seconds, old."""
@@ -22,7 +24,7 @@ def report(catalog: Catalog, node: Node) -> None:
 
 
 def withdraw(catalog: Catalog, name: str) -> None:
-    catalog.commit({}, {}, [NODES + name])
+    catalog.commit({}, {}, [NODES + name, ROSTERS + name])
 
 
 def all_nodes(catalog: Catalog) -> list[Node]:
@@ -31,10 +33,38 @@ def all_nodes(catalog: Catalog) -> list[Node]:
 
 
 def lease_beat(catalog: Catalog) -> int:
-    entry = catalog.get(LEASE)
-    return decode(Lease, entry.value).beat if entry else 0
+    lease = readable(catalog.get_many([LEASE]), partial(decode, Lease)).get(LEASE)
+    return lease.beat if lease else 0
+
+
+def leader_of(catalog: Catalog) -> Leader | None:
+    """Return the record of who leads, or None if there is none that can be read."""
+    return readable(catalog.get_many([LEADER]), partial(decode, Leader)).get(LEADER)
 
 
 def live_nodes(catalog: Catalog) -> list[Node]:
     beat = lease_beat(catalog)
     return [node for node in all_nodes(catalog) if beat - node.beat <= LIVE_BEATS]
+
+
+def all_rosters(catalog: Catalog) -> dict[str, Roster]:
+    """Return each node's roster, by the node's name."""
+    rosters = readable(catalog.scan(ROSTERS), partial(decode, Roster))
+    return {key.removeprefix(ROSTERS): roster for key, roster in rosters.items()}
+
+
+def write_rosters(catalog: Catalog, fence: int, rosters: Mapping[str, Roster]) -> bool:
+    """Replace these nodes' rosters. Return False if the caller has been deposed."""
+    put = {ROSTERS + node: encode(roster) for node, roster in rosters.items()}
+    return catalog.commit({LEADER: fence}, put) is not None
+
+
+def worker_name(node: str, role: str, fence: int, serial: int) -> str:
+    """Return the name of the worker that the coordinator with this fence starts as its `serial`."""
+    return f"{node}/{role}/{fence}.{serial}"
+
+
+def is_dismissed(worker: str, roster: Roster) -> bool:
+    """Return whether the named worker is older than the roster, and yet is not on it."""
+    fence, serial = map(int, worker.rpartition("/")[2].split("."))
+    return (fence, serial) <= (roster.fence, roster.serial) and worker not in roster.workers

@@ -58,12 +58,25 @@ class Leader:
     epoch: int
     node: str
     engine: str  # host:port of this epoch's Ray head
+    session: int = 0  # the epoch of the last cold start. Raylets and workers last as long as this.
+    redis: str | None = None  # host:port of the Redis that holds the head's state
+    deposed: str | None = None  # the previous leader, if it fell silent
 
 
 @dataclass(frozen=True)
 class Lease:
     beat: int = 0  # goes up by one about every second, whoever leads: the cluster's own clock
     released: bool = False  # the leader has stood down, so nobody need wait for it
+    standbys: tuple[str, ...] = ()  # the nodes that are to replicate the head's state
+
+
+@dataclass(frozen=True)
+class Roster:
+    """The workers that the coordinator wants on one node. The node's supervisor kills any other."""
+
+    fence: int  # of the coordinator that wrote this
+    serial: int  # of the latest worker that it had named. This says nothing of later ones.
+    workers: dict[str, str]  # the id of each one's raylet, by the worker's name
 
 
 @dataclass(frozen=True)
@@ -82,6 +95,8 @@ class Node:
     memory_kills: int = 0  # workers that this supervisor has killed for passing their cap
     overflowed: int = 0  # the process id of the last facet worker among them
     may_lead: bool = True
+    has_redis: bool = False
+    standby: bool = False  # it does not lead, and has a copy of the state of its epoch's head
     reaches_store: bool = True
     gridder_resident: int = 0  # bytes that its largest gridder holds
     facet_resident: int = 0  # and its facet worker

@@ -4,14 +4,18 @@ import gc
 import logging
 import os
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Mapping
+from concurrent.futures import wait
 from typing import ClassVar, Generic, TypeVar
 
 from skyfacet import allocator, runtime
+from skyfacet.logs import identify
 from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by
+from skyfacet.scheduler import links
 from skyfacet.scheduler.messages import GoneError
 from skyfacet.store import Store
 
@@ -40,6 +44,29 @@ class Actor(ABC, Generic[State]):
     def ping(self) -> int:
         """Shows that the process runs, and can be reached. Returns its id."""
         return os.getpid()
+
+    @served_by("control")
+    def introduce(self, epoch: int | None) -> tuple[int, list[str]]:
+        """Answer a coordinator's first call with the process's id, and the jobs that are here."""
+        identify(epoch=epoch)
+        return os.getpid(), list(self._jobs)
+
+    @served_by("control")
+    def give_up_on(self, peers: list[str]) -> None:
+        """Stop waiting for these workers, which the coordinator has retired."""
+        runtime.current().give_up(peers)
+
+    @served_by("link")
+    def time_link(self, peer: str) -> float:
+        """Return the seconds that it takes to exchange a fixed payload with the named worker."""
+        reply = runtime.current().send(peer, Actor.echo, bytes(links.PAYLOAD_BYTES))
+        start = time.monotonic()
+        arrived = wait([reply], links.LONGEST_SECONDS).done and not reply.exception()
+        return time.monotonic() - start if arrived else links.LONGEST_SECONDS
+
+    @served_by("link")
+    def echo(self, payload: bytes) -> bytes:
+        return payload
 
     @served_by("control")
     def end(self, job: str) -> int:

@@ -90,6 +90,7 @@ class FacetWorker(Actor[_State]):
     THREAD_POOLS: ClassVar[Mapping[str, int]] = {
         "work": 8,
         "control": 2,
+        "link": 4,
         "collect": 8,
         "serve": 8,
         "per_facet": 8,

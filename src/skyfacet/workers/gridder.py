@@ -93,6 +93,7 @@ class Gridder(Actor[_State]):
     THREAD_POOLS: ClassVar[Mapping[str, int]] = {
         "work": 4,
         "control": 2,
+        "link": 1,
         "serve": 2,
         "receipts": MAX_WRITING,
     }

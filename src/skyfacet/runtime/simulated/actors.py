@@ -3,26 +3,27 @@
 Arguments and results are pickled, so that no two processes share an object.
 """
 
+import math
 import pickle
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
-from skyfacet.runtime import Method, P, Role, T, TransportError, pool_of
+from skyfacet.runtime import FencedWorker, Method, OpenCalls, P, Role, T, TransportError, pool_of
 from skyfacet.runtime.simulated.library import ThreadPool
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Process, this_thread
 from skyfacet.store import Store
 
-HEALTH_CHECK_SECONDS = 1.0
+HEALTH_CHECK_SECONDS = 0.5
 NODE_TIMEOUT = 8.0
 """Seconds of silence after which the head declares a node dead."""
 
-HEAD_TIMEOUT = 15.0
-"""Seconds without its head after which a raylet ends."""
+HEAD_TIMEOUT = 120.0
+"""Seconds without any head after which a raylet ends."""
 
 START_SECONDS = 1.5
 """The longest that a worker's process takes to start."""
@@ -32,17 +33,40 @@ Loss = Literal["request", "reply", "silence"]
 
 
 @dataclass
-class _Raylet:
-    process: Process
-    heard: float
+class HeadState:
+    """What a head keeps in Redis. A replica's copy may lack the latest changes."""
+
+    raylets: dict[str, Process] = field(default_factory=dict)  # believed to be alive, by id
+    actors: set[str] = field(default_factory=set)
+
+    def copy(self) -> "HeadState":
+        return HeadState(dict(self.raylets), set(self.actors))
 
 
 @dataclass
 class Head:
-    """The head of one epoch, and the raylets that it believes to be alive, by id."""
+    """The head of one epoch."""
 
     process: Process
-    raylets: dict[str, _Raylet] = field(default_factory=dict)
+    state: HeadState
+    heard: dict[str, float] = field(default_factory=dict)  # when each raylet last was
+
+
+@dataclass
+class Relay:
+    """A stand-in for a node's relay, which tells its raylet which head to talk to."""
+
+    address: str = "relay"
+    epoch: int = 0
+    heard: float = -math.inf
+
+    def point_at(self, head: str, epoch: int) -> None:
+        if epoch != self.epoch:
+            self.epoch, self.heard = epoch, -math.inf
+
+    @property
+    def silence(self) -> float:
+        return this_thread().process.world.now - self.heard
 
 
 @dataclass
@@ -63,45 +87,60 @@ class SimulatedRuntime:
         self._network, self._world, self._open_store = network, network.world, open_store
         self._actors: dict[str, _Actor] = {}
         self._heads: dict[Process, Head] = {}  # by coordinator
+        self._fences: dict[Process, int] = {}  # by coordinator
+        self._calls: dict[Process, OpenCalls] = {}  # by caller
 
-    def attach(self, head: Head) -> None:
-        """Let the calling process start workers on this head's nodes."""
-        self._heads[this_thread().process] = head
+    def attach(self, head: Head, fence: int) -> None:
+        """Let the calling process start workers on this head's nodes, and call with this fence."""
+        self._heads[this_thread().process], self._fences[this_thread().process] = head, fence
 
-    def run_raylet(self, head: Head) -> None:
-        """Be a raylet, until it loses its head or is declared dead. Workers are its children."""
+    def run_raylet(self, relay: Relay, heads: Mapping[int, Head]) -> None:
+        """Be a raylet, until it has no head or is declared dead. Workers are its children."""
         process, id = this_thread().process, secrets.token_hex(4)
-        joined, silence = False, 0.0
+        joined, silence = None, 0.0
         while silence < HEAD_TIMEOUT:
             silence += HEALTH_CHECK_SECONDS
-            if head.process.running and self._reaches(process, head.process):
-                if joined and id not in head.raylets:
+            head = heads.get(relay.epoch)
+            if head and head.process.running and self._reaches(process, head.process):
+                if joined and id not in head.state.raylets:
                     break
-                head.raylets[id], joined, silence = _Raylet(process, self._world.now), True, 0.0
+                if head is not joined:  # a new head frees the workers that it does not know
+                    for child in process.children:
+                        if child.name not in head.state.actors:
+                            child.kill()
+                head.state.raylets[id], joined, silence = process, head, 0.0
+                relay.heard = head.heard[id] = self._world.now
             time.sleep(HEALTH_CHECK_SECONDS)
         process.kill()
 
     def nodes(self) -> dict[str, str]:
-        head = self._ask_head()
-        for id, raylet in list(head.raylets.items()):
-            if self._world.now > raylet.heard + NODE_TIMEOUT:
-                del head.raylets[id]
-        return {id: raylet.process.machine.name for id, raylet in head.raylets.items()}
+        head, now = self._ask_head(), self._world.now
+        for id in list(head.state.raylets):
+            if now > head.heard.setdefault(id, now) + NODE_TIMEOUT:
+                del head.state.raylets[id]
+        return {id: raylet.machine.name for id, raylet in head.state.raylets.items()}
+
+    def adopt(self, name: str) -> None:
+        if name not in self._ask_head().state.actors:
+            raise TransportError("The head does not know this worker.")
 
     def start(self, role: type[Role], name: str, node_id: str, memory: int) -> None:
-        owner, raylet = this_thread().process, self._ask_head().raylets.get(node_id)
+        state = self._ask_head().state
+        raylet = state.raylets.get(node_id)
         if raylet is None:
             raise TransportError("The node has left.")
-        process = self._world.process(raylet.process.machine, name, raylet.process)
+        state.actors.add(name)
+        process = self._world.process(raylet.machine, name, raylet)
         pools = {pool: ThreadPool(size) for pool, size in role.THREAD_POOLS.items()}
         actor = _Actor(process, role, pools)
 
         def set_up() -> None:
             time.sleep(START_SECONDS * self._world.random.random())
-            actor.instance = role(self._open_store(), memory)
+            actor.instance = FencedWorker(role(self._open_store(), memory))
 
         def fail_calls() -> None:
             del self._actors[name]
+            state.actors.discard(name)
             actor.instance = None
             for fail in list(actor.unanswered.values()):
                 fail()
@@ -110,18 +149,19 @@ class SimulatedRuntime:
             self._actors[name] = actor
             process.on_exit.append(fail_calls)
             process.spawn(set_up)
-            owner.on_exit.append(lambda: self._world.after(START_SECONDS, process.kill))
 
     def send(self, name: str, method: Method[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        caller, outcome = this_thread().process, Future[T]()
+        caller, calls = this_thread().process, self._open_calls()
+        outcome, fence = calls.begin(name), self._fences.get(caller)
+        if outcome.done():
+            return outcome
         actor, request = self._actors.get(name), pickle.dumps((args, kwargs))
         self._world.record(f"{caller.name} calls {name}.{method.__name__}")
         lost = pickle.dumps((False, TransportError(f"The connection to {name} failed.")))
 
         def settle(reply: bytes) -> None:
             succeeded, value = pickle.loads(reply)
-            if not outcome.done():
-                (outcome.set_result if succeeded else outcome.set_exception)(value)
+            calls.settle(outcome, value, None if succeeded else value)
 
         def fail() -> None:
             self._world.after(0.01, caller.spawn, settle, lost)
@@ -140,7 +180,7 @@ class SimulatedRuntime:
                 time.sleep(0.1)
             args, kwargs = pickle.loads(request)
             try:
-                reply = True, getattr(actor.instance, method.__name__)(*args, **kwargs)
+                reply = True, actor.instance.call(fence, method.__name__, *args, **kwargs)
             except Exception as error:
                 reply = False, error
             if actor.process.alive and loss != "silence":
@@ -156,16 +196,17 @@ class SimulatedRuntime:
         self._network.send(here, there, arrive, fail)
         return outcome
 
-    def kill(self, name: str) -> None:
-        caller = this_thread().process
-        while (actor := self._actors.get(name)) and not self._reaches(caller, actor.process):
-            time.sleep(HEALTH_CHECK_SECONDS)
-        if actor:
-            time.sleep(self._network.latency(caller.machine, actor.process.machine))
-            actor.process.kill()
+    def give_up(self, names: Iterable[str]) -> None:
+        self._open_calls().give_up(names)
 
     def forget_peers(self) -> None:
         pass
+
+    def _open_calls(self) -> OpenCalls:
+        if (process := this_thread().process) not in self._calls:
+            self._calls[process] = OpenCalls()
+            process.on_exit.append(lambda: self._calls.pop(process))
+        return self._calls[process]
 
     def _ask_head(self) -> Head:
         head = self._heads[this_thread().process]

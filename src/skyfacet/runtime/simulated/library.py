@@ -288,6 +288,7 @@ def simulated_library(world: World) -> Iterator[None]:
         "threading.Lock": _Lock,
         "threading.RLock": _RLock,
         "threading.Thread.start": _start,
+        "threading.Thread.is_alive": lambda thread: not thread.ended.is_set(),
         "threading.Thread.join": lambda thread, timeout=None: thread.ended.wait(timeout),
     }
     random.seed(world.random.random())

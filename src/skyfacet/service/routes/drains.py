@@ -13,8 +13,8 @@ from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.drains import all_drains, ask_drain, end_drain, heirs
-from skyfacet.state.nodes import LEADER, all_nodes, live_nodes
-from skyfacet.state.records import Leader, Node, decode
+from skyfacet.state.nodes import all_nodes, leader_of, live_nodes
+from skyfacet.state.records import Node
 
 router = APIRouter(tags=["cluster"])
 
@@ -25,8 +25,7 @@ class Roll:
     def __init__(self, catalog: Catalog) -> None:
         self.live = live_nodes(catalog)
         self.drains = {name: drain for name, (drain, _) in all_drains(catalog).items()}
-        entry = catalog.get(LEADER)
-        self.leader = decode(Leader, entry.value) if entry else None
+        self.leader = leader_of(catalog)
 
     def leads(self, name: str) -> bool:
         return self.leader is not None and self.leader.node == name

@@ -95,7 +95,7 @@ def _of_nodes(catalog: Catalog) -> Iterator[Metric]:
     names = [node.name for node in roll.live]
     if leader := roll.leader:
         yield _gauge("leader", "The node that leads.", {(leader.node,): 1}, "node")
-        yield _gauge("leader_epoch", "Goes up when all workers restart.", {(): leader.epoch})
+        yield _gauge("leader_epoch", "Goes up with each new Ray head.", {(): leader.epoch})
     yield _gauge("lease_beat", "Goes up each second while a node leads.", {(): lease_beat(catalog)})
     up = {(node.name,): node.name in names for node in known}
     yield _gauge("node_up", "0 if it has fallen silent without leaving in good order.", up, "node")
