@@ -1,5 +1,7 @@
 # Electing a leader, and noticing failures
 
+The timers and the cold restart here have since been [improved on](quick-failover.md).
+
 ## The problem
 
 Losing Ray's head ends every actor, and the coordinator lives beside the head. Some node has to

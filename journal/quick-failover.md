@@ -1,0 +1,61 @@
+# Losing a node in seconds
+
+## The problem
+
+An audit on separate machines timed what one fault adds to a 15 s pass. A silent worker added 6 to 11 s, the
+loss of the leader 30 s, and a link at 100 Mbit/s 45 to 113 s. The leader's 30 s had three parts: 11 s for the
+lease, 11 s in which the new coordinator waited for the dead node, and the loss of every facet with Ray's head.
+[The first design](failover.md) chose those timers, and still describes the election.
+
+## Decisions
+
+**Ray's head keeps its state in Redis, and two standbys replicate it.** A prototype had measured three designs
+on five nodes, with the leader frozen halfway through an 11 s invert:
+
+| design | added |
+|---|---|
+| shorter timers alone | 13 to 14 s |
+| a new Ray cluster, with the facets in shared memory | 7 to 9 s |
+| a new head on a replica of Redis, with no facets on the leader | 4.4 to 5.1 s |
+
+The prototype ran a replica on every node. At 500 nodes each new leader would then send its whole state 499
+times, so the leader names two standbys in its lease. A node without a usable copy waits 2 s longer than the
+lease, which lets a standby win. A leader that restarts, or loses its Redis, releases the lease for the same
+reason. A copy is offered only once a coordinator has run on it. A state that is corrupt therefore leads to
+one cold start, and cannot pass from leader to leader.
+
+**A relay gives the head a fixed address.** Raylets and workers are told the head's address once. Each
+supervisor relays a loopback port to the present head, and cuts its connections at each epoch. Raylets no
+longer exit when they lose the head, so the relay also tells whether a node is still in touch with it.
+
+**Nobody kills but a worker's own supervisor.** In the prototype an old coordinator woke, and killed a live facet
+through its old head. Now a coordinator commits a roster for each node, fenced like any other commit. A worker's
+name holds its coordinator's fence and a serial number, and a roster says nothing of later ones. So a roster
+may be written late, or read stale, and still kills no wanted worker. The same record tells a new coordinator
+whom to adopt, and removes any worker that a deposed one managed to start. A command port on each supervisor
+would have done only the first of these, and would have needed its own credential.
+
+**Every call carries the fence.** A worker refuses a coordinator that is older than the newest that it has heard.
+Calls that free something hold the fence's lock while they run, so none can take effect after a successor has asked
+what the worker holds.
+
+**Silence is judged against the other nodes, and against the recent past.** One process may be silent for seconds
+while it holds Python's lock, so its limit stays at 8 s. All of a node's workers being silent at once has no such
+cause, so that limit is 2.5 s, provided that most other nodes answer meanwhile. Both rise to four times the
+slowest recent ping, up to 15 s. When a worker is retired, its peers are told, since each of them would otherwise
+wait 12 s for it while holding a thread and some credit.
+
+**A slow link is found by the quickest of four timed exchanges.** The time of a unit or of a pull cannot tell a slow
+link from a busy processor, and a slow node makes everyone else's pulls slow too. But no exchange of 2 MiB each way
+over 100 Mbit/s can take under 0.34 s, whereas a busy processor lets one through now and then. The four are made
+by different workers with different peers. The node's workers are then retired as if it were dead. Their replacements
+get facets only if nothing else has room, so a run that needs that node's memory still ends.
+
+**The leader gets no facets if four other nodes can share them.** With fewer, the others would each have a third more
+to do or worse, in every pass. Facets that a new leader already holds stay where they are.
+
+**The lease is 3 s, and is renewed in a thread.** A commit to a dead member of etcd hangs for 5 s, which would
+outlast the lease. The leader's next look finds a live member after 1.5 s, and renews through that one.
+
+**A clock that is set back replaces the head.** Some of Ray's timers use the time of day. The supervisor compares
+that with the monotonic clock, and a new head now costs little. Skyfacet's own deadlines never used it.
