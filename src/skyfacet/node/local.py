@@ -62,8 +62,8 @@ from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
-from skyfacet.state.nodes import all_nodes, withdraw
-from skyfacet.state.records import decode, encode
+from skyfacet.state.nodes import LEASE, all_nodes, withdraw
+from skyfacet.state.records import Lease, decode, encode
 from skyfacet.state.runs import Runs
 from skyfacet.store import read
 from skyfacet.workflows import workflow_of
@@ -216,6 +216,8 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
         return catalog, url
     for node in all_nodes(catalog):  # left by a cluster that was killed
         withdraw(catalog, node.name)
+    if lease := read_view(catalog).lease:  # neither its holder nor a standby is left to wait for
+        catalog.commit({}, {LEASE: encode(Lease(lease.beat, released=True))})
     return catalog, stack.enter_context(serve_catalog(catalog, home / "catalog.sock"))
 
 
