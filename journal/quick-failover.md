@@ -28,6 +28,12 @@ one cold start, and cannot pass from leader to leader.
 supervisor relays a loopback port to the present head, and cuts its connections at each epoch. Raylets no
 longer exit when they lose the head, so the relay also tells whether a node is still in touch with it.
 
+That alone was not enough. A leader woke before Ray had declared it dead, and its raylet never started another
+worker. The new head had told it to subscribe again, and it had done so through a relay that still led to the old head,
+so it never learnt of the new coordinator's job. Any node could lose that race while the old head lives. Each supervisor
+now repeats that request once its relay has moved. In case Ray has other such states, it also replaces a raylet that has
+not started a wanted worker in 100 s.
+
 **Nobody kills but a worker's own supervisor.** In the prototype an old coordinator woke, and killed a live facet
 through its old head. Now a coordinator commits a roster for each node, fenced like any other commit. A worker's
 name holds its coordinator's fence and a serial number, and a roster says nothing of later ones. So a roster

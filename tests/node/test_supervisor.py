@@ -15,8 +15,9 @@ import pytest
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.errors import BadInputError
+from skyfacet.node.dismissals import STUCK_SECONDS
 from skyfacet.node.membership import read_view
-from skyfacet.node.settings import REDIS_SERVER, reserve_port
+from skyfacet.node.settings import ENGINE_TLS, REDIS_SERVER, reserve_port
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.nodes import LEADER, LEASE, all_nodes, all_rosters
 from skyfacet.store import checksum
@@ -109,6 +110,28 @@ def test_workers_outlive_two_frozen_leaders_and_their_waking(tmp_path):
             signal_all(frozen[:1], signal.SIGCONT)
             await_end(deposed)
             await_adoption(cluster, others, kept)
+
+
+@pytest.mark.parametrize("tls", ["on", "off"])
+def test_a_raylet_that_hears_of_the_new_head_before_its_supervisor_still_starts_workers(
+    tmp_path, monkeypatch, tls
+):
+    """It then subscribes again through a relay that still leads to the old head."""
+    monkeypatch.setenv(ENGINE_TLS, tls)
+    with local_cluster(tmp_path, nodes=len(NAMES)) as cluster:
+        cluster.await_engine(NAMES)
+        old, heir = cluster.await_standby(), follower(cluster)
+        kept, fence = workers(cluster, [heir]), cluster.fence()
+        gridder = cluster.process(old.node, "gridder")
+        frozen = cluster.processes(old.node)
+        signal_all(frozen, signal.SIGSTOP)
+        wait_for(lambda: all_rosters(cluster.catalog)[heir].fence > fence, "a new coordinator")
+        signal_all(frozen, signal.SIGCONT)
+        await_adoption(cluster, [heir], kept)
+        signal_all([gridder], signal.SIGKILL)
+        await_end([gridder])
+        wait_for(lambda: cluster.processes(old.node, "gridder"), "a gridder", STUCK_SECONDS / 2)
+        assert cluster.await_engine(NAMES).node == heir
 
 
 def test_when_every_copy_of_the_heads_state_is_lost_the_start_is_cold(cluster):

@@ -84,6 +84,7 @@ class Cluster:
             patch.object(supervisor, "ManagedProcess", self._keeper_class()),
             patch.object(supervisor, "kill_strays", _nothing),
             patch.object(engine, "raylet_command", lambda *_: []),  # slow, and never run
+            patch.object(engine, "resubscribe_raylet", lambda *_: True),
             patch.object(supervisor, "Relay", lambda _: self._own_node().relay),
             patch.object(supervisor, "RedisServer", lambda *_: _Redis(self, self._own_node())),
             patch.object(supervisor, "redis_server", lambda: self._redis_server),

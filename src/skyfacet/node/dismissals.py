@@ -7,6 +7,7 @@ coordinator cannot write a roster, so it cannot kill anything when it wakes.
 import logging
 import os
 import signal
+import time
 from contextlib import suppress
 
 from skyfacet.node.processes import children_of
@@ -17,19 +18,44 @@ from skyfacet.state.records import Roster
 log = logging.getLogger(__name__)
 
 
+STUCK_SECONDS = 100.0
+"""A raylet that has not started a worker of the roster in so long is taken never to."""
+
+
 class Dismissals:
+    """Compares the raylet's children with the roster."""
+
     def __init__(self) -> None:
+        self._raylet: int | None = None
+        self._checked = time.monotonic()
+        self._awaited: dict[str, float] = {}  # the seconds since each worker joined the roster
+        self._seen: set[str] = set()
         self._names: dict[int, str | None] = {}  # of the raylet's children, by process id
 
     def enforce(self, raylet: int | None, roster: Roster | None) -> None:
         """Kill each child of the process `raylet` that `roster` has dismissed."""
         children = children_of(raylet) if raylet else []
         self._names = {pid: self._names.get(pid) or name_of_process(pid) for pid in children}
+        self._count_waits(raylet, roster)
         for pid, name in list(self._names.items()):
             if name and roster and is_dismissed(name, roster):
                 log.info("killing %s, which the coordinator has retired", name)
                 del self._names[pid]
                 kill(pid)
+
+    @property
+    def raylet_is_stuck(self) -> bool:
+        return any(
+            self._awaited[name] > STUCK_SECONDS for name in self._awaited.keys() - self._seen
+        )
+
+    def _count_waits(self, raylet: int | None, roster: Roster | None) -> None:
+        before, self._checked = self._checked, time.monotonic()
+        elapsed = min(self._checked - before, 1.0)  # this process may have been paused
+        waited, self._raylet = self._awaited if raylet == self._raylet else {}, raylet
+        wanted = roster.workers if roster else ()
+        self._awaited = {name: waited.get(name, 0.0) + elapsed for name in wanted}
+        self._seen = self._awaited.keys() & {*self._seen, *self._names.values()}
 
 
 def kill(pid: int) -> None:

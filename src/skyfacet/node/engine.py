@@ -15,8 +15,11 @@ import secrets
 import subprocess
 import sys
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+import httpx
 
 from skyfacet.allocator import ONE_ARENA
 from skyfacet.certificates import Keys
@@ -183,6 +186,26 @@ def raylet_command(node: NodeSettings, folders: Folders, head: str) -> list[str]
         "temp_dir": str(folders.run),
     }
     return python_module("skyfacet.node.engine", json.dumps(flags))
+
+
+def resubscribe_raylet(node: NodeSettings, keys: Keys | None) -> bool:
+    """Have the node's raylet and workers subscribe to the head again. Return whether it agreed.
+
+    A new head asks the same of every raylet. But if this node's relay still led to the old head
+    then, they subscribed to that one, and the raylet would never start the next coordinator's
+    workers. This is a gRPC call with an empty message, so it needs none of Ray's own code.
+    """
+    place = f"{'https' if keys else 'http'}://{node.host}:{node.ports.raylet}"
+    headers = {"content-type": "application/grpc", "te": "trailers"}
+    headers["authorization"] = f"Bearer {engine_token()}"
+    verify = keys.client_context() if keys else False
+    with (
+        suppress(httpx.HTTPError),
+        httpx.Client(http1=False, http2=True, verify=verify, trust_env=False, timeout=1.0) as http,
+    ):
+        url = f"{place}/ray.rpc.NodeManagerService/NotifyGCSRestart"
+        return bool(http.post(url, headers=headers, content=bytes(5)).content)
+    return False
 
 
 def _worker_command(raylet: dict[str, object]) -> str:

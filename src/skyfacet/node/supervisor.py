@@ -82,6 +82,7 @@ class Supervisor:
             for on_redis in (False, True)
         }
         self._relay, self._dismissals = Relay(ports.relay), Dismissals()
+        self._keys, self._subscribed = keys, 0
         self._wall_offset = time.time() - time.monotonic()
         ray_greeting = client_hello("h2") if keys else GRPC_GREETING
         api_check = partial(Reply, host, settings.api_port or 0, settings.greeting)
@@ -112,8 +113,11 @@ class Supervisor:
             attachable = term.leading and self._head.pid is not None and has_raylet
             self._coordinator.keep(self._coordinator_launch(term) if attachable else None)
             self._dismissals.enforce(self._raylet.pid, term.roster)
-            if has_raylet and self._relay.silence < _CUT_OFF_SECONDS:
+            if has_raylet and self._has_joined(term.leader):
                 epoch = term.leader.epoch
+            if self._dismissals.raylet_is_stuck:
+                log.warning("The raylet does not start the workers that it should: replacing it")
+                self._raylet.stop()
         kill_strays(self._managed)
         self._caps.enforce(self._raylet.pid)
         return Condition(
@@ -135,6 +139,16 @@ class Supervisor:
         self._relay.close()
         if self._state:
             self._state.close()
+
+    def _has_joined(self, leader: Leader) -> bool:
+        """Return whether the raylet is in touch with this leader's head, and subscribed to it."""
+        if self._relay.silence >= _CUT_OFF_SECONDS:
+            return False
+        if self._subscribed != leader.epoch and (
+            leader.session == leader.epoch or engine.resubscribe_raylet(self._settings, self._keys)
+        ):
+            self._subscribed = leader.epoch
+        return self._subscribed == leader.epoch
 
     def _tend_head(self, term: Term) -> int | None:
         """Keep the head and its Redis as the term asks. Return the epoch if it needs a new head."""
