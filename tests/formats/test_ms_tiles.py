@@ -1,6 +1,9 @@
 """Reading tiled columns past casacore, and gathering a dump that is too large to stage."""
 
 import os
+import tracemalloc
+from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,6 +14,8 @@ from casacore.tables import makearrcoldesc, maketabdesc, table
 from skyfacet.data import ordering
 from skyfacet.errors import BadInputError
 from skyfacet.formats import sorting, staging
+from skyfacet.formats.archive import LABEL, Archive, Field, ScatteredReads
+from skyfacet.formats.correlations import Setup
 from skyfacet.formats.ms import MeasurementSet, tiles, write_simulation
 from skyfacet.simulate import Simulation
 from tests.support.encoded_chunks import encoded
@@ -106,4 +111,56 @@ def test_dumps_of_any_size_are_cut_as_the_simulator_cuts_them(tmp_path, monkeypa
     for index, chunk in enumerate(all_chunks(source)):
         made = simulation.chunk(index)
         made.visibilities[np.broadcast_to(made.weights == 0, made.sampling.shape)] = 0
-        assert encoded(chunk) == encoded(made)
+        weights = np.broadcast_to(chunk.weights, made.weights.shape)  # ingest narrows equal ones
+        assert encoded(replace(chunk, weights=weights)) == encoded(made)
+
+
+class TrueDump(Archive):
+    """One dump of the users' run, 1.5 TB as a Measurement Set, whose samples are made on demand."""
+
+    path, column, probe_runs = Path("true.ms"), "DATA", 2
+
+    def __init__(self, simulation):
+        self._simulation, self._rows = simulation, simulation.tracks.rows
+        self.setups = {0: Setup(simulation.contents.windows[0], ("XX", "YY"))}
+        self.row_counts = {0: self._rows}
+
+    def field(self):
+        return Field("true", (0, 0), "J2000", "", self._simulation.contents.antennas, ())
+
+    def segments(self, setup):
+        return [range(self._rows)]
+
+    def rows(self, setup, span):
+        return np.arange(span.start, span.stop)
+
+    def uvw(self, setup, rows):
+        return self._simulation.tracks.uvw(rows)
+
+    def times(self, setup, rows):
+        return np.zeros(len(rows))
+
+    def labels(self, setup, rows):
+        return np.zeros(len(rows), LABEL)
+
+    def samples(self, setup, rows, excluded, stokes, channels):
+        shape = len(rows), len(self._simulation.frequencies[channels])
+        return [(np.zeros(shape, np.complex64), np.ones(shape, np.float32))]
+
+    def scattered_reads(self, setup):
+        return ScatteredReads(row_bytes=776_000, contiguous_bytes=512_000)
+
+
+def test_a_true_dump_is_ordered_whole_in_little_memory():
+    simulation = Simulation("karoo", 1, dumps=1)
+    tracemalloc.start()
+    try:
+        [lot] = sorting.Recording(TrueDump(simulation)).stage()
+        first, chunk = next(max(lot["I"], key=lambda each: len(each.load.args[2])).read())
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < 250 * simulation.tracks.rows
+    indices = sorted(index for bundle in lot["I"] for index in bundle.indices)
+    assert indices == list(range(simulation.chunk_count))
+    assert np.array_equal(chunk.sampling.rows, simulation.sampling(first).rows)

@@ -52,7 +52,9 @@ class Description:
             dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
         )
-        middle, width = band(channel for each in contents.windows for channel in each.channels)
+        middle, width = band(
+            (each.pointing.frequency, each.pointing.bandwidth) for each in (self, other)
+        )
         pointing = replace(
             self.pointing, frequency=middle, bandwidth=width, start=contents.times[0]
         )

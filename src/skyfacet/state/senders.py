@@ -23,7 +23,7 @@ RECORD_BYTES = 500
 
 MAX_CHUNKS = 10**9
 MAX_FILES = 2**16
-MAX_CHANNELS = 2**20
+MAX_CHANNELS = 2**18
 """In a whole observation. They bound what an API process must hold."""
 
 _READ_AT_ONCE = 64
