@@ -21,6 +21,7 @@ setup(
                 "-fno-math-errno",
                 "-fno-trapping-math",
                 "-fno-strict-aliasing",
+                "-fno-wrapv",  # Python's own flag would keep loops over int indices scalar
                 "-fno-tree-loop-distribute-patterns",  # short stretches are cleared faster inline
                 "-Wno-psabi",
             ],

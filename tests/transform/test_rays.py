@@ -141,3 +141,14 @@ def test_neighbouring_sub_bands_are_gridded_as_one_and_counted_apart(method, des
     for image, other in zip(images, wanted, strict=True):
         assert np.abs(image - other).max() <= 1e-12 * np.abs(other).max()
     assert reference.error(np.hstack(pieces), predicted) <= 1e-7
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_a_chunks_factors_are_applied_as_it_is_gridded(method):
+    samples = replace(CASES["leaving the grid"], frequencies=band(43))
+    factors = noise(len(samples.uvw), seed=2).astype(np.complex64)
+    layout, chunk = samples.plan().layout, replace(samples.chunk(), factors=factors)
+    with forced(method):
+        (_, images), (_, wanted) = inverted(layout, [chunk]), inverted(layout, [chunk.multiplied()])
+    for image, other in zip(images, wanted, strict=True):
+        assert reference.error(image, other) <= 2e-7

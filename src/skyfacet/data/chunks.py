@@ -1,6 +1,6 @@
 """Chunks: the pieces of an observation that are stored, counted and gridded whole."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
 from operator import mul
@@ -99,6 +99,16 @@ class Chunk:
     visibilities: NDArray[np.complex64]  # [row, channel], Jy
     weights: NDArray[np.float32]  # [row, channel], or [row, 1] where a row has one weight
     whole: "Tally | None" = None  # the `tally` of the chunk that it was cut from, if it was
+    factors: NDArray[np.complex64] | None = None
+    """[row], by which the visibilities are yet to be multiplied. Gridding does that as it goes."""
+
+    def multiplied(self) -> "Chunk":
+        """Return the chunk with its `factors` applied to its visibilities."""
+        if self.factors is None:
+            return self
+        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
+            products = self.visibilities * self.factors[:, None]
+        return replace(self, visibilities=products, factors=None)
 
     @property
     def tally(self) -> "Tally":

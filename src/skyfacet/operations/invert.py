@@ -121,4 +121,4 @@ def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:
 
 def _of_a_point(chunk: Chunk) -> Chunk:
     ones = np.ones(chunk.sampling.shape[1], np.complex64)
-    return replace(chunk, visibilities=np.broadcast_to(ones, chunk.sampling.shape))
+    return replace(chunk, visibilities=np.broadcast_to(ones, chunk.sampling.shape), factors=None)

@@ -27,7 +27,7 @@ class Residual(Invert):
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in pairs:
-                chunk = prepare(stored)
+                chunk = prepare(stored).multiplied()
                 noises.append(noise_sums(chunk, stored.weights, model, unit.job.layout.image))
                 yield replace(chunk, visibilities=np.subtract(chunk.visibilities, model, out=model))
 

@@ -24,6 +24,9 @@ def phasors(turns: NDArray[np.floating], scale: float = 1.0) -> NDArray[np.compl
     """exp(2 pi i scale turns)."""
 
 def all_finite(values: NDArray[np.float32]) -> bool: ...
+def sum_rows(values: NDArray[np.float32], counts: NDArray[np.int64]) -> float:
+    """Sum the first counts[row] values of each row, to the same bits on every processor."""
+
 def widen(
     visibilities: NDArray[np.complex64],
     weights: NDArray[np.float32],
@@ -63,18 +66,21 @@ def scratch_bytes(
     """What `Tracks.grid` and `Tracks.degrid` need, for an image of this width and height."""
 
 class PagedGrid:
-    """A grid over v >= 0 whose cell [y, x] has the number by_y[y] + by_x[x], in pages of numbers.
+    """A grid over v >= 0, `cells` wide and half as high, in square pages of `side` cells.
 
-    A sample is mirrored into v >= 0, and lies at x = u per_metre + len(by_x) / 2, y = v per_metre.
-    Those outside, or of no weight, are passed over. Weights are [row, channel] or [row, 1].
+    A sample is mirrored into v >= 0, and lies at x = u per_metre + cells / 2, y = v per_metre.
+    Its page has the number by_y[y // side] + by_x[x // side], and its cells are in rows.
+    Samples outside the grid are passed over. Weights are [row, channel] or [row, 1].
     Page p is pool[slots[p] - 1], or is absent if slots[p] is 0. For one thread at a time.
     """
 
-    def __init__(self, by_y: NDArray[np.intp], by_x: NDArray[np.intp], page_cells: int) -> None: ...
+    def __init__(
+        self, by_y: NDArray[np.intp], by_x: NDArray[np.intp], side: int, cells: int
+    ) -> None: ...
     def pages(
         self, uvw: NDArray[np.float64], per_metre: NDArray[np.float64], weights: NDArray[np.float32]
     ) -> NDArray[np.int64]:
-        """Those that hold samples, each once."""
+        """Those that hold samples with weight, each once."""
 
     def add(
         self,
@@ -146,14 +152,17 @@ class RowResampler:
     ) -> None: ...
     def to_rays(
         self,
-        sub_bands: Sequence[tuple[NDArray[np.complex64], NDArray[np.float32]]],
+        sub_bands: Sequence[
+            tuple[NDArray[np.complex64], NDArray[np.float32], NDArray[np.complex64] | None]
+        ],
         waves: NDArray[np.float64],
         rays: NDArray[np.void],
         store: NDArray[np.float64],
     ) -> None:
         """Set each ray's values in the store from its row's weighted visibilities.
 
-        `sub_bands` are (visibilities, weights), whose channels together are those of `waves`.
+        `sub_bands` are (visibilities, weights, a factor for each row or None). Their channels
+        together are those of `waves`.
         """
 
     def from_rays(

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import LARGEST_CHUNK, Sampling, fold_signs
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.transform import _native
 from skyfacet.transform.layout import Layout
 
 MAX_JOINED_SAMPLES = LARGEST_CHUNK
@@ -99,8 +100,7 @@ class RowSet:
         counts = band.count(self._on_grid)
         if weights.shape[1] == 1:
             return float((weights[:, 0] * counts).sum())
-        inside = np.arange(len(band.channels)) < counts[:, None]
-        return float(weights.sum(dtype=np.float64, where=inside))
+        return _native.sum_rows(weights, counts)
 
     def clear_ungridded(self, band: SubBand, visibilities: NDArray[np.complex64]) -> None:
         """Set to 0 the samples of a sub-band, in ascending order, that were not degridded."""

@@ -283,14 +283,16 @@ class Unit:
         for band, chunk in zip(rows.sub_bands, islice(arriving, len(rows.sub_bands)), strict=True):
             if chunk.visibilities.shape != (rows.shape[0], len(band.waves)):
                 raise ValueError("a chunk does not match its sampling")
+            chunk = chunk.multiplied() if self._methods.points[index] else chunk
             visibilities = band.in_ascending_order(np.asarray(chunk.visibilities, np.complex64))
             weights = band.in_ascending_order(np.asarray(chunk.weights, np.float32))
             rows.check_skipped(weights)
             for points in self._methods.points[index]:
                 points.load(band, visibilities, weights, self._store)
-            held[band.channels.start] = visibilities, weights
+            held[band.channels.start] = visibilities, weights, chunk.factors
             off_grid = rows.off_grid_in(band)
-            gridded = rows.weight_on_grid(band, weights) if off_grid else chunk.weight_sum
+            as_stored = chunk.whole is None and not off_grid
+            gridded = chunk.weight_sum if as_stored else rows.weight_on_grid(band, weights)
             tally += replace(chunk.tally, off_grid=off_grid, gridded_weight=Fraction(gridded))
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
             ascending = [held[first] for first in sorted(held)]

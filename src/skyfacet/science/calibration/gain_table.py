@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,8 @@ from skyfacet.science.calibration.gain_sums import Locator
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 """Of one antenna in one interval. A flagged gain is 1."""
 
+_SOLUTIONS_AT_ONCE = 2**18
+
 _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
 
 
@@ -22,38 +25,56 @@ def solved_type(centred: bool) -> np.dtype[np.void]:
 
 
 class GainTable:
-    """Only the intervals that a chunk falls in need be at hand, and only one at a time."""
+    """Only the intervals that a chunk falls in need be at hand, and only a few at a time."""
 
     def __init__(self, intervals: Intervals, row: Callable[[int], NDArray[np.void]]) -> None:
         """`row` gives an interval's solutions."""
         self.intervals, self.row = intervals, row
         self._locator = Locator(intervals)
+        kept = max(1, _SOLUTIONS_AT_ONCE // len(intervals.antennas))
+        self._inverses = lru_cache(kept)(self._invert)
 
     def correct(self, chunk: Chunk) -> Chunk:
         """Samples with no good solution get weight 0. Other weights stay as they are.
 
         So a density and a PSF hold for any gains. The chunk still counts as the stored one.
+        If one band holds all its channels, the correction is left in its `factors`.
         """
         sampling, weights = chunk.sampling, chunk.weights
         assert sampling.antennas is not None
         times = self._locator.times(sampling)
-        order = np.argsort(times, kind="stable")
-        groups = np.split(order, np.flatnonzero(np.diff(times[order])) + 1)
-        corrected = np.empty(sampling.shape, np.complex64)
-        for band, channels in self._locator.bands(sampling):
-            factors = np.zeros((len(times), 1), np.complex64)
-            for rows in groups:
-                if band >= 0 and (time := int(times[rows[0]])) >= 0:
-                    factors[rows, 0] = self._factors(band, time, sampling.antennas[rows])
-            with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
-                np.multiply(chunk.visibilities[:, channels], factors, out=corrected[:, channels])
-            if not factors.all():
-                if weights is chunk.weights:
-                    weights = np.broadcast_to(weights, sampling.shape).copy()
-                weights[:, channels] *= factors != 0
-        return replace(chunk, visibilities=corrected, weights=weights, whole=chunk.tally)
+        runs = [
+            (channels, self._factors(band, times, sampling.antennas))
+            for band, channels in self._locator.bands(sampling)
+        ]
+        if len(runs) == 1:
+            [(_, factors)] = runs
+            weights = weights if factors.all() else weights * (factors != 0)[:, None]
+            return replace(chunk, weights=weights, factors=factors, whole=chunk.tally)
+        widths = [channels.stop - channels.start for channels, _ in runs]
+        each = np.column_stack([factors for _, factors in runs]).repeat(widths, axis=1)
+        weights = weights if all(own.all() for _, own in runs) else weights * (each != 0)
+        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
+            each *= chunk.visibilities
+        return replace(chunk, visibilities=each, weights=weights, whole=chunk.tally)
 
-    def _factors(self, band: int, time: int, pairs: NDArray[np.integer]) -> NDArray[np.complex128]:
-        solutions = self.row(band * len(self.intervals.times) + time).take(pairs)
-        first, second = solutions["gain"].astype(np.complex128).T
-        return (solutions["flag"] == Flag.GOOD).all(axis=1) / (first * second.conj())
+    def _factors(
+        self, band: int, times: NDArray[np.intp], pairs: NDArray[np.integer]
+    ) -> NDArray[np.complex64]:
+        """Return 1 / (g_p conj(g_q)) for each row in one band, or 0 if either has no good gain."""
+        factors = np.zeros(len(times), np.complex64)
+        wanted = np.unique(times[times >= 0]) if band >= 0 else times[:0]
+        step = max(1, _SOLUTIONS_AT_ONCE // len(self.intervals.antennas))
+        for first in range(0, len(wanted), step):
+            some = wanted[first : first + step]
+            rows = np.flatnonzero((some[0] <= times) & (times <= some[-1]))
+            intervals = (band * len(self.intervals.times) + some).tolist()
+            table = np.stack([self._inverses(interval) for interval in intervals])
+            p, q = table[some.searchsorted(times[rows]), pairs[rows].T]
+            factors[rows] = p * q.conj()
+        return factors
+
+    def _invert(self, interval: int) -> NDArray[np.complex128]:
+        """Return 1 / g for each antenna, or 0 where its gain is flagged."""
+        solutions = self.row(interval)
+        return (solutions["flag"] == Flag.GOOD) / solutions["gain"].astype(np.complex128)

@@ -24,7 +24,7 @@ class DensityUnit:
     def __init__(self, grid: WeightGrid, weighting: Weighting, chunks: Iterable[Chunk]) -> None:
         self._grid = grid
         self.tally = Tally()
-        cells, shards = grid.paged(PATCH**2), grid.shards_per_axis**2
+        cells, shards = grid.paged(PATCH), grid.shards_per_axis**2
         slots, used = np.zeros(shards * grid.shard_patches, np.int32), 0
         self._sums = np.zeros((0, PATCH**2))
         for chunk in chunks:

@@ -43,7 +43,7 @@ class Factors:
         cache_bytes: int = CACHE_BYTES,
     ) -> None:
         self._weighting, self._grid, self._density = weighting, grid, density
-        self._cells = grid.paged(grid.tile_cells)
+        self._cells = grid.paged(grid.tile_side)
         self._slots = np.zeros(grid.tile_count, np.int32)
         room = min(cache_bytes // (4 * grid.tile_cells), grid.tile_count)
         self._pool = np.empty((room, grid.tile_cells), np.float32)
@@ -66,7 +66,7 @@ class Factors:
 
     def _keep(self, tile: int) -> None:
         if tile not in self._kept:
-            factors, slot = self._of_tile(tile), len(self._kept) + 1
+            factors, slot = self._grid.in_rows(self._of_tile(tile)), len(self._kept) + 1
             if slot > len(self._pool):
                 oldest, _ = self._kept.popitem(last=False)
                 slot, self._slots[oldest] = int(self._slots[oldest]), 0

@@ -59,16 +59,25 @@ class WeightGrid:
     def shard_patches(self) -> int:
         return math.prod(self._digits[2:6])
 
-    def paged(self, page_cells: int) -> PagedGrid:
-        """With patches or tiles for pages."""
+    @property
+    def tile_side(self) -> int:
+        return self._digits[4] * PATCH
+
+    def paged(self, side: int) -> PagedGrid:
+        """Make the native view of the grid, whose pages are patches or tiles of this side."""
         terms = []
         for axis, length in enumerate((self.cells // 2, self.cells)):
             shards, tiles, patches, places = self._digits[axis::2]
-            tile, shard, *rest = np.unravel_index(range(length), (tiles, shards, patches, places))
-            digits = [np.zeros(length, np.intp)] * 8
+            corners = range(0, length, side)
+            tile, shard, *rest = np.unravel_index(corners, (tiles, shards, patches, places))
+            digits = [np.zeros(len(corners), np.intp)] * 8
             digits[axis::2] = shard, tile, *rest
-            terms.append(np.ravel_multi_index(digits, self._digits))
-        return PagedGrid(terms[0], terms[1], page_cells)
+            terms.append(np.ravel_multi_index(digits, self._digits) // side**2)
+        return PagedGrid(terms[0], terms[1], side, self.cells)
+
+    def in_rows(self, tile: NDArray[np.floating]) -> NDArray[np.floating]:
+        """Rearrange a tile's values from patch after patch to row after row."""
+        return tile.reshape(self._digits[4:]).swapaxes(1, 2).ravel()
 
     def scaled(self, sampling: Sampling) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Each row's uvw in metres, and each channel's cells per metre."""

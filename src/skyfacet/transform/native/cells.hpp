@@ -1,23 +1,30 @@
-// Walks samples over the cells of the weight grid, of which only some pages are in memory.
+// Walks samples over the cells of the weight grid, of which only some square pages are in memory.
 // Included by module.cpp, after its array types.
+//
+// A row's channels lie on a line, so they come in runs that share a page, and only the ends of each
+// run need to be looked up.
 
 class PagedGrid {
-  struct Address {
-    int32_t page, place;
-  };
+  static constexpr int CHANNELS = 512;  // whose cells are found at a time
 
  public:
-  PagedGrid(Packed<int64_t> by_y, Packed<int64_t> by_x, int page_cells) : page_cells(page_cells) {
-    require(page_cells > 0, "a page has cells");
-    const Address up = split(by_y, along_y), across = split(by_x, along_x);
-    require(up.place + across.place < page_cells, "the terms carry into each other");
-    seen.resize(size_t(up.page) + across.page + 1);
+  PagedGrid(Packed<int64_t> by_y, Packed<int64_t> by_x, int side, int cells)
+      : along_y(by_y.data(), by_y.data() + by_y.size()), along_x(by_x.data(), by_x.data() + by_x.size()),
+        side(side), cells(cells) {
+    require(side > 0 && cells > 0 && int64_t(side + 1) * cells < INT32_MAX && by_y.size() * side >= cells / 2 &&
+                by_x.size() * side >= cells, "the pages must cover the grid");
+    const auto [least_y, most_y] = std::minmax_element(along_y.begin(), along_y.end());
+    const auto [least_x, most_x] = std::minmax_element(along_x.begin(), along_x.end());
+    require(*least_y >= 0 && *least_x >= 0 && *most_y + *most_x < INT32_MAX, "a page is out of range");
+    seen.resize(*most_y + *most_x + 1);
   }
 
   Packed<int64_t> pages(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights) {
     std::vector<int64_t> found;
-    walk(uvw, per_metre, weights, [&](py::ssize_t, Address cell, float) {
-      if (!seen[cell.page]) seen[cell.page] = true, found.push_back(cell.page);
+    walk(uvw, per_metre, weights, [&](const Stretch& run) {
+      if (seen[run.page]) return;
+      for (int k = run.first; k < run.stop; ++k)
+        if (run.weight(k) > 0) return seen[run.page] = true, found.push_back(run.page);
     });
     for (const int64_t page : found) seen[page] = false;
     return Packed<int64_t>(found.size(), found.data());
@@ -25,77 +32,92 @@ class PagedGrid {
 
   void add(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
            Packed<double> pool) const {
-    const auto find = finder(slots, pool.mutable_data(), pool.size());
-    walk(uvw, per_metre, weights, [&](py::ssize_t, Address cell, float weight) {
-      double* const sum = find(cell);
-      require(sum, "a page has no slot");
-      *sum += weight;
+    require(size_t(slots.size()) >= seen.size(), "every page needs an entry");
+    double* const all = pool.mutable_data();
+    walk(uvw, per_metre, weights, [&](const Stretch& run) {
+      double* const page = find(run.page, slots, all, pool.size());
+      int places[CHANNELS];
+      for (int first = run.first; first < run.stop; first += CHANNELS) {
+        const int count = std::min(CHANNELS, run.stop - first);
+        loops->places(run.line, per_metre.data() + first, count, places);
+        for (int k = 0; k < count; ++k) {
+          if (page) page[places[k]] += run.weight(first + k);
+          else require(!(run.weight(first + k) > 0), "a page has no slot");
+        }
+      }
     });
   }
 
   void scale(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
              Packed<float> pool, Packed<float> out) const {
+    require(size_t(slots.size()) >= seen.size(), "every page needs an entry");
     require(out.size() == uvw.size() / 3 * per_metre.size(), "out is [row, channel]");
-    const auto find = finder(slots, pool.data(), pool.size());
-    float* const scaled = out.mutable_data();
-    walk(uvw, per_metre, weights, [&](py::ssize_t sample, Address cell, float weight) {
-      if (const float* factor = find(cell)) scaled[sample] = weight * *factor;
+    float* const all = out.mutable_data();
+    walk(uvw, per_metre, weights, [&](const Stretch& run) {
+      if (const float* const page = find(run.page, slots, pool.data(), pool.size()))
+        loops->scale(run.line, per_metre.data() + run.first, run.stop - run.first, page,
+                     run.weights + run.first * run.by_channel, run.by_channel, all + run.row * per_metre.size() + run.first);
     });
   }
 
  private:
-  // Returns the greatest page and place.
-  Address split(const Packed<int64_t>& terms, std::vector<Address>& out) const {
-    Address most{0, 0};
-    for (const int64_t* term = terms.data(); term < terms.data() + terms.size(); ++term) {
-      require(*term >= 0 && *term / page_cells < INT32_MAX / 2, "a term is out of range");
-      out.push_back({int32_t(*term / page_cells), int32_t(*term % page_cells)});
-      most = {std::max(most.page, out.back().page), std::max(most.place, out.back().place)};
-    }
-    return most;
-  }
+  // Consecutive channels of one row, which lie in one page.
+  struct Stretch {
+    PageLine line;
+    py::ssize_t row;
+    const float* weights;
+    bool by_channel;
+    int first, stop;
+    int64_t page;
 
-  template <typename T>
-  struct Finder {
-    const int32_t* slots;
-    T* pool;
-    py::ssize_t count, page_cells;
-    T* operator()(Address cell) const {
-      const py::ssize_t slot = py::ssize_t(slots[cell.page]) - 1;
-      return slot >= 0 && slot < count ? pool + slot * page_cells + cell.place : nullptr;
-    }
+    float weight(int channel) const { return weights[channel * by_channel]; }
   };
 
   template <typename T>
-  Finder<T> finder(const Packed<int32_t>& slots, T* pool, py::ssize_t size) const {
-    require(size_t(slots.size()) >= seen.size(), "every page needs an entry");
-    return {slots.data(), pool, size / page_cells, page_cells};
+  T* find(int64_t page, const Packed<int32_t>& slots, T* pool, py::ssize_t size) const {
+    const py::ssize_t slot = py::ssize_t(slots.data()[page]) - 1;
+    return slot >= 0 && (slot + 1) * side * side <= size ? pool + slot * side * side : nullptr;
   }
 
   template <typename Visit>
   void walk(const Packed<double>& uvw, const Packed<double>& per_metre, const Packed<float>& weights,
             Visit visit) const {
     const py::ssize_t rows = uvw.size() / 3, channels = per_metre.size();
-    const py::ssize_t step = weights.size() != rows;  // from one channel's weight to the next
-    require(weights.size() == rows * (step ? channels : 1), "weights do not match");
+    const bool by_channel = weights.size() != rows;
+    require(weights.size() == rows * (by_channel ? channels : 1), "weights do not match");
     const double *const baselines = uvw.data(), *const scales = per_metre.data();
-    const float* own = weights.data();
-    const double width = along_x.size(), height = along_y.size();
+    require(std::all_of(scales, scales + channels, [](double each) { return each > 0; }), "scales must be positive");
     py::gil_scoped_release release;
-    for (py::ssize_t row = 0; row < rows; ++row, own += step ? channels : 1) {
-      const double sign = baselines[3 * row + 1] < 0 ? -1 : 1;
+    std::vector<int> ends;  // of the spans of channels whose frequencies only rise, or only fall
+    for (int first = 0; first < channels; ends.push_back(first))
+      first = std::max(std::is_sorted_until(scales + first, scales + channels),
+                       std::is_sorted_until(scales + first, scales + channels, std::greater())) - scales;
+
+    for (py::ssize_t row = 0; row < rows; ++row) {
+      const double sign = baselines[3 * row + 1] < 0 ? -1 : 1, middle = cells / 2;
       const double u = sign * baselines[3 * row], v = sign * baselines[3 * row + 1];
-      for (py::ssize_t channel = 0; channel < channels; ++channel) {
-        const double x = u * scales[channel] + width / 2, y = v * scales[channel];
-        const float weight = own[channel * step];
-        if (!(weight > 0 && x >= 0 && x < width && y >= 0 && y < height)) continue;
-        const Address up = along_y[int(y)], across = along_x[int(x)];
-        visit(row * channels + channel, Address{up.page + across.page, up.place + across.place}, weight);
-      }
+      const auto lies_in = [&](int k, double left, double bottom, double right, double top) {
+        const double x = rounded(u * scales[k]) + middle, y = v * scales[k];
+        return (x >= left) & (x < right) & (y >= bottom) & (y < top);
+      };
+      int first = 0;
+      for (const int end : ends)
+        while (first < end) {
+          if (!lies_in(first, 0, 0, cells, middle)) {
+            ++first;
+            continue;
+          }
+          const int x = int(rounded(u * scales[first]) + middle) / side, y = int(v * scales[first]) / side;
+          const int left = x * side, bottom = y * side, right = std::min(left + side, cells), top = std::min(bottom + side, cells / 2);
+          const int stop = end_of(first + 1, end, [&](int k) { return lies_in(k, left, bottom, right, top); });
+          const PageLine line{u, v, middle, side, bottom * side + left};
+          visit(Stretch{line, row, weights.data() + row * (by_channel ? channels : 1), by_channel, first, stop, along_y[y] + along_x[x]});
+          first = stop;
+        }
     }
   }
 
-  const int page_cells;
-  std::vector<Address> along_y, along_x;
+  const std::vector<int64_t> along_y, along_x;
+  const int side, cells;
   std::vector<bool> seen;  // by page; all false between calls
 };

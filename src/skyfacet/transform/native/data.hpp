@@ -117,7 +117,8 @@ struct Samples {
 // One chunk of the rows that are being resampled.
 struct SubBand {
   Samples visibilities, weights;
-  int first_channel;  // among those of all the sub-bands
+  int first_channel;                   // among those of all the sub-bands
+  const std::complex<float>* factors;  // for each row, or null
 };
 
 // Rays at evenly spaced slopes, whose values are [block][up][across][step].
@@ -129,6 +130,20 @@ struct RayLattice {
   double* values;
 
   size_t block_doubles() const { return size_t(2 * BLOCK) * nodes[0] * nodes[1]; }
+};
+
+// A product that is rounded before it is added to, on every processor alike.
+template <typename T>
+inline T rounded(T product) {
+  asm("" : "+m"(product));
+  return product;
+}
+
+// A row within one page of the weight grid. At a scale s its cell is
+// floor(v s) * side + floor(u s + middle) - corner.
+struct PageLine {
+  double u, v, middle;
+  int side, corner;
 };
 
 // The plan of an in-place FFT, whose output is in digit-reversed order.
@@ -291,6 +306,10 @@ struct Loops {
   void (*to_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
   void (*from_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
   void (*filter_lattice)(const RayLattice&);
+  void (*places)(const PageLine&, const double* scales, int count, int* out);
+  void (*scale)(const PageLine&, const double* scales, int count, const float* page, const float* weights,
+                bool by_channel, float* out);
+  double (*sum_rows)(Samples values, const int64_t* counts);
   bool (*all_finite)(const float* values, size_t count);
   void (*phasors)(const double* turns, double scale, size_t count, double* out);
   void (*to_image)(const Pruned&, Lines grid, Lines image, bool add, const Screen*);

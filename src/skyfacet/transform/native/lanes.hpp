@@ -37,6 +37,11 @@ inline Vector doubled(Vector values) {
   return shuffled(values, values, [](int lane) { return lane / 2; });
 }
 
+// Exchanges the real and imaginary parts of each pair.
+inline Vector swapped(Vector pairs) {
+  return shuffled(pairs, pairs, [](int lane) { return lane ^ 1; });
+}
+
 inline Vector alternating(double even, double odd) {
   return shuffled(even - Vector{}, odd - Vector{}, [](int lane) { return lane + lane % 2 * WIDTH; });
 }

@@ -57,6 +57,52 @@ void narrow(const double* __restrict values, int count, float* __restrict out) {
     out[2 * c] = float(values[c]), out[2 * c + 1] = float(values[count + c]);
 }
 
+// The cell of each of a row's samples, within their page of the weight grid.
+void places(const PageLine& given, const double* scales, int count, int* out) {
+  typedef int Places __attribute__((vector_size(4 * WIDTH), aligned(4)));
+  const PageLine line = given;
+  int k = 0;
+  for (; k + WIDTH <= count; k += WIDTH) {
+    const Vector own = *(const Unaligned*)(scales + k), x = in_register(line.u * own) + line.middle;
+    *(Places*)(out + k) = __builtin_convertvector(line.v * own, Integers) * line.side +
+                          __builtin_convertvector(x, Integers) - line.corner;
+  }
+  for (; k < count; ++k)
+    out[k] = int(line.v * scales[k]) * line.side + int(rounded(line.u * scales[k]) + line.middle) - line.corner;
+}
+
+// out = each sample's weight times its cell of the page.
+void scale(const PageLine& line, const double* scales, int count, const float* __restrict page,
+           const float* __restrict weights, bool by_channel, float* __restrict out) {
+  constexpr int CHANNELS = 512;
+  int cells[CHANNELS];
+  for (int first = 0; first < count; first += CHANNELS) {
+    const int some = std::min(CHANNELS, count - first);
+    places(line, scales + first, some, cells);
+    const float* const own = weights + first * by_channel;
+    float* const products = out + first;
+    if (by_channel)
+      for (int k = 0; k < some; ++k) products[k] = own[k] * page[cells[k]];
+    else
+      for (int k = 0; k < some; ++k) products[k] = own[0] * page[cells[k]];
+  }
+}
+
+// The order of the additions does not depend on the width of a vector.
+double sum_rows(Samples values, const int64_t* counts) {
+  constexpr int SUMS = 32;
+  Vector sums[SUMS / WIDTH] = {};
+  double total = 0;
+  for (ptrdiff_t row = 0; row < values.rows; ++row) {
+    int k = 0;
+    for (; k + SUMS <= counts[row]; k += SUMS)
+      for (int i = 0; i < SUMS / WIDTH; ++i) sums[i] += widened(values[row] + k + i * WIDTH);
+    total += std::accumulate(values[row] + k, values[row] + counts[row], 0.0);
+  }
+  for (int i = 0; i < SUMS; ++i) total += sums[i / WIDTH][i % WIDTH];
+  return total;
+}
+
 bool all_finite(const float* values, size_t count) {
   uint32_t greatest = 0;  // of the exponents, whose bits are all set only in infinities and NaNs
   for (size_t i = 0; i < count; ++i) greatest = std::max(greatest, ((const uint32_t*)values)[i] << 1);
@@ -64,5 +110,6 @@ bool all_finite(const float* values, size_t count) {
 }
 
 const Loops LOOPS{NAME,    build<true>, build<false>, cut,          widen,          narrow,
-                  to_rays, from_rays,   merge<true>,  merge<false>, filter_lattice, all_finite,
-                  phasors, to_image,    to_grid,      evaluate};
+                  to_rays, from_rays,   merge<true>,  merge<false>, filter_lattice, places,
+                  scale,   sum_rows,    all_finite,   phasors,      to_image,       to_grid,
+                  evaluate};

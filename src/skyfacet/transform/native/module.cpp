@@ -253,6 +253,7 @@ struct Rows {
     require(0 <= row && row < count, "no such row");
     return reinterpret_cast<float*>(start + row * stride);
   }
+  Samples plain() const { return {start, stride, count, channels}; }
   void fetch(int64_t row) const {
     for (size_t at = 0; at < channels * sizeof(T); at += 64) __builtin_prefetch((char*)(*this)[row] + at);
   }
@@ -293,12 +294,13 @@ class RowResampler {
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
-  void to_rays(std::vector<std::pair<Strided<std::complex<float>>, Strided<float>>> given,
+  void to_rays(std::vector<std::tuple<Strided<std::complex<float>>, Strided<float>, std::optional<Packed<std::complex<float>>>>> given,
                Packed<double> waves, const py::array& table, Packed<double> store) const {
     std::vector<SubBand> bands;
     int channels = 0;
-    for (const auto& [visibilities, weights] : given) {
-      const SubBand band{plain(Rows(visibilities)), plain(Rows(weights)), channels};
+    for (const auto& [visibilities, weights, factors] : given) {
+      const SubBand band{Rows(visibilities).plain(), Rows(weights).plain(), channels, factors ? factors->data() : nullptr};
+      require(!factors || factors->size() == band.visibilities.rows, "one factor for each row");
       const Samples &samples = band.visibilities, &weight = band.weights;
       require(weight.rows == samples.rows && (weight.channels == 1 || weight.channels == samples.channels),
               "weights do not match");
@@ -315,7 +317,7 @@ class RowResampler {
   void from_rays(Packed<double> store, const py::array& table, Packed<double> waves, int first_channel,
                  Strided<std::complex<float>> out) const {
     require(out.writeable(), "the output is read-only");
-    const SubBand band{plain(Rows(out)), {}, first_channel};
+    const SubBand band{Rows(out).plain(), {}, first_channel, nullptr};
     require(0 <= first_channel && first_channel + band.visibilities.channels <= waves.size(), "no such channels");
     const Rays rays = checked(table, store, waves, band.visibilities.rows);
     double* const values = store.mutable_data();
@@ -324,9 +326,6 @@ class RowResampler {
   }
 
  private:
-  template <typename T>
-  static Samples plain(const Rows<T>& rows) { return {rows.start, rows.stride, rows.count, rows.channels}; }
-
   static Rays checked(const py::array& table, const Packed<double>& store, const Packed<double>& waves,
                       ptrdiff_t rows) {
     const Rays rays(table, store, true);
@@ -404,6 +403,15 @@ void trade_bins(Strided<Complex> spectrum, int period, std::vector<Packed<Comple
 }
 
 #include "cells.hpp"
+
+double sum_rows(Strided<float> values, Packed<int64_t> counts) {
+  const Samples rows = Rows(values).plain();
+  require(counts.size() == rows.rows, "one count for each row");
+  for (ptrdiff_t row = 0; row < rows.rows; ++row)
+    require(0 <= counts.data()[row] && counts.data()[row] <= rows.channels, "a count is out of range");
+  py::gil_scoped_release release;
+  return loops->sum_rows(rows, counts.data());
+}
 
 bool all_finite(Packed<float> values) {
   py::gil_scoped_release release;
@@ -506,12 +514,13 @@ PYBIND11_MODULE(_native, module) {
   module.def("use_instruction_set", use_instruction_set);
   module.def("scratch_bytes", scratch_bytes);
   module.def("phasors", phasors, "turns"_a, "scale"_a = 1.0);
+  module.def("sum_rows", sum_rows);
   module.def("all_finite", all_finite);
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
   py::class_<PagedGrid>(module, "PagedGrid")
-      .def(py::init<Packed<int64_t>, Packed<int64_t>, int>())
+      .def(py::init<Packed<int64_t>, Packed<int64_t>, int, int>())
       .def("pages", &PagedGrid::pages)
       .def("add", &PagedGrid::add, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a.noconvert())
       .def("scale", &PagedGrid::scale, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a,

@@ -38,8 +38,7 @@ class Turning {
   }
 
   Vector next(const Vector& values) {
-    const Vector swapped = shuffled(values, values, [](int lane) { return lane ^ 1; });
-    const Vector turned = values * phase.real + swapped * (phase.imaginary * alternating(-1, 1));
+    const Vector turned = values * phase.real + swapped(values) * (phase.imaginary * alternating(-1, 1));
     phase = phase * advance;
     return turned;
   }
@@ -171,25 +170,30 @@ class RowGridder {
     }
   }
 
-  // Multiplies some of a row's visibilities by their weights, and fetches the same of the next row.
-  // A sample without weight becomes 0 whatever it held, since flagged samples need not be finite.
+  // Multiplies some of a row's visibilities by their weights and its factor, and fetches the same
+  // of the next row. A sample without weight becomes 0, since flagged samples need not be finite.
   static void weigh(const SubBand& band, int row, int next_row, int first, int count, double* out) {
-    const bool by_channel = band.weights.channels > 1;
+    const bool by_channel = band.weights.channels > 1, corrected = band.factors;
     const float *const samples = band.visibilities[row] + 2 * first, *const weights = band.weights[row] + first * by_channel;
     const ptrdiff_t later_samples = band.visibilities[next_row] - band.visibilities[row];
     const ptrdiff_t later_weights = band.weights[next_row] - band.weights[row];
+    const Complex factor = corrected ? band.factors[row] : 1;
+    const Vector sine = alternating(-factor.imag(), factor.imag());
     int k = 0;
     for (; k + WIDTH <= count; k += WIDTH) {
       __builtin_prefetch(samples + 2 * k + later_samples, 0, 2), __builtin_prefetch(weights + k * by_channel + later_weights, 0, 2);
       const Vector all = by_channel ? widened(weights + k) : double(weights[0]) - Vector{};
       const Vector twice[2] = {doubled(all), shuffled(all, all, [](int lane) { return PAIRS + lane / 2; })};
-      for (int half = 0; half < 2; ++half)
-        *(Unaligned*)(out + 2 * k + half * WIDTH) =
-            twice[half] > 0 ? widened(samples + 2 * k + half * WIDTH) * twice[half] : Vector{};
+      for (int half = 0; half < 2; ++half) {
+        Vector values = widened(samples + 2 * k + half * WIDTH);
+        if (corrected) values = values * factor.real() + swapped(values) * sine;
+        *(Unaligned*)(out + 2 * k + half * WIDTH) = twice[half] > 0 ? values * twice[half] : Vector{};
+      }
     }
-    for (int i = 2 * k; i < 2 * count; ++i) {
-      const double weight = weights[i / 2 * by_channel];
-      out[i] = weight > 0 ? samples[i] * weight : 0;
+    for (; k < count; ++k) {
+      const double weight = weights[k * by_channel], real = samples[2 * k], imaginary = samples[2 * k + 1];
+      out[2 * k] = weight > 0 ? (real * factor.real() - imaginary * factor.imag()) * weight : 0;
+      out[2 * k + 1] = weight > 0 ? (real * factor.imag() + imaginary * factor.real()) * weight : 0;
     }
   }
 

@@ -3,6 +3,7 @@
 
 class Survey {
   using Index = std::array<int, 3>;
+  static constexpr double ONE = 1;
 
  public:
   // Towers are `size` tiles or slabs wide, from `origin` on. The outermost of `count` have no end.
@@ -13,9 +14,27 @@ class Survey {
   void add_tracks(Packed<double> rates, Packed<int64_t> counts, Packed<double> nodes) {
     require(rates.size() == 3 * counts.size(), "one rate for each row and axis");
     py::gil_scoped_release release;
-    for (py::ssize_t row = 0; row < counts.size(); ++row) {
-      const Track track = checked_track(rates.data() + 3 * row, counts.data()[row], nodes);
-      add(0, counts.data()[row], [&](int k) { return place_of(track, k); });
+    const double *const rate = rates.data(), *const node = nodes.data();
+    const int64_t *const count = counts.data(), rows = counts.size();
+    // Often one tower holds them all, which is quicker to find out.
+    Track corners[2] = {{{INFINITY, INFINITY, INFINITY}, &ONE}, {{-INFINITY, -INFINITY, -INFINITY}, &ONE}};
+    double poison = 0;  // becomes NaN with any position, which min and max would pass over
+    for (int64_t row = 0; row < rows; ++row) {
+      require(0 <= count[row] && count[row] <= nodes.size(), "a count is out of range");
+      for (int axis = 0; count[row] && axis < 3; ++axis) {
+        const double a = rate[3 * row + axis] * node[0], b = rate[3 * row + axis] * node[count[row] - 1];
+        double &low = corners[0].rate[axis], &high = corners[1].rate[axis];
+        low = std::min(low, std::min(a, b)), high = std::max(high, std::max(a, b)), poison += a - b;
+      }
+    }
+    if (corners[0].rate[0] == INFINITY && poison == 0) return;
+    for (const Track& corner : corners)
+      for (double position : corner.rate) require(std::abs(position) + 0 * poison < 1e9, "a sample lies absurdly far out");
+    const Index low = index_of(place_of(corners[0], 0)), high = index_of(place_of(corners[1], 0));
+    if (position_of(low) == position_of(high)) return box_around(low).include(low), box_around(high).include(high);
+    for (int64_t row = 0; row < rows; ++row) {
+      const Track track{{rate[3 * row], rate[3 * row + 1], rate[3 * row + 2]}, node};
+      add(0, count[row], [&](int k) { return place_of(track, k); });
     }
   }
 
@@ -54,10 +73,7 @@ class Survey {
   // A straight line enters each tower once, so only the ends of its part in each matter.
   template <typename PlaceOf>
   void add(int first, int stop, PlaceOf place_of) {
-    const auto at = [&](int k) {
-      const Place place = place_of(k);
-      return Index{place.tile_u, place.tile_v, place.slab};
-    };
+    const auto at = [&](int k) { return index_of(place_of(k)); };
     while (first < stop) {
       const Index start = at(first);
       if (!last || !last->owns(start)) last = &box_around(start);
@@ -68,10 +84,16 @@ class Survey {
     }
   }
 
+  static Index index_of(const Place& place) { return {place.tile_u, place.tile_v, place.slab}; }
+
+  // Of the tower that owns a place.
+  Index position_of(Index at) const {
+    for (int axis = 0; axis < 3; ++axis) at[axis] = std::clamp((at[axis] - origin[axis]) / size[axis], 0, count[axis] - 1);
+    return at;
+  }
+
   Box& box_around(const Index& at) {
-    Index index;
-    for (int axis = 0; axis < 3; ++axis)
-      index[axis] = std::clamp((at[axis] - origin[axis]) / size[axis], 0, count[axis] - 1);
+    const Index index = position_of(at);
     const auto [entry, is_new] = found.try_emplace({index[2], index[1], index[0]});
     for (int axis = 0; is_new && axis < 3; ++axis) {
       const int first = origin[axis] + index[axis] * size[axis];
