@@ -126,18 +126,24 @@ class Prober:
 
 
 def fence(admin: Connection, number: int) -> None:
-    """Keep an OSD down, if no other is, and if every object can be read and written without it."""
-    osds = admin.monitor("osd dump")["osds"]
-    if any(_is_fenced(osd) or (osd["in"] and not osd["up"]) for osd in osds):
+    """Keep an OSD down, if every object can be read and written without it."""
+    if not _may_fence(admin):
         return
     admin.manager("osd ok-to-stop", ids=[str(number)])  # raises if it is not
     seconds = _fence_lengths(admin).get(number, FIRST_FENCE_SECONDS)
-    if any(map(_is_fenced, admin.monitor("osd dump")["osds"])):  # another prober was quicker
+    if not _may_fence(admin):  # another prober was quicker
         return
     admin.monitor("config-key set", key=f"{_FENCES}{number}", val=str(seconds))
     admin.monitor("osd set-group", flags="noup", who=[f"osd.{number}"])
     admin.monitor("osd down", ids=[str(number)])
     _say(f"Fenced osd.{number} for {seconds} s, because it is far slower than the others")
+
+
+def _may_fence(admin: Connection) -> bool:
+    """Not while Ceph still counts on an OSD that is missing, and never for more than a few."""
+    osds = admin.monitor("osd dump")["osds"]
+    missing = any(osd["in"] and (_is_fenced(osd) or not osd["up"]) for osd in osds)
+    return not missing and sum(map(_is_fenced, osds)) < max(2, len(osds) // 10)
 
 
 class Fences:
@@ -151,11 +157,15 @@ class Fences:
         lengths, now = _fence_lengths(self._admin), time.monotonic()
         osds = self._admin.monitor("osd dump")["osds"] if lengths else []
         fenced = [osd["osd"] for osd in osds if _is_fenced(osd) and osd["osd"] in lengths]
-        failed = any(osd["in"] and not osd["up"] and osd["osd"] not in fenced for osd in osds)
+        missing = [osd["osd"] for osd in osds if osd["in"] and (not osd["up"] or _is_fenced(osd))]
+        # Of two that were fenced at the same moment, the first stays so.
+        needed = missing[1:] if set(missing) <= set(fenced) else missing
+        if fenced and _some_objects_wait(self._admin):
+            needed = fenced
         states = [(number, number in fenced) for number in lengths]
         self._since = {state: self._since.get(state, now) for state in states}
         for (number, is_fenced), since in self._since.items():
-            if is_fenced and (failed or number != fenced[0] or now - since >= lengths[number]):
+            if is_fenced and (number in needed or now - since >= lengths[number]):
                 self._admin.monitor("osd unset-group", flags="noup", who=[f"osd.{number}"])
                 # Set here, and only now, so that several watchers at once triple it only once.
                 longer = min(3 * lengths[number], MAX_FENCE_SECONDS)
@@ -229,6 +239,13 @@ def _hosts(admin: Connection) -> dict[int, str]:
     nodes = admin.monitor("osd tree")["nodes"]
     machines = (node for node in nodes if node["type"] == "host")
     return {number: machine["name"] for machine in machines for number in machine["children"]}
+
+
+def _some_objects_wait(admin: Connection) -> bool:
+    """Whether a placement group has too few OSDs to serve."""
+    states = admin.monitor("status")["pgmap"]["pgs_by_state"]
+    found = {word for each in states for word in each["state_name"].split("+")}
+    return bool(found & {"down", "incomplete", "peered"})
 
 
 def _fence_lengths(admin: Connection) -> dict[int, int]:
