@@ -35,6 +35,44 @@ every stripe on that node's disk, which would fill first, and under an erasure c
 We do not cache index entries. A damaged object is mended by putting it again, and a cached entry would go on naming
 the damaged stripes.
 
+## Against SeaweedFS, and copies against a code
+
+Seven storage machines of 4 cores, and three more for etcd and the monitors or masters. They are virtual, their network
+goes through tunnels that use their own cores, and they differ in speed by up to a factor of two. Every figure is a single run.
+SeaweedFS had two copies, as its launcher gives by default, and TLS, which it needs in order to authenticate. Ceph
+authenticated its connections but did not encrypt them, so part of the difference is the price of encryption.
+
+First the store alone (`benchmarks/store.py`): each storage machine put and then read 16 MB objects from four threads, for 10 s
+and 5 s. Processor time is that of the whole machines. Each read back its own objects, which may have been in a cache.
+
+| | write MB/s | CPU s/GB | read MB/s | CPU s/GB |
+|---|---|---|---|---|
+| SeaweedFS, two copies | 430 | 44.5 | 835 | 16.7 |
+| Ceph, three copies | 790 | 17.4 | 2,060 | 7.6 |
+| the same, with the primary on the writer's machine | 910 | 15.9 | 5,850 | 3.1 |
+| Ceph, 4+2 | 780 | 20.5 | 1,000 | 13.8 |
+| the same, with the primary on the writer's machine | **1,130** | **15.2** | 2,040 | 8.7 |
+
+Then Skyfacet itself, with three gridders on each storage machine and no cache of chunks: 16 dumps of `standin` (4.1 GB)
+at 2,048 pixels, so that the store weighs more than the FFTs. Each pass is timed from submit to complete, and every error was under 7e-8.
+
+| | invert, s | gridders waiting for reads | predict, s |
+|---|---|---|---|
+| SeaweedFS, two copies | 14.4 | 36% | 20.3 |
+| **Ceph, three copies** | **5.6** | 7% | **11.4** |
+| Ceph, 4+2 | 8.2 | 19% | 11.4 |
+
+Ingest took 35 to 39 s on all three, because one client of 4 cores generated the data.
+
+**We recommend Ceph with three copies**, and 4+2 where disk is the limit. The code needs half the disk and writes a quarter
+faster, but reads at half the rate, and a self-calibration reads its data several times and seldom writes them. The
+predict did not gain from the faster writes, so something else held it to 360 MB/s: its gridders were busy for under 40% of the time.
+
+We had expected a local primary to speed three copies up by a third, as in the prototype. It gave 15%.
+
+One delete took 35 ms, since it is four requests in turn over a network with a round trip of 2 ms. That would have freed only
+30 objects a second, so deletes now go 32 at a time.
+
 ## What went wrong on the way
 
 - **Three new OSDs at once crashed the monitor**, on an assertion in Ceph 16 that no more OSDs are down than are in.
@@ -44,5 +82,7 @@ the damaged stripes.
   length is now raised when a fence is lifted, in a way that is the same however many do it.
 - **A small disk reached 100%.** The flag that makes a full pool answer with an error also bypasses the OSD's own last
   guard, so writes go on until the monitors have heard. Every disk now keeps at least 2 GB of slack.
+- The library does not resolve a monitor's name once a protocol is put before it. Tests on loopback used numbers, so only the
+  separate machines showed it.
 - Turning off only the audit channel of the cluster's log crashes the monitor too. The whole log is off, and the watcher
   reports changes in health.

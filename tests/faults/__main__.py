@@ -38,7 +38,9 @@ AuditCount = Annotated[int, typer.Option(help="Of the audit's users.")]
 def campaign(
     seed: int = 1,
     faults: int = 40,
-    cluster: Annotated[str, typer.Option(help="directory, seaweed, up or plain.")] = "directory",
+    cluster: Annotated[
+        str, typer.Option(help="directory, ceph, seaweed, up or plain.")
+    ] = "directory",
     only: Annotated[str, typer.Option(help="Kinds of fault, such as 'kill-*,cut-*'.")] = "*",
     nodes: int = 3,
     cores: int = 1,
@@ -68,10 +70,10 @@ def campaign(
     from tests.faults.campaign import Campaign
     from tests.faults.clusters import Setup
 
-    if cluster not in ("plain", "up", "directory", "seaweed"):
-        raise typer.BadParameter("The cluster is directory, seaweed, up or plain.")
-    if strand and cluster != "seaweed":
-        raise typer.BadParameter("A node can be stranded only with --cluster seaweed.")
+    if cluster not in ("plain", "up", "directory", "seaweed", "ceph"):
+        raise typer.BadParameter("The cluster is directory, ceph, seaweed, up or plain.")
+    if strand and cluster not in ("seaweed", "ceph"):
+        raise typer.BadParameter("A node can be stranded only with --cluster ceph or seaweed.")
     if cluster not in ("plain", "up"):
         sandbox.enter()
     audit = audit and not crowded  # there is no memory for the audit's runs

@@ -12,9 +12,12 @@ from pathlib import Path
 from typing import Literal, Self
 
 import httpx
+import msgspec
 import psutil
 
 import skyfacet
+from deploy import secrets_file
+from deploy.ceph_site import CephSite
 from deploy.etcd import Member
 from skyfacet.catalog import Catalog
 from skyfacet.client.address import Address, LocalCluster, Locator
@@ -28,7 +31,7 @@ from tests.faults.servers import Server, family, kill
 from tests.support.clusters import ROLES, signal_all
 from tests.support.servers import CREDENTIALS, REPOSITORY, etcd_url, fetch, make_keys, wait_until
 
-Kind = Literal["plain", "up", "directory", "seaweed"]
+Kind = Literal["plain", "up", "directory", "seaweed", "ceph"]
 
 PORT = 7400
 WORKER_PORTS = f"{PORT + 4}-{PORT + 99}"
@@ -181,9 +184,12 @@ class NetworkCluster(Cluster):
         self.volumes: list[Server] = []
         self.gateways: list[Server] = []
         self.seaweed: list[Server] = []
-        self.store_url = self._lay_out_seaweed() if setup.kind == "seaweed" else self._mount_store()
-        self.store = open_store(self.store_url if self.seaweed else self.store_disk)
-        self.backends = self.etcd + self.seaweed
+        self.ceph: list[Server] = []
+        lay_out = {"seaweed": self._lay_out_seaweed, "ceph": self._lay_out_ceph}
+        self.store_url = lay_out.get(setup.kind, self._mount_store)()
+        self.store_servers = self.seaweed + self.ceph
+        self.store = open_store(self.store_url if self.store_servers else self.store_disk)
+        self.backends = self.etcd + self.store_servers
         token = secrets.token_hex(16)
         self.nodes = {name: self._node(name, token) for name in self.names}
         self.launchers = list(self.nodes.values())
@@ -209,7 +215,14 @@ class NetworkCluster(Cluster):
 
         wait_until(lambda: all(map(votes, self._members)))
 
-    def await_seaweed(self) -> None:
+    def await_store(self) -> None:
+        """Until every server of the store is back, and for Ceph until it has every copy."""
+        if self.seaweed:
+            self._await_seaweed()
+        elif self.ceph:
+            wait_until(lambda: not self._ceph_site.problems(self.keys), 300)
+
+    def _await_seaweed(self) -> None:
         topology = f"https://{self._master}/dir/status"
         wait_until(lambda: fetch(topology, self.keys).text.count('"PublicUrl"') == 3)
         wait_until(lambda: all(fetch(url, self.keys) for url in self._endpoints))
@@ -227,10 +240,31 @@ class NetworkCluster(Cluster):
         if self.seaweed:
             for server in self.seaweed:
                 server.start()
-            self.await_seaweed()
+            self._await_seaweed()
             filers = (f"{gateway.host.address}:8888" for gateway in self.gateways)
             self.administer_seaweed("prepare", "skyfacet", *filers)
             wait_until(lambda: self.store.put("ready", b"yes") is None)
+        if self.ceph:
+            for server in self.ceph:
+                server.start("--bootstrap")
+            self._ceph_site.prepare(self.keys)
+            self.await_store()
+
+    def _lay_out_ceph(self) -> str:
+        """Four machines, each run by the site's own launcher. Nodes talk to all of them."""
+        hosts = [self.network.add(f"ceph{index}") for index in range(4)]
+        addresses, file = [host.address for host in hosts], self.root / "site.toml"
+        self._ceph_site = CephSite(addresses[:3], addresses, disk_gb=8, reserve_disk=False)
+        self._ceph_site.make_keys(self.keys)
+        secrets_file.complete(self.keys)
+        members = [member.host for member in self._members]
+        file.write_bytes(msgspec.toml.encode({"members": members, "ceph": self._ceph_site}))
+        for host in hosts:
+            disk = self.root / host.name
+            command = [sys.executable, "-m", "deploy.site", "serve", file, host.address, disk]
+            self.ceph.append(Server(disk, command, host))
+        self.volumes = self.gateways = self.ceph
+        return self._ceph_site.url(self.keys)
 
     def _lay_out_etcd(self) -> None:
         hosts = [self.network.add(f"etcd{index}") for index in range(3)]
@@ -284,7 +318,8 @@ class NetworkCluster(Cluster):
         command = self._skyfacet("node", f"--catalog={self.catalog_url}", f"--name={name}")
         command += [f"--store={self.store_url}", f"--host={host.address}", f"--scratch={disk}"]
         command += [f"--port-base={PORT}", f"--cores={self.setup.cores}"]
-        store = "store.s3.S3Store" if self.seaweed else "store.directory.DirectoryStore"
+        remote = {"seaweed": "store.s3.S3Store", "ceph": "store.ceph.CephStore"}
+        store = remote.get(self.setup.kind, "store.directory.DirectoryStore")
         environment = self._environment(store, "catalog.etcd.EtcdCatalog")
         environment |= {"SKYFACET_TOKEN": token, "SKYFACET_ENGINE_SECRET": token[::-1]}
         return Server(disk, command, host, environment | {hooks.NODE: name})

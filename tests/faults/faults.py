@@ -166,8 +166,7 @@ def restart_everything(scene: Scene) -> str:
     for server in cluster.backends:
         server.start()
     cluster.await_etcd()
-    if cluster.seaweed:
-        cluster.await_seaweed()
+    cluster.await_store()
     return "every node and server"
 
 
@@ -384,9 +383,9 @@ def unmount_store(scene: Scene) -> str:
 
 
 def lose_store_server(how: str, scene: Scene) -> str:
-    server = scene.random.choice(scene.cluster.seaweed)
+    server = scene.random.choice(scene.cluster.store_servers)
     _lose_servers([server], how, scene)
-    scene.cluster.await_seaweed()
+    scene.cluster.await_store()
     return server.name
 
 
@@ -398,8 +397,9 @@ def lose_gateways(scene: Scene) -> str:
 def lose_volume_disk(scene: Scene) -> str:
     name = _replace_disk(emptied, scene, scene.random.choice(scene.cluster.volumes))
     time.sleep(3)
-    scene.cluster.await_seaweed()
-    scene.cluster.administer_seaweed("repair")
+    scene.cluster.await_store()
+    if scene.cluster.seaweed:
+        scene.cluster.administer_seaweed("repair")
     return name
 
 
@@ -467,16 +467,16 @@ def _damage(scene: Scene, key: str, position: int) -> bool:
 @dataclass(frozen=True)
 class FaultKind:
     strike: Callable[[Scene], str]
-    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "seaweed")
+    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "seaweed", "ceph")
     holds: tuple[str, ...] = ()
     """Faults that hold the same thing never overlap: together they could destroy every copy."""
 
 
 def _catalogue() -> dict[str, FaultKind]:
-    hooked = partial(FaultKind, clusters=("up", "directory", "seaweed"))
-    networked = partial(FaultKind, clusters=("directory", "seaweed"))
+    hooked = partial(FaultKind, clusters=("up", "directory", "seaweed", "ceph"))
+    networked = partial(FaultKind, clusters=("directory", "seaweed", "ceph"))
     of_etcd = partial(networked, holds=("etcd",))
-    of_seaweed = partial(FaultKind, clusters=("seaweed",), holds=("store",))
+    of_store = partial(FaultKind, clusters=("seaweed", "ceph"), holds=("store",))
     kinds = {
         "kill-node": FaultKind(kill_node),
         "pause-node": FaultKind(pause_node),
@@ -487,14 +487,14 @@ def _catalogue() -> dict[str, FaultKind]:
         "cut-one-way": networked(cut_one_way),
         "cut-workers": networked(cut_workers),
         "cut-from-etcd": networked(partial(cut_from, "etcd")),
-        "cut-from-store": FaultKind(partial(cut_from, "gateways"), ("seaweed",)),
+        "cut-from-store": FaultKind(partial(cut_from, "gateways"), ("seaweed", "ceph")),
         "jump-clock": networked(jump_clock),
         "skew-clock": networked(skew_clock),
         "slow-store": hooked(slow_store),
-        "fill-store": networked(fill_store, holds=("store",)),
+        "fill-store": FaultKind(fill_store, ("directory", "seaweed"), ("store",)),
         "unmount-store": FaultKind(unmount_store, ("directory",), ("store",)),
-        "isolate-gateways": of_seaweed(lose_gateways),
-        "empty-volume-disk": of_seaweed(lose_volume_disk, holds=("etcd", "store")),
+        "isolate-gateways": of_store(lose_gateways),
+        "empty-volume-disk": of_store(lose_volume_disk, holds=("etcd", "store")),
         "damage-checkpoints": FaultKind(damage_checkpoints),
         "damage-chunk": FaultKind(damage_chunk, holds=("chunks",)),
         "withhold-chunk": FaultKind(withhold_chunk, holds=("chunks", "store")),
@@ -509,7 +509,7 @@ def _catalogue() -> dict[str, FaultKind]:
     for how in ("kill", "pause", "isolate"):
         kinds[f"{how}-etcd-leader"] = of_etcd(partial(lose_etcd, 1, how))
         kinds[f"{how}-etcd-quorum"] = of_etcd(partial(lose_etcd, 2, how))
-        kinds[f"{how}-store-server"] = of_seaweed(partial(lose_store_server, how))
+        kinds[f"{how}-store-server"] = of_store(partial(lose_store_server, how))
     for trap in (f"{moment}-{step}" for step in STEPS for moment in ("before", "after")):
         crash = partial(stop_at, trap, ("kill", "kill", "blackout"))
         kinds[f"crash-{trap}"] = hooked(crash, holds=(trap,))
