@@ -34,6 +34,9 @@ SLOW_ROUNDS = 4
 """An OSD is slow if, in this many rounds running, its probe takes at least `MIN_SLOW_SECONDS`, and
 `SLOW_RATIO` times as long as the next slowest. A round is one second."""
 
+CATCH_UP_SECONDS = 15
+"""An OSD may be slow for this long after it starts, unless it has been fenced lately."""
+
 FIRST_FENCE_SECONDS, MAX_FENCE_SECONDS, FORGET_SECONDS = 20, 3600, 600
 """Each fence of an OSD lasts three times as long as its last, unless that is long past."""
 
@@ -85,6 +88,7 @@ class Prober:
         self._threads = ThreadPoolExecutor(4 * PEERS, "probe")
         self._probes: dict[int, tuple[float, Future[float]]] = {}
         self._peers: list[int] = []
+        self._starts: dict[int, tuple[int, float]] = {}  # each OSD's first map, and when we saw it
         self._next_refresh = 0.0
         self._suspect: int | None = None
         self._rounds = 0
@@ -97,11 +101,17 @@ class Prober:
         self._rounds = self._rounds + 1 if suspect == self._suspect else 1
         self._suspect = suspect
         if suspect is not None and self._rounds >= SLOW_ROUNDS:
-            fence(self._admin, suspect)
+            has_caught_up = time.monotonic() - self._starts[suspect][1] >= CATCH_UP_SECONDS
+            if has_caught_up or suspect in _fence_lengths(self._admin):
+                fence(self._admin, suspect)
 
     def _find_peers(self) -> list[int]:
         hosts = _hosts(self._admin)
-        up = sorted(osd["osd"] for osd in self._admin.monitor("osd dump")["osds"] if osd["up"])
+        osds = [osd for osd in self._admin.monitor("osd dump")["osds"] if osd["up"]]
+        for osd in osds:
+            if self._starts.get(osd["osd"], (None,))[0] != osd["up_from"]:
+                self._starts[osd["osd"]] = osd["up_from"], time.monotonic()
+        up = sorted(osd["osd"] for osd in osds)
         own = [place for place, number in enumerate(up) if hosts.get(number) == self._bucket]
         return (up[own[0] + 1 :] + up[: own[0] + 1])[:PEERS] if own else []
 

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -145,6 +146,20 @@ def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_pat
             store.delete(key)
         wait_until(lambda: store.put("after", data) is None, 30)
         assert store.health().servers_down == 0
+
+
+def test_a_machine_that_is_catching_up_after_a_restart_is_not_fenced(monkeypatch):
+    fenced, osds = [], [{"osd": number, "up": 1, "up_from": 1} for number in range(4)]
+    answers = {"osd dump": {"osds": osds}, "osd tree": {"nodes": []}, "config-key dump": {}}
+    admin = SimpleNamespace(monitor=lambda prefix, **_: answers[prefix])
+    clock, prober = SimpleNamespace(now=0.0), ceph_watch.Prober(admin, "a", 0)
+    monkeypatch.setattr(ceph_watch, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(ceph_watch, "fence", lambda _, number: fenced.append(clock.now))
+    for clock.now in range(100):
+        osds[3]["up_from"] = 1 if clock.now < 50 else 2
+        monkeypatch.setattr(prober, "_measure", lambda: {1: 0.01, 2: 0.01, 3: clock.now >= 50})
+        prober.round()
+    assert fenced[0] == 50 + ceph_watch.CATCH_UP_SECONDS
 
 
 def test_only_one_far_slower_peer_is_an_outlier():

@@ -49,6 +49,15 @@ def test_a_cluster_of_separate_hosts_keeps_the_promises(tmp_path: Path) -> None:
     assert_promises_kept(campaign(tmp_path, "directory", 2, kinds), kinds)
 
 
+def test_a_cluster_on_ceph_keeps_the_promises(tmp_path: Path) -> None:
+    if reason := sandbox.obstacle():
+        pytest.skip(reason)
+    kinds = ["isolate-store-server", "empty-volume-disk", "crash-after-ingest-put"]
+    if not SMALL_MACHINE:
+        kinds += ["pause-store-server", "restart-everything"]
+    assert_promises_kept(campaign(tmp_path, "ceph", 5, kinds), kinds)
+
+
 def test_the_audit_finds_the_promises_kept(tmp_path: Path) -> None:
     kinds = ["crash-after-checkpoint-commit", "kill-facet-worker", "withhold-chunk"]
     users = "--audit", "--imagers=1", "--astronomers=1", "--calibrators=0"
