@@ -212,6 +212,8 @@ class CephStore:
         with self._session() as session:
             status, space = map(session.connection.monitor, ("status", "df"))
         pool = {each["name"]: each["stats"] for each in space["pools"]}.get(self._pool, {})
+        # While placement groups move, Ceph's estimates can briefly be 16 EiB.
+        pool = {name: value for name, value in pool.items() if value < 2**62}
         groups, osds = status["pgmap"], status["osdmap"]
         return Health(
             used_bytes=pool.get("stored"),
