@@ -15,7 +15,7 @@ from deploy.ceph_watch import outlier
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, find_damage, write
-from skyfacet.store.ceph import CephStore
+from skyfacet.store.ceph import CephStore, _shard
 from tests.support.ceph import Ceph
 from tests.support.servers import wait_until
 
@@ -131,6 +131,20 @@ def test_a_slow_machine_is_fenced_and_let_back_and_deadlines_hold(tmp_path):
                 with pytest.raises(UnavailableError, match="timed out"):
                     call("object")
         wait_for_more(acknowledged)
+
+
+def test_a_client_with_one_request_hears_that_its_osd_is_down_before_the_deadline(tmp_path):
+    with Ceph(tmp_path) as ceph, ThreadPoolExecutor() as threads:
+        keyring, monitors = ceph_keys.node_keyring(ceph.keys), ceph.site.monitor_addresses
+        store = CephStore(monitors, "skyfacet", "", "skyfacet", keyring, timeout=9)
+        store.put("key", b"x")
+        place = ceph.admin.monitor("osd map", pool="skyfacet-index", object=_shard("key"))
+        [silent] = (osd for osd in ceph.osds if ceph.number_of(osd) == place["acting_primary"])
+        with silent.paused():
+            put = threads.submit(store.put, "key", b"x")
+            time.sleep(0.5)
+            ceph.admin.monitor("osd down", ids=[str(place["acting_primary"])])
+            put.result()
 
 
 def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_path):

@@ -56,6 +56,9 @@ CLIENT_SETTINGS = {
     "mon_client_hunt_interval": "1",
     "mon_client_hunt_interval_max_multiple": "2",
     "ms_max_backoff": "1",
+    # A client asks for that news only once a request is this late, which by default is 10 to 15 s.
+    "objecter_timeout": "1",
+    "objecter_tick_interval": "0.5",
     # The callers bound what is in flight. The library's own bound would block with no deadline.
     "objecter_inflight_op_bytes": str(2**36),
     "objecter_inflight_ops": "65536",
