@@ -90,14 +90,19 @@ def main() -> None:
 
         return_memory()
         reset_peak_memory()
-        began, read = time.monotonic(), partial(sampling, seed, dumps, firsts)
+        began, cpu, read = (
+            time.monotonic(),
+            time.process_time(),
+            partial(sampling, seed, dumps, firsts),
+        )
         plan = plan_with_parts(simulation.image, pages(), cluster, Options(), read)
-        seconds, peak = time.monotonic() - began, peak_memory()
+        seconds, cpu, peak = time.monotonic() - began, time.process_time() - cpu, peak_memory()
 
     figures = plan.summary()
     print_figures(figures | capacity.estimate(figures, nodes, cluster.gridders, "network"))
     print(
-        f"Planned in {seconds:.0f} s and {peak / 1e9:.2f} GB, on one core. The median unit takes "
+        f"Planned in {seconds:.0f} s ({cpu:.0f} s of CPU) and {peak / 1e9:.2f} GB. "
+        "The median unit takes "
         f"{np.median(plan.costs):.0f} s, and gridders would be busy for "
         f"{busy_share(plan, cluster.gridders):.0%} of the pass."
     )

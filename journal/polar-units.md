@@ -71,7 +71,9 @@ their memory 0.65.
 - That larger images for a unit, or smaller chunks, would mend sparse data at 65,536 pixels. Three times as
   many chunks and twice the memory together took the exchange only from 27 times the input to 19.
 - That any 48 neighbours could be merged. The widest chunks stay within their bound only because they have
-  few rows, and a group of them took a third of a gridder's memory from every unit. They now stay alone.
+  few rows, and a group of them took a third of a gridder's memory from every unit. Leaving wide chunks alone
+  was not enough: with another seed, narrow ones that crossed made a group of 1,100 MB, and the plan had 143,000
+  units and an exchange of 3.2%. Judging the group itself gave 56,000 and 2.3%.
 - That facets miss a plane as often all through a pass as at its worst moment. The first true plan had four
   fifths of its cost in folds. That went away when this and the next guess were mended together.
 - That a layout chosen on one cut of the units would suit the next. The planner now keeps the cheapest of up

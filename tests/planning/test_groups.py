@@ -66,6 +66,15 @@ def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, d
         assert image_bytes(plan, map(sampling, plan.members(unit))) <= plan.unit_image_bytes
 
 
+def test_narrow_chunks_that_cross_are_not_merged_into_a_wide_group(simulation):
+    crossing = np.tile(simulation.footprints()[:2], 500)
+    wavelengths = np.array([[3000, 100, 0], [100, 3000, 0]]) / simulation.image.size
+    crossing["high"] = np.tile(wavelengths / simulation.image.pixel, (500, 1))
+    crossing["low"] = -crossing["high"]
+    assert groups.ChunkGroups.merge(simulation.image, [crossing]).sizes.max() == 1
+    assert groups.ChunkGroups.merge(simulation.image, [crossing[::2]]).sizes.max() > 1
+
+
 def test_the_table_is_never_held_whole(simulation):
     given = []
 

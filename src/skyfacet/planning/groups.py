@@ -28,7 +28,10 @@ _CELLS_PER_UNIT = 2
 _TURNS_PER_UNIT = 1 / 16
 _GROUP_BITS = 7
 _CURVE_BITS = 21
-_MAX_MERGED_CELLS = 2300**2  # a wider chunk stays alone, or its group might not fit a gridder
+
+# The chunks of a wider group stay alone. Every unit must leave room for the widest group's images.
+_MAX_MERGED_CELLS = 2600**2
+
 _CHUNKS_IN_CACHE = 2**15
 
 
@@ -118,13 +121,17 @@ def _neighbours(
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the chunks in the order of the curve, and where each group starts among them."""
     keys = curve_keys(image, footprints)
-    u, v = (footprints["high"][:, axis] - footprints["low"][:, axis] for axis in range(2))
-    keys[u * v * (image.size * image.pixel) ** 2 > _MAX_MERGED_CELLS] = -1
     order = np.argsort(keys, kind="stable")
-    keys = keys[order]
-    firsts = np.flatnonzero((np.diff(keys >> 3 * _GROUP_BITS, prepend=-1) != 0) | (keys < 0))
+    firsts = np.flatnonzero(np.diff(keys[order] >> 3 * _GROUP_BITS, prepend=-1))
     ranks = np.arange(len(keys)) - firsts.repeat(np.diff(firsts, append=len(keys)))
-    return order, np.flatnonzero(ranks % max_size == 0)
+    starts = np.flatnonzero(ranks % max_size == 0)
+    cells = np.ones(len(starts))
+    for axis in range(2):
+        low = np.minimum.reduceat(footprints["low"][order, axis], starts)
+        high = np.maximum.reduceat(footprints["high"][order, axis], starts)
+        cells *= (high - low.astype(float)) * image.size * image.pixel
+    alone = (cells > _MAX_MERGED_CELLS).repeat(np.diff(starts, append=len(keys)))
+    return order, np.flatnonzero(alone | (ranks % max_size == 0))
 
 
 def _merged(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[np.void]:
