@@ -49,3 +49,35 @@ ae06163 changed neither harness.
 **Cleaning on one facet.** Facets under 128 pixels are no longer cleaned apart, so the audit's 64-pixel self-calibrations
 came to use one. Its 640-pixel cleans still use 4 or 9, but they are never thinned. The hooks now lower the limit to 16
 pixels, as they already do for the size of units, and the verdict counts the cleans that were on several facets.
+
+## What the driver found
+
+| seed | command | faults | runs | violations |
+|---|---|---|---|---|
+| 81 | `campaign --faults 16` | 19 | 28 | 411 chunks did not read back |
+| 82 | `campaign --cluster plain --only random-signal --faults 5` | 7 | 114 | 1,087 chunks did not read back |
+| 83 | `campaign --faults 40`, after the fix | 51 | 74 | 0 |
+| 84 | `corners` | | | 0 of 7 checks |
+| 85 | `commands` | | | 0 of 61 checks |
+| 86 | `load`, on a cluster that was started apart | 0 | | 0 |
+
+**A chunk did not read back as it was sent.** The API decoded it and encoded it again, which works out afresh the bits that mark rows with
+weight. A sender may set all of those. The product's own client never does, so only the audit could see it. The API now returns the stored bytes (21f62ca),
+and a short audit runs with the other tests.
+
+**The planted bug `non-atomic-chunk` had stopped working.** It turned off the checksum in a module that no longer reads predicted chunks. It is now
+planted in the one that does.
+
+The audit's judge takes longer than the campaign, because its direct sums run on one core. On `plain`, nothing slows the passes, which are now so short that
+few faults land inside one: in seed 82 no facet was restored, against 34 runs and steps in seed 83.
+
+## Tests that raced the end of a pass
+
+Many tests wait until a pass has saved some work, and then apply a fault. A faster transform made the pass end first. A longer workload would only
+put that off, and a hard stop on the last units would keep a paused or drained pass from winding down. So `tests/support/holds.py` makes each
+unit of a held run wait, for longer the longer the pass has lasted, until the test releases it. The workloads and assertions are as before, and
+`under_way` and `streaming` now fail unless the run is being held.
+
+In one trial under a load of 90, a step counted two facets as moved and none as restored, although their worker was killed. The likely cause is that the
+worker had been judged slow just before. Reading that code showed that a facet which dies while it is being moved was not counted as restored, which is fixed. Facet
+workers also report a steady speed while a run is held.

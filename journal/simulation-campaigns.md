@@ -43,3 +43,39 @@ each call, so compare them only with each other.
 | 125 | 2,000 | 16 | 31,901 | 5,104 | 13.0 | 6.5 |
 | 250 | 4,000 | 16 | 62,783 | 6,330 | 22.1 | 5.5 |
 | 500 | 8,000 | 16 | 117,343 | 12,080 | 45.6 | 5.7 |
+
+- **The work is linear in units.** It is about 2 ms a unit, and 0.2 ms more for each worker that holds facets, up to 16 of them.
+  With so few, every unit costs one call to each, and nothing is batched.
+- **Above 16 such workers the calls are paced**, so they follow the length of the pass and not the units. Four times the facets then
+  add a quarter.
+- **Gridders add little.** From 128 to 4,000 of them, a unit costs 4.4 to 6.5 ms. At 120 units a second, the largest run took 0.7 of a
+  core, which is above the aim of half a core even without Ray.
+
+The table is from before the quick detection of silent nodes and slow links. With that, the first row takes 11,033 pings in place of 2,483,
+and 3,293 calls that time links.
+
+Two things went wrong. Slow reads first stood in for the time of gridding. Once requests to the store had deadlines, nearly half of all
+attempts failed, so the rehearsal now waits in the gridder. And 4,000 gridders with 256 facets were given up after 11 minutes and 27 GB,
+because the simulation does every facet's real arithmetic in one process. With 64 facets they took 6 minutes and 12 GB, and the image was right.
+
+## Campaigns
+
+| seed | code | faults | runs complete | self-calibrations | steps resumed by another coordinator | violations |
+|---|---|---|---|---|---|---|
+| 1000 | with the new transform | 30,000 | 1,174 | 58 | 289 | 0 |
+| 2000 | 21f62ca, with hedged requests to the store | 60,000 | 2,696 | 126 | 601 | 0 |
+| 3000 | 31a2ea1, with operations, workflows and the new planner | 50,000 | 2,035 | 94 | 570 | 0 |
+| 500 | 21f62ca, on 500 nodes | 50 | 2 | 0 | 0 | 0 |
+
+Each of the first three struck all 17 steps of commits, both just before and just after. In seed 2000 the rarest was hit 20 times. Seven
+faults in ten are small ones: a short pause or partition, a slow or lost message, a clock jump, or a power cut of the store.
+The million is yet to be run, with `make simulation`.
+
+They found no bug in the product. They found two in the simulation, once nodes began to issue themselves certificates:
+
+- A simulated thread could be switched in the middle of an import, and another then found half a module. Imports are now never preempted.
+- Every supervisor wrote real keys into one real folder, so episodes that ran side by side disturbed each other, and a seed did not replay.
+  The simulation now turns Ray's encryption off.
+
+One of the seeds 7 to 9 was reported to have failed once, while its files were being changed by a rebase. All three passed on 7f0ed94, and seed 7
+gave the same digest twice. Its output was not kept, so we do not know the cause.

@@ -61,10 +61,10 @@ class Cluster:
 
     def __init__(self, world: World, nodes: int, cores: int, chunk_seconds: float) -> None:
         """Reading a chunk takes `chunk_seconds`, which stands in for the time of gridding."""
-        self.world, self.network, self.chunk_seconds = world, Network(world), chunk_seconds
+        self.world, self.network = world, Network(world)
         self.catalog = SimulatedCatalog(self.network)
         self.store = SimulatedStore(
-            self.network, lambda key: self.chunk_seconds if "/chunks/" in key else 0.03
+            self.network, lambda key: chunk_seconds if "/chunks/" in key else 0.03
         )
         for objects in (self.store.contents, self.store.synced):
             objects.put(identity_key(STORE_IDENTITY), b"")

@@ -1,6 +1,6 @@
 """Rehearse one large invert in the simulation, and measure the coordinator's work in it.
 
-Each chunk is a unit of its own, and takes about `--unit-seconds` to read. The coordinator's calls
+Each chunk is a unit of its own, and takes about `--unit-seconds` to grid. The coordinator's calls
 are counted exactly. Its processor time is real, but with the simulated runtime in place of Ray.
 """
 
@@ -8,6 +8,7 @@ import argparse
 import gc
 import json
 import logging
+import random
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -28,6 +29,7 @@ from skyfacet.service import admission, views
 from skyfacet.service.context import Context
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.images import read_region
+from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import CLUSTER
 from tests.faults.data import POINTING, Shape, observe
 from tests.simulation.cluster import Cluster
@@ -36,7 +38,7 @@ from tests.simulation.judge import Judge, require
 T = TypeVar("T")
 
 CHUNKS_PER_REQUEST = 40
-READS_PER_CHUNK = 2
+STATISTICS = "gridders", "units_speculated", "units_replayed", "stream_seconds"
 MAX_SECONDS = 3600
 """Virtual seconds in which the cluster must form and the run must end."""
 
@@ -83,7 +85,14 @@ def rehearse(size: Size) -> dict[str, Any]:
     greenlet.settrace(meter.switched)
     gc.disable()  # a collection would be charged to whichever thread it interrupted
     halve_all = patch.object(units.Cutter, "_worth_halving", lambda _, seconds, *__: seconds > 0)
-    with cluster.running(), halve_all:
+    open_member = ChunkSource.open_member
+
+    def open_slowly(source: ChunkSource, member: int) -> object:
+        """Stand in for the time of gridding. A store this slow would miss its deadlines."""
+        time.sleep(size.unit_seconds * (random.random() + random.random()))
+        return open_member(source, member)
+
+    with cluster.running(), halve_all, patch.object(ChunkSource, "open_member", open_slowly):
         user = world.process(Machine("desk"), "user")
         user.spawn(lambda: report.set_result(_invert(cluster, size, meter)))
         while not report.done():
@@ -122,7 +131,6 @@ def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
     request = NewInvert(owner="user", observation="night", image=shape.image, options=options)
     ask(lambda api: admission.submit(api, "run", request, CLUSTER))
     plan = ask(lambda api: api.runs.plan(api.runs.get("run")))
-    cluster.chunk_seconds = size.unit_seconds / READS_PER_CHUNK
     meter.on, began = True, cluster.world.now
     while not (status := ask(lambda api: views.run_status(*api.runs.glance("run")[:2]))).ended:
         time.sleep(0.5)
@@ -136,7 +144,7 @@ def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
     require(error <= 1e-6, 1, f"The image is wrong by {error:.1e}.")
     return asdict(size) | {
         "units": plan.unit_count,
-        "gridders": status.statistics["gridders"],
+        **{name: round(status.statistics[name]) for name in STATISTICS},
         "seconds to form": round(formed),
         "seconds of the run": round(seconds),
         "coordinator's processor seconds": round(meter.seconds, 2),
