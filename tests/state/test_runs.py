@@ -8,7 +8,7 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
-from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
+from skyfacet.state.artifacts import ChunkRange, Manifest, Receipt, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.records import Checkpoint, Live, Run, encode
@@ -42,7 +42,8 @@ def started(runs: Runs, kind: str = "predict") -> FencedRun:
 def receipt(runs: Runs, unit: int, content: str, tally: Tally | None = None) -> Receipt:
     chunks = tuple(PLAN.unit(unit).tolist())
     refs = [write(runs.store, f"runs/run/{content}-{i}", f"{content}{i}".encode()) for i in chunks]
-    return Receipt(chunks, tuple(refs), tally or Tally())
+    ranges = [ChunkRange(number, 0, ref.size, ref.checksum) for number, ref in enumerate(refs)]
+    return Receipt(chunks, tuple(refs), tally or Tally(), tuple(ranges))
 
 
 def test_runs_queue_in_order_and_a_repeat_changes_nothing(runs: Runs) -> None:

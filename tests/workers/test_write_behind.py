@@ -1,15 +1,15 @@
 import threading
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor, wait
+from itertools import chain, count
 
 import numpy as np
 import pytest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.store import read
+from skyfacet.store import Ref, read
 from skyfacet.store.directory import DirectoryStore
-from skyfacet.workers.write_behind import WriteBehind
-
-MIB = 2**20
+from skyfacet.workers.write_behind import OBJECT_BYTES, UnitWriter, WriteBehind
 
 
 class GatedStore(DirectoryStore):
@@ -24,33 +24,45 @@ class GatedStore(DirectoryStore):
         super().put(key, *parts)
 
 
+def writer_for(store, writers, objects: int) -> UnitWriter:
+    keys = map("chunks/{}".format, count())
+    return UnitWriter(WriteBehind(store, writers, objects * OBJECT_BYTES), keys.__next__)
+
+
 def test_no_chunk_is_overwritten_while_it_waits(tmp_path):
     store, rng = GatedStore(tmp_path), np.random.default_rng(1)
-    shapes = [(rows, 101) for rows in rng.integers(1, 1200, 60).tolist()]
+    shapes = [(rows, 101) for rows in rng.integers(1, 6000, 60).tolist()]
+    shapes[20] = (OBJECT_BYTES // 800, 101)  # larger than an object
     with ThreadPoolExecutor(5) as writers, ThreadPoolExecutor(1) as core:
-        behind = WriteBehind(store, writers, 3 * MIB)
+        writer = writer_for(store, writers, 3)
 
         def predict(index):
-            values = behind.room(shapes[index])
-            values[:] = index + 1j
-            written = behind.write(f"chunks/{index}", values)
-            behind.release()  # which must do nothing to what waits
-            return written
+            writer.room(shapes[index])[:] = index + 1j
 
-        made = [core.submit(predict, index) for index in range(len(shapes))]
-        for each in made:
-            while not wait([each], 0.005).done:  # only once the memory is full
+        for each in [core.submit(predict, index) for index in range(len(shapes))]:
+            while not wait([each], 0.05).done:  # only once the memory is full
                 store.permits.release()
+            each.result()
+        writer.flush()
         store.permits.release(len(shapes))
-    for index, each in enumerate(made):
-        values = np.frombuffer(read(store, each.result().result()), "<c8")
+    refs, ranges = zip(*(each.result() for each in writer.objects), strict=True)
+    assert len(refs) < len(shapes) / 4 and all(read(store, ref) for ref in refs)
+    for index, (number, start, size, checksum) in enumerate(chain(*ranges)):
+        values = np.frombuffer(read(store, Ref(refs[number].key, size, checksum), start), "<c8")
         assert values.size == np.prod(shapes[index]) and (values == index + 1j).all()
+    assert index == len(shapes) - 1
 
 
-def test_a_failed_write_gives_its_room_back(tmp_path):
+def test_a_failed_write_gives_its_room_and_its_memory_back(tmp_path):
+    tracemalloc.start()
     with ThreadPoolExecutor(1) as writers:
-        behind = WriteBehind(DirectoryStore(tmp_path, create=False), writers, MIB)
-        writes = [behind.write(f"chunks/{index}", behind.room((1000, 100))) for index in range(3)]
-    for each in writes:
+        writer = writer_for(DirectoryStore(tmp_path, create=False), writers, 1)
+        for _ in range(5):
+            writer.room((OBJECT_BYTES // 8000, 1000))
+        writer.flush()
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert len(writer.objects) == 5 and peak < 1.5 * OBJECT_BYTES
+    for each in writer.objects:
         with pytest.raises(UnavailableError):
             each.result()

@@ -170,6 +170,12 @@ def served_by(pool: str) -> Callable[[F], F]:
     return mark
 
 
+def returns_arrays(method: F) -> F:
+    """Mark a method whose replies are large arrays, which may then come through shared memory."""
+    vars(method)["returns_arrays"] = True
+    return method
+
+
 def pool_of(method: Callable[..., Any]) -> str:
     """Return the name of the pool of threads that serves a worker's method."""
     return getattr(method, "thread_pool", DEFAULT_POOL)

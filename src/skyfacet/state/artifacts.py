@@ -9,7 +9,7 @@ Visibilities are too many for a manifest. They are named by the step's receipts 
 
 from collections.abc import Iterator
 from dataclasses import dataclass, is_dataclass, replace
-from typing import Literal, Self
+from typing import Literal, NamedTuple, Self
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
@@ -68,13 +68,23 @@ class StoredGains:
     amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone
 
 
+class ChunkRange(NamedTuple):
+    """Where a predicted chunk lies, as a bare little-endian complex64 [row, channel] array."""
+
+    object: int  # an index into its receipt's `refs`
+    start: int  # bytes
+    size: int
+    checksum: str
+
+
 @dataclass(frozen=True)
 class Receipt:
     """The predicted chunks of one unit, in the unit's order. Only these may be read."""
 
     chunks: tuple[int, ...]  # a chunk that is cut is named once for each part that the unit has
-    refs: tuple[Ref, ...]  # each a bare little-endian complex64 [row, channel] array
+    refs: tuple[Ref, ...]  # the objects, each of which holds some whole chunks
     tally: Tally
+    ranges: tuple[ChunkRange, ...] = ()  # one for each of `chunks`
     report: str = ""  # in place of chunks, what a `Rewrite` has to say of its unit, as JSON
 
 

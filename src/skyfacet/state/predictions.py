@@ -9,7 +9,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkPart
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Receipt
-from skyfacet.store import Store, read
+from skyfacet.store import Ref, Store, read
 
 
 class PredictedChunks:
@@ -51,7 +51,8 @@ class PredictedChunks:
 
         def values_at(place: int) -> memoryview:
             unit = self._unit_at(place)
-            return read(store, receipts[unit].refs[place - self._edges[unit]])
+            number, start, size, checksum = receipts[unit].ranges[place - self._edges[unit]]
+            return read(store, Ref(receipts[unit].refs[number].key, size, checksum), start)
 
         members = self._members(index)
         if members[0][1] is None:

@@ -12,6 +12,8 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import chain
 from typing import Any, ClassVar
 
 from skyfacet import allocator
@@ -32,7 +34,7 @@ from skyfacet.state.artifacts import Receipt
 from skyfacet.state.runs import folder
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import open_source
-from skyfacet.store import Ref, Store
+from skyfacet.store import Store
 from skyfacet.transform import (
     Unit,
     Workspace,
@@ -42,10 +44,10 @@ from skyfacet.workers.model_reader import ModelReader
 from skyfacet.workers.read_ahead import ReadAhead
 from skyfacet.workers.reserve import Reserve
 from skyfacet.workers.unit import GridderUnit, Hosts
-from skyfacet.workers.write_behind import WriteBehind
+from skyfacet.workers.write_behind import UnitWriter, WriteBehind, Written
 
 READ_THREADS = 8
-WRITE_THREADS = 12
+WRITE_THREADS = 8
 
 
 @dataclass(frozen=True)
@@ -53,7 +55,7 @@ class _Writes:
     """Of one unit's predicted chunks."""
 
     chunks: list[int]
-    refs: list[Future[Ref]]
+    objects: list[Future[Written]]
     tally: Tally
 
 
@@ -141,7 +143,6 @@ class Gridder(Actor[_State]):
 
             with self._ahead.reading(read, sizes) as reads, self._core:
                 turn = _Turn()
-                self._behind.release()  # the plan has room for reading or writing, not both
                 stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
                 unit = GridderUnit(
                     job, stream, samplings, hosts or {}, workspace, check, self._store, state.cache
@@ -188,15 +189,16 @@ class Gridder(Actor[_State]):
                 workspace, memory = self._sole_workspace(job), job.sample_bytes
                 unit = Unit(job.layout, _draining(samplings), "predict", workspace, memory, check)
                 model = ModelReader(job, hosts, unit.subgrids)
-                writes, indices = [], list(map(chunk_index, chunks))
-                arrays = unit.predict(model.images(), turn.waiting()(self._behind.room))
-                for index, visibilities in zip(indices, operation.produce(arrays), strict=True):
+                indices = list(map(chunk_index, chunks))
+                writer = UnitWriter(self._behind, partial(_predicted_key, job, indices[0]))
+                arrays = unit.predict(model.images(), turn.waiting()(writer.room))
+                for _ in zip(indices, operation.produce(arrays), strict=True):
                     check()
-                    writes.append(self._behind.write(_predicted_key(job, index), visibilities))
+                writer.flush()
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
                 del unit, arrays  # the next unit needs its memory
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
-            state.writing[attempt] = _Writes(indices, writes, tally)
+            state.writing[attempt] = _Writes(indices, writer.objects, tally)
             return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
 
     @served_by("receipts")
@@ -204,8 +206,8 @@ class Gridder(Actor[_State]):
         """On return the unit's chunks are durable, under keys that nothing names."""
         if (writes := self._state(job).writing.pop(attempt, None)) is None:
             raise GoneError
-        refs = tuple(each.result() for each in writes.refs)
-        return Receipt(tuple(writes.chunks), refs, writes.tally)
+        refs, ranges = zip(*(each.result() for each in writes.objects), strict=True)
+        return Receipt(tuple(writes.chunks), refs, writes.tally, tuple(chain(*ranges)))
 
     def rewrite(
         self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]
@@ -216,7 +218,6 @@ class Gridder(Actor[_State]):
         with self._attempt(job, attempt, released) as (state, check), self._core:
             turn = _Turn()
             check()
-            self._behind.release()
             self._sole_workspace(job)  # which gives back the pages that other jobs have used
             means = self._store, state.source, self._readers, check, state.cache
             try:
@@ -251,7 +252,6 @@ class Gridder(Actor[_State]):
         if self._jobs:
             return super()._return_memory()
         with self._core:
-            self._behind.release()
             return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
 
     def _sole_workspace(self, job: Job) -> Workspace:
@@ -263,6 +263,7 @@ class Gridder(Actor[_State]):
 
 
 def _predicted_key(job: Job, index: int) -> str:
+    """Name a new object of the unit whose first chunk has this index."""
     return f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet import runtime
 from skyfacet.operations.base import Piece
-from skyfacet.runtime import Method, P, T, TransportError
+from skyfacet.runtime import Method, P, T, TransportError, returns_arrays
 from skyfacet.scheduler.messages import Incarnation, UnreachableError, Worker
 from skyfacet.state.images import Region
 from skyfacet.store import Ref
@@ -31,6 +31,7 @@ SLOWEST_LINK = 1e5  # bytes/s
 class Outbox(Protocol):
     """What facet workers may ask of a gridder."""
 
+    @returns_arrays
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
 
 
@@ -41,6 +42,7 @@ class FacetHost(Protocol):
 
     def margin(self, tile: Ref, part: Region) -> NDArray[np.floating[Any]] | None: ...
 
+    @returns_arrays
     def extract(
         self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]: ...

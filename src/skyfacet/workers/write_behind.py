@@ -1,77 +1,108 @@
-"""The memory in which a gridder's predicted chunks are made, and wait to be written.
+"""Writing a gridder's predicted chunks while it goes on, many chunks to an object.
 
-It is one mapping of huge pages, used over and over. A disk takes such pages with no copy, for less
-of the processor's time than fresh arrays and the page cache cost.
+Each chunk is made in the very buffer from which its object is written. Buffers are whole pages,
+so a local disk takes them with no copy.
 """
 
 import mmap
-from bisect import insort
+from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, wait
-from contextlib import suppress
+from copy import copy
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet import allocator
-from skyfacet.store import Ref, Store, write
+from skyfacet.state.artifacts import ChunkRange
+from skyfacet.store import Ref, Store, checksum, write
 
-MOST_WAITING = 256
-"""Chunks, however small. Room for the next is found by looking at them all."""
+OBJECT_BYTES = 16 * 2**20
+"""The most in one object, unless it is a single chunk. A put costs as much as copying a few MB."""
+
+_NO_BUFFER = np.empty(0, np.uint8)
 
 
-class _Place(NamedTuple):
-    start: int
-    stop: int
-    written: Future[Ref]
+class Written(NamedTuple):
+    """A durable object, and the start and size of each chunk in it, with its checksum."""
+
+    ref: Ref
+    ranges: list[ChunkRange]
 
 
 class WriteBehind:
-    """For one thread at a time, which calls `room`, fills what it gets, and then calls `write`."""
+    """Holds at most `size` bytes of objects, for one thread at a time."""
 
     def __init__(self, store: Store, writers: Executor, size: int) -> None:
         self._store, self._writers, self._size = store, writers, size
-        self._memory: NDArray[np.uint8] | None = None
-        self._places: list[_Place] = []  # in order of their starts
+        self._waiting: dict[Future[Written], int] = {}  # with the size of its buffer
 
-    def room(self, shape: tuple[int, int]) -> NDArray[np.complex64]:
-        """An array of any contents, once earlier writes have left room for it."""
-        size = 8 * shape[0] * shape[1]
+    def buffer(self, size: int) -> NDArray[np.uint8]:
+        """Return `size` bytes that start on a page, once earlier writes have left room for them."""
         if size > self._size:
             raise ValueError("a chunk is larger than the memory for writing")
-        while (start := self._first_gap(size)) is None:
-            wait([place.written for place in self._places], return_when=FIRST_COMPLETED)
-        if self._memory is None:
-            allocator.return_memory()  # what is kept for reading chunks makes way
-            self._memory = _huge_pages(self._size)
-        return self._memory[start : start + size].view("<c8").reshape(shape)
+        while True:
+            self._waiting = {each: held for each, held in self._waiting.items() if not each.done()}
+            if sum(self._waiting.values()) + size <= self._size:
+                break
+            wait(self._waiting, return_when=FIRST_COMPLETED)
+        memory = np.empty(size + mmap.PAGESIZE, np.uint8)
+        return memory[-memory.ctypes.data % mmap.PAGESIZE :][:size]
 
-    def write(self, key: str, values: NDArray[np.complex64]) -> Future[Ref]:
-        assert self._memory is not None
-        start = values.ctypes.data - self._memory.ctypes.data
-        pages = -(-values.nbytes // mmap.PAGESIZE)
-        written = self._writers.submit(write, self._store, key, values.data.cast("B"))
-        insort(self._places, _Place(start, start + pages * mmap.PAGESIZE, written))
+    def write(
+        self, key: str, number: int, buffer: NDArray[np.uint8], spans: list[slice]
+    ) -> Future[Written]:
+        """Begin to write the chunks at these spans of a buffer, as object `number` of a unit."""
+        end = _whole_pages(spans[-1].stop)
+        buffer[spans[-1].stop : end] = 0
+        held = [buffer[:end].data]
+
+        def put() -> Written:
+            """The buffer must be free once this ends, so not even a traceback may hold it."""
+            try:
+                return _put(self._store, key, number, held.pop(), spans)
+            except Exception as error:
+                failure = copy(error)
+            raise failure
+
+        written = self._writers.submit(put)
+        self._waiting[written] = len(buffer)
         return written
 
-    def release(self) -> None:
-        """Give the memory back, unless it is in use."""
-        if all(place.written.done() for place in self._places):
-            self._memory, self._places = None, []
 
-    def _first_gap(self, size: int) -> int | None:
-        """The lowest, so that no more pages are touched than the store's delay makes necessary."""
-        self._places = [place for place in self._places if not place.written.done()]
-        start = 0
-        for place in self._places:
-            if start + size <= place.start:
-                break
-            start = place.stop
-        return start if start + size <= self._size and len(self._places) < MOST_WAITING else None
+class UnitWriter:
+    """Packs one unit's chunks into objects.
+
+    The caller fills each array that `room` gives before it asks for the next, or calls `flush`.
+    """
+
+    def __init__(self, behind: WriteBehind, new_key: Callable[[], str]) -> None:
+        self.objects: list[Future[Written]] = []
+        self._behind, self._new_key = behind, new_key
+        self._buffer = _NO_BUFFER
+        self._spans: list[slice] = []
+
+    def room(self, shape: tuple[int, int]) -> NDArray[np.complex64]:
+        """Return the [row, channel] array for the next chunk. Its contents are arbitrary."""
+        size, start = 8 * shape[0] * shape[1], self._spans[-1].stop if self._spans else 0
+        if start + size > len(self._buffer):
+            self.flush()
+            self._buffer, start = self._behind.buffer(max(OBJECT_BYTES, _whole_pages(size))), 0
+        self._spans.append(slice(start, start + size))
+        return self._buffer[self._spans[-1]].view("<c8").reshape(shape)
+
+    def flush(self) -> None:
+        """Begin to write the chunks that have gathered."""
+        if self._spans:
+            number = len(self.objects)
+            written = self._behind.write(self._new_key(), number, self._buffer, self._spans)
+            self.objects.append(written)
+        self._buffer, self._spans = _NO_BUFFER, []
 
 
-def _huge_pages(size: int) -> NDArray[np.uint8]:
-    mapping = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    with suppress(OSError):  # the kernel may have none
-        mapping.madvise(mmap.MADV_HUGEPAGE)
-    return np.frombuffer(mapping, np.uint8)
+def _put(store: Store, key: str, number: int, data: memoryview, spans: list[slice]) -> Written:
+    ranges = [ChunkRange(number, at.start, at.stop - at.start, checksum(data[at])) for at in spans]
+    return Written(write(store, key, data), ranges)
+
+
+def _whole_pages(size: int) -> int:
+    return size + -size % mmap.PAGESIZE

@@ -51,7 +51,7 @@ def non_atomic_chunk(store: Any) -> None:
         put(self, key, data)
 
     store.put = in_halves
-    predictions.read = lambda source, ref: source.get(ref.key)
+    predictions.read = lambda source, ref, start: source.get(ref.key, ref.size, start)
 
 
 def progress_from_memory(_: Any) -> None:

@@ -1,0 +1,158 @@
+"""Passing a reply's arrays through shared memory, when both workers are on one machine.
+
+Ray copies an array several times and encrypts it, at over a CPU second a GB in each process. So a
+caller offers a buffer with its request: a file in memory that has no path and a random name. A
+callee that can open it, through /proc, copies the arrays there, and its reply only says where they
+are. Any other callee replies as usual. Only the same user's processes can open a buffer, and they
+can read the workers' keys anyway.
+
+A buffer is used again only after its callee has answered and all its arrays have been freed. After
+any other outcome it is closed, so a callee that wakes late writes to a file that nobody reads.
+"""
+
+import mmap
+import os
+import pickle
+import secrets
+import threading
+import weakref
+from collections import deque
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+CAPACITY = 2**28
+"""The bytes of a buffer. Only those that have been written take memory."""
+
+MIN_KEPT_BYTES = 32 * 2**20
+_ALIGNMENT = 64
+
+
+class Address(NamedTuple):
+    """How another process finds a buffer."""
+
+    network: str
+    process: int
+    descriptor: int
+    name: str
+
+
+@dataclass(frozen=True)
+class Placed:
+    """A reply whose arrays are in the caller's buffer."""
+
+    pickled: bytes
+    spans: list[tuple[int, int]]  # where each array starts and stops
+
+
+def place(reply: Any, address: Address) -> Any:
+    """In the callee: return the reply as `Placed` if the buffer can take it, or else as it is."""
+    if address.network != _network():
+        return reply
+    arrays: list[pickle.PickleBuffer] = []
+    pickled, spans, end = pickle.dumps(reply, 5, buffer_callback=arrays.append), [], 0
+    for array in arrays:
+        start = end + -end % _ALIGNMENT
+        spans.append((start, end := start + array.raw().nbytes))
+    if end <= CAPACITY:
+        with suppress(OSError), _opened(address) as file:
+            copied = zip(arrays, spans, strict=True)
+            if all(os.pwrite(file, each.raw(), at) == stop - at for each, (at, stop) in copied):
+                return Placed(pickled, spans)
+    return reply
+
+
+class Buffer:
+    """One reply's memory. It is closed when nothing refers to it."""
+
+    def __init__(self) -> None:
+        name = f"skyfacet-{secrets.token_hex(16)}"
+        descriptor = os.memfd_create(name)
+        weakref.finalize(self, os.close, descriptor)
+        os.ftruncate(descriptor, CAPACITY)
+        self.address = Address(_network(), os.getpid(), descriptor, name)
+        self.memory = mmap.mmap(descriptor, CAPACITY)
+        self.resident = 0  # bytes: the most that any reply has filled
+
+
+class Buffers:
+    """A caller's buffers. Threads may share them.
+
+    Fresh pages cost more than the copy, so buffers are kept for later calls, while all together
+    take less than twice the most that replies have needed at once, or `MIN_KEPT_BYTES`.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._idle: list[Buffer] = []
+        # The garbage collector may free a reply at any moment, so it takes no lock to say so.
+        self._freed = deque[tuple[Buffer, int]]()
+        self._resident = self._needed = self._most_needed = 0
+
+    def take(self) -> Buffer | None:
+        """Return a buffer to offer, or None if the system will give no more."""
+        with self._lock:
+            self._collect()
+            if self._idle:
+                self._resident -= self._idle[-1].resident  # until it is known to come back
+                return self._idle.pop()
+        with suppress(OSError):
+            return Buffer()
+        return None
+
+    def open(self, buffer: Buffer, reply: Placed) -> Any:
+        """Rebuild a reply, with arrays that are views of the buffer."""
+        size = reply.spans[-1][1] if reply.spans else 0
+        memory = np.frombuffer(buffer.memory, np.uint8, size)
+        with self._lock:
+            self._collect()
+            buffer.resident = max(buffer.resident, size)
+            self._resident += buffer.resident
+            self._needed += size
+            self._most_needed = max(self._most_needed, self._needed)
+        weakref.finalize(memory, self._freed.append, (buffer, size))
+        return pickle.loads(reply.pickled, buffers=[memory[slice(*span)] for span in reply.spans])
+
+    def release(self) -> None:
+        """Close the buffers that are not in use."""
+        with self._lock:
+            self._collect()
+            self._resident -= sum(each.resident for each in self._idle)
+            self._idle, self._most_needed = [], self._needed
+
+    def _collect(self) -> None:
+        while self._freed:
+            buffer, size = self._freed.popleft()
+            self._needed -= size
+            if self._resident <= max(MIN_KEPT_BYTES, 2 * self._most_needed):
+                self._idle.append(buffer)
+            else:
+                self._resident -= buffer.resident
+
+
+@contextmanager
+def _opened(address: Address) -> Iterator[int]:
+    """Open a buffer for writing. Its process and descriptor may by now be something else's."""
+    with ExitStack() as stack:
+        found = os.open(f"/proc/{address.process}/fd/{address.descriptor}", os.O_PATH)
+        stack.callback(os.close, found)
+        ours = Path(f"/proc/self/fd/{found}")
+        if not str(ours.readlink()).startswith(f"/memfd:{address.name}"):
+            raise FileNotFoundError(address.name)
+        file = os.open(ours, os.O_WRONLY)
+        stack.callback(os.close, file)
+        yield file
+
+
+@cache
+def _network() -> str:
+    """Identify this kernel and its network namespace. Nodes that differ in either are apart."""
+    with suppress(OSError):
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        return f"{boot} {Path('/proc/self/ns/net').readlink()}"
+    return ""
