@@ -27,11 +27,12 @@ def residents(cap: int, idle: bool) -> tuple[int, int, int]:
 @pytest.mark.parametrize(
     ("cap", "idle", "wanted"),
     [
-        (2048 * MIB, True, (448, 192, 448)),
+        (2048 * MIB, True, (704, 192, 704)),
+        (1500 * MIB, True, (448, 192, 448)),
         (2048 * MIB, False, (0, 0, 256)),
         (900 * MIB, True, (0, 0, 0)),
     ],
-    ids=["idle", "busy", "small"],
+    ids=["idle", "middling", "busy", "small"],
 )
 def test_the_reserve_is_resident_and_a_job_keeps_only_what_its_plan_counts(cap, idle, wanted):
     with multiprocessing.get_context("spawn").Pool(1) as pool:

@@ -14,6 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar, Concatenate, ParamSpec, Protocol, TypeVar
 
+from skyfacet.runtime.shared_memory import Buffers
 from skyfacet.store import Store
 
 T = TypeVar("T")
@@ -53,6 +54,10 @@ class Role(Protocol):
 
 class Runtime(Protocol):
     """Safe to share between threads. Only `send` may be called from an event loop."""
+
+    @property
+    def reply_buffers(self) -> Buffers | None:
+        """The shared memory for peers' replies, or None if this runtime's workers share none."""
 
     def nodes(self) -> dict[str, str]:
         """Return the name of each live node, by an id that changes whenever the node rejoins."""
@@ -168,12 +173,6 @@ def served_by(pool: str) -> Callable[[F], F]:
         return method
 
     return mark
-
-
-def returns_arrays(method: F) -> F:
-    """Mark a method whose replies are large arrays, which may then come through shared memory."""
-    vars(method)["returns_arrays"] = True
-    return method
 
 
 def pool_of(method: Callable[..., Any]) -> str:

@@ -28,6 +28,7 @@ from skyfacet.runtime import (
     pool_of,
     use,
 )
+from skyfacet.runtime.shared_memory import Buffers
 from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
 
@@ -37,6 +38,8 @@ NAMESPACE = "skyfacet"
 
 class RayRuntime:
     """A `Runtime` for a process that is attached to Ray. Its workers open the given store."""
+
+    reply_buffers = Buffers()
 
     def __init__(self, store_url: str, identity: str, fence: int | None = None) -> None:
         self._store, self._fence = (store_url, identity), fence

@@ -30,6 +30,7 @@ CAPACITY = 2**28
 """The bytes of a buffer. Only those that have been written take memory."""
 
 MIN_KEPT_BYTES = 32 * 2**20
+MAX_BUFFERS = 128  # of one process; each takes two file descriptors
 _ALIGNMENT = 64
 
 
@@ -92,18 +93,24 @@ class Buffers:
         self._idle: list[Buffer] = []
         # The garbage collector may free a reply at any moment, so it takes no lock to say so.
         self._freed = deque[tuple[Buffer, int]]()
-        self._resident = self._needed = self._most_needed = 0
+        self._all = weakref.WeakSet[Buffer]()
+        self._remote: set[str] = set()
+        self._needed = self._most_needed = 0
 
-    def take(self) -> Buffer | None:
-        """Return a buffer to offer, or None if the system will give no more."""
-        with self._lock:
+    def take(self, peer: str) -> Buffer | None:
+        """Return a buffer to offer to the named worker, or None if it has no use for one."""
+        with self._lock, suppress(OSError):
             self._collect()
-            if self._idle:
-                self._resident -= self._idle[-1].resident  # until it is known to come back
-                return self._idle.pop()
-        with suppress(OSError):
-            return Buffer()
+            if peer not in self._remote and (self._idle or len(self._all) < MAX_BUFFERS):
+                buffer = self._idle.pop() if self._idle else Buffer()
+                self._all.add(buffer)
+                return buffer
         return None
+
+    def stop_offering(self, peer: str) -> None:
+        """Note that the named worker could not use a buffer, until the next `release`."""
+        with self._lock:
+            self._remote.add(peer)
 
     def open(self, buffer: Buffer, reply: Placed) -> Any:
         """Rebuild a reply, with arrays that are views of the buffer."""
@@ -112,7 +119,6 @@ class Buffers:
         with self._lock:
             self._collect()
             buffer.resident = max(buffer.resident, size)
-            self._resident += buffer.resident
             self._needed += size
             self._most_needed = max(self._most_needed, self._needed)
         weakref.finalize(memory, self._freed.append, (buffer, size))
@@ -122,17 +128,18 @@ class Buffers:
         """Close the buffers that are not in use."""
         with self._lock:
             self._collect()
-            self._resident -= sum(each.resident for each in self._idle)
+            self._remote.clear()
             self._idle, self._most_needed = [], self._needed
 
     def _collect(self) -> None:
         while self._freed:
             buffer, size = self._freed.popleft()
             self._needed -= size
-            if self._resident <= max(MIN_KEPT_BYTES, 2 * self._most_needed):
+            resident = sum(each.resident for each in self._all)
+            if resident <= max(MIN_KEPT_BYTES, 2 * self._most_needed):
                 self._idle.append(buffer)
             else:
-                self._resident -= buffer.resident
+                self._all.discard(buffer)
 
 
 @contextmanager

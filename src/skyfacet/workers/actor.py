@@ -9,12 +9,13 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Mapping
 from concurrent.futures import wait
-from typing import ClassVar, Generic, TypeVar
+from typing import Any, ClassVar, Generic, TypeVar
 
 from skyfacet import allocator, runtime
 from skyfacet.logs import identify
 from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by
+from skyfacet.runtime.shared_memory import Address, place
 from skyfacet.scheduler import links
 from skyfacet.scheduler.messages import GoneError
 from skyfacet.store import Store
@@ -78,6 +79,13 @@ class Actor(ABC, Generic[State]):
         self._tidy_soon()
         return allocator.peak_memory()
 
+    @served_by("serve")
+    def reply_in_buffer(
+        self, address: Address, method: str, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Any:
+        """Answer a peer's call of another method, with the arrays in its memory if they can be."""
+        return place(getattr(self, method)(*args, **kwargs), address)
+
     @abstractmethod
     def _new_state(self, job: Job) -> State: ...
 
@@ -104,6 +112,8 @@ class Actor(ABC, Generic[State]):
         if not self._jobs:
             runtime.current().forget_peers()
         gc.collect()
+        if buffers := runtime.current().reply_buffers:
+            buffers.release()
         self._return_memory()
 
     def _return_memory(self) -> None:

@@ -10,11 +10,13 @@ from numpy.typing import NDArray
 
 from skyfacet import runtime
 from skyfacet.operations.base import Piece
-from skyfacet.runtime import Method, P, T, TransportError, returns_arrays
+from skyfacet.runtime import Method, P, T, TransportError
+from skyfacet.runtime.shared_memory import Placed
 from skyfacet.scheduler.messages import Incarnation, UnreachableError, Worker
 from skyfacet.state.images import Region
 from skyfacet.store import Ref
 from skyfacet.transform import Subgrid
+from skyfacet.workers.actor import Actor
 
 MESSAGE_BYTES = 4 << 20
 """What a reply should hold: enough to hide the cost of a call, little enough to copy cheaply."""
@@ -31,7 +33,6 @@ SLOWEST_LINK = 1e5  # bytes/s
 class Outbox(Protocol):
     """What facet workers may ask of a gridder."""
 
-    @returns_arrays
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
 
 
@@ -42,7 +43,6 @@ class FacetHost(Protocol):
 
     def margin(self, tile: Ref, part: Region) -> NDArray[np.floating[Any]] | None: ...
 
-    @returns_arrays
     def extract(
         self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]: ...
@@ -57,7 +57,14 @@ class PeerCall(Generic[T]):
         self.peer = peer
         self.size = size
         self._times = times = [time.monotonic()]
-        self._reply = runtime.current().send(peer.name, method, *args, **kwargs)
+        send, self._buffers = runtime.current().send, runtime.current().reply_buffers
+        self._buffer = self._buffers.take(peer.name) if self._buffers else None
+        self._reply: Future[Any]
+        if self._buffer:
+            request = self._buffer.address, method.__name__, args, kwargs
+            self._reply = send(peer.name, Actor.reply_in_buffer, *request)
+        else:
+            self._reply = send(peer.name, method, *args, **kwargs)
         # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
         self._reply.add_done_callback(lambda _: times.append(time.monotonic()))
 
@@ -71,7 +78,7 @@ class PeerCall(Generic[T]):
             if _arrives(self._reply, QUIET_SECONDS):
                 error = self._reply.exception()
                 if error is None:
-                    return self._reply.result()
+                    return self._unpacked(self._reply.result())
                 if not isinstance(error, TransportError):
                     raise copy(error)  # the original would tie our caller's frame in a cycle
                 break
@@ -79,6 +86,16 @@ class PeerCall(Generic[T]):
             if not (_arrives(ping, PING_SECONDS) and not ping.exception()):
                 break
         raise UnreachableError(self.peer)
+
+    def _unpacked(self, reply: T | Placed) -> T:
+        buffer, self._buffer = self._buffer, None
+        if not isinstance(reply, Placed):
+            if buffer and self._buffers:
+                self._buffers.stop_offering(self.peer.name)
+            return reply
+        assert buffer and self._buffers, "a result may be taken only once"
+        value: T = self._buffers.open(buffer, reply)
+        return value
 
 
 def _arrives(reply: Future[Any], seconds: int) -> bool:

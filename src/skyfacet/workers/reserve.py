@@ -10,9 +10,10 @@ from skyfacet.transform import Layout, Workspace
 from skyfacet.transform.towers import scratch_bytes
 
 SMALLEST_CAP = 1024 * MIB
-"""A gridder with less keeps nothing."""
+"""A gridder with less keeps nothing, and one with less than twice this keeps none for samples."""
 
 SCRATCH_BYTES = 256 * MIB
+STORE_BYTES = 256 * MIB  # for samples: as much as a short pass is planned with
 HEAP_BYTES = IO_BYTES + 64 * MIB  # less than any plan allows for chunks and messages
 _STEP = 16 * MIB
 _STORE_ADDRESSES = 4096 * MIB
@@ -25,6 +26,7 @@ class Reserve:
         self._steps = range(0, SCRATCH_BYTES * (cap >= SMALLEST_CAP), _STEP)
         if self._steps:
             allocator.reuse_buffers(HEAP_BYTES + 4 * _STEP)
+        self._store_bytes = STORE_BYTES * (cap >= 2 * SMALLEST_CAP)
         self._workspace = Workspace()
         self._workspace.scratch(MAX_SCRATCH)  # addresses only, so that it seldom has to move
         self._workspace.store(min(cap, _STORE_ADDRESSES))
@@ -37,13 +39,14 @@ class Reserve:
 
     def restore(self, idle: Callable[[], bool]) -> None:
         """Give back all but the reserve, and fault that in for as long as there is no work."""
-        scratch, buffers = self._workspace.scratch(0), []
+        scratch, store, buffers = self._workspace.scratch(0), self._workspace.store(0), []
         allocator.drop_pages(scratch[self._steps.stop :])
-        allocator.drop_pages(self._workspace.store(0))
+        allocator.drop_pages(store[self._store_bytes :])
         for start in self._steps:
             if not idle():
                 return
             scratch[start : start + _STEP : allocator.PAGE] = 0
+            store[: self._store_bytes][start : start + _STEP : allocator.PAGE] = 0
             if start < HEAP_BYTES:
                 buffers.append(np.ones(_STEP, np.uint8))
         allocator.return_memory()  # the buffers are freed after this, and so stay in the heap

@@ -81,6 +81,8 @@ class _Actor:
 class SimulatedRuntime:
     """One `Runtime` for all simulated processes. It sees for itself which of them is calling."""
 
+    reply_buffers = None
+
     def __init__(self, network: Network, open_store: Callable[[], Store]) -> None:
         self.loss_of: Callable[[str], Loss | None] = lambda method: None
         """Asked about each call, by the name of its method."""
