@@ -3,21 +3,26 @@
     python -m benchmarks.accuracy [--processes 4] [--seed S]
 
 These are the tests' cases with far more samples. Above 2,048 pixels, the reference is the direct
-sum on the four corners of every facet. The exit status is 1 if any error exceeds 5e-7.
+sum on the four corners of every facet. Each case is run as planned, and then with each way of
+gridding forced wherever it can be used. The exit status is 1 if any error exceeds 5e-7.
 """
 
 import argparse
 import secrets
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
+import numpy as np
 from threadpoolctl import threadpool_limits
 
 from skyfacet.planning import Options
+from skyfacet.transform import Unit
+from tests.support.methods import METHODS, forced, methods_used
 from tests.support.samples import BOUND, Samples, band, geometry
 
 COLUMNS = ("invert noise", "invert corner", "predict dense", "predict corner")
+COLUMNS += tuple(f"worst by {method}" for method in METHODS)
 
 
 @dataclass(frozen=True)
@@ -32,11 +37,13 @@ class Case:
     w_depth: float = 4.0
     facets: int | None = None
     subgrids: int | None = None
+    patch: float = 1.0  # the share of its reach that the rows fill, towards the far corner
 
 
 CASES = [
     Case("8,192 pixels", 8192, 5, 2000, w_depth=1),
     Case("8,192 pixels, 64 facets x 1,024 subgrids", 8192, 5, 3000, 1, 0, 1, 1, 64, 1024),
+    Case("8,192 pixels, a patch at the rim", 8192, 5, 2000, 40, 0.05, w_depth=8, patch=0.02),
     Case("1,500 pixels", 1500, 5, 20_000, w_depth=1),
     Case("32 pixels", 32, 5, 50_000),
     Case("0.01 degrees", 256, 0.01, 50_000),
@@ -57,8 +64,17 @@ def measure(case: Case, seed: int) -> dict[str, float]:
     threadpool_limits(1)
     image, frequencies = geometry(case.size, case.degrees), band(case.channels, case.bandwidth)
     samples = Samples.scattered(image, case.rows, frequencies, case.reach, case.w_depth, seed)
+    corner = np.abs(samples.uvw).max(axis=0)
+    samples = replace(samples, uvw=case.patch * samples.uvw + (1 - case.patch) * corner)
     options = Options(facets=case.facets, subgrids=case.subgrids)
-    return samples.errors(options) if case.size <= 2048 else samples.seam_errors(options)
+    errors_of = samples.errors if case.size <= 2048 else samples.seam_errors
+    errors = errors_of(options)
+    for method in METHODS:
+        with forced(method):
+            unit = Unit(samples.plan(options).layout, [samples.chunk().sampling], "predict")
+            if method in methods_used(unit):  # a lattice may be too large for any memory
+                errors[f"worst by {method}"] = max(errors_of(options).values())
+    return errors
 
 
 def main() -> None:
@@ -66,7 +82,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     arguments = parser.parse_args()
-    print(f"| case | samples | {' | '.join(COLUMNS)} |\n|---|---|---|---|---|---|")
+    print(f"| case | samples | {' | '.join(COLUMNS)} |\n{'|---' * (len(COLUMNS) + 2)}|")
     worst = 0.0
     with ProcessPoolExecutor(arguments.processes) as pool:
         results = pool.map(partial(measure, seed=arguments.seed), CASES)

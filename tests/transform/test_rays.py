@@ -9,7 +9,7 @@ from hypothesis import given
 from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.planning import Options
-from skyfacet.transform import Unit, _native
+from skyfacet.transform import FacetAccumulator, Unit, _native, cut_contributions
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from tests.support.geometries import examples, problems
 from tests.support.methods import METHODS, forced, methods_used
@@ -152,3 +152,23 @@ def test_a_chunks_factors_are_applied_as_it_is_gridded(method):
         (_, images), (_, wanted) = inverted(layout, [chunk]), inverted(layout, [chunk.multiplied()])
     for image, other in zip(images, wanted, strict=True):
         assert reference.error(image, other) <= 2e-7
+
+
+@pytest.mark.parametrize("method", ["rays", "lattices"])
+@pytest.mark.parametrize(("degrees", "w_depth"), [(2, 200), (30, 3000)])
+def test_the_corner_facet_of_65536_pixels(method, degrees, w_depth):
+    """Steps lie 1e5 from the origin. One facet is enough, as none depends on another."""
+    samples = Samples.scattered(geometry(65536, degrees), 9, band(200, 0.002), w_depth=w_depth)
+    corner = np.abs(samples.uvw).max(axis=0) * [1, -0.7, 1]
+    samples = replace(samples, uvw=corner + 2e-4 * samples.uvw)
+    layout, chunk = samples.plan(Options(facets=1024), facet_workers=1024).layout, samples.chunk()
+    with forced(method):
+        unit, images = inverted(layout, [chunk])
+    assert methods_used(unit) == {method}
+    facet = FacetAccumulator(layout, 0, 1)
+    for subgrid, image in zip(unit.subgrids, images, strict=True):
+        facet.add([subgrid], cut_contributions(layout, subgrid, image, [0]))
+    pixels = tuple(np.meshgrid(*[np.linspace(0, layout.facet_size - 1, 30, dtype=int)] * 2))
+    data = samples.uvw, samples.frequencies, chunk.visibilities, chunk.weights
+    wanted = reference.direct_invert(*data, 65536, samples.image.pixel, *pixels)
+    assert reference.error(facet.finish(chunk.weight_sum)[pixels], wanted) <= BOUND

@@ -13,9 +13,6 @@ from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 
-MAX_CHANNELS = 256
-"""Channels of a row that are condensed together. Longer rows condense no better."""
-
 LARGEST_CHUNK = 2**22
 """Visibilities in any chunk."""
 
