@@ -29,6 +29,7 @@ CASES = {
     "uneven channels": replace(
         SPREAD, frequencies=1e9 * np.random.default_rng(0).uniform(1, 1.4, 50)
     ),
+    "far from the origin": Samples.scattered(geometry(700, 3), 60, band(60, 0.04), w_depth=2),
     "long rows": Samples.scattered(geometry(400, 3), 12, band(1300, 0.6), w_depth=9),
 }
 

@@ -11,7 +11,7 @@ TERMS: int
 TILE: int
 MAX_NODES: int  # samples of one track
 BLOCK: int  # steps of a ray that are stored and spread together
-MAX_DENSITY: int  # blocks of a ray in one tile
+MAX_DENSITY: int  # steps of a ray in one tile
 PIECES: int  # of a half step, in each of which a tap of the row's kernel is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
 LATTICE_REACH: int  # taps of the filter across a lattice, to either side

@@ -31,7 +31,7 @@ RAY = np.dtype(
         ("stride", "i8"),  # doubles from one block to the next
         ("first", "i4"),  # its first step; step 0 is at the origin
         ("stop", "i4"),  # one more than its last
-        ("density", "i4"),  # blocks of steps in each tile along u
+        ("density", "i4"),  # steps in each tile along u
         ("row", "i4"),  # in its chunk
         ("channels", "i4"),  # how many of that row's ascending channels it stands for
         ("sign", "i4"),  # -1 if the row was mirrored, so that its values are conjugated
@@ -53,6 +53,10 @@ _MAX_UP = 0.42
 # All rays are given steps for this much w, so that in a narrow field their density depends only on
 # their direction, and neighbours can share a lattice.
 _MIN_W_RATE = 0.04
+
+# A ray's steps in each tile are rounded up to whole blocks, or to half blocks if the rows lie this
+# far from the origin. Near it there are rows in all directions, and each density needs a lattice.
+_FAR_CELLS = 300
 
 
 def trace_rays(
@@ -79,12 +83,14 @@ def trace_rays(
     w_rate = np.maximum(2 * np.abs(up) / layout.w_oversampling, _MIN_W_RATE / sigma)
     per_cell = OVERSAMPLING * ((1 + np.abs(across)) / sigma + w_rate)
     per_cell = np.maximum(per_cell, np.maximum(np.abs(across) / _MAX_ACROSS, np.abs(up) / _MAX_UP))
-    density = np.maximum(np.ceil(per_cell * (TILE / BLOCK)), TILE // BLOCK)
+    far = np.abs(rates[0] * highest).mean() > _FAR_CELLS
+    multiple = BLOCK // 2 if far else BLOCK
+    density = np.maximum(np.ceil(per_cell * (TILE / multiple)) * multiple, TILE)
     usable = density <= MAX_DENSITY
 
     rays = np.zeros(len(density), RAY)
     rays["density"] = density = np.minimum(density, MAX_DENSITY)
-    per_cell = density * (BLOCK / TILE)
+    per_cell = density / TILE
     rays["across"], rays["up"] = across / per_cell, up / per_cell
     rays["steps_per_wave"] = rate = rates[0] * per_cell
     ends = np.floor(rate * lowest), np.floor(rate * highest)

@@ -67,7 +67,7 @@ inline Place place_of(const Track& track, int k) {
 }
 
 constexpr int BLOCK = 8;            // steps of a ray that are stored and spread together
-constexpr int MAX_DENSITY = 8;      // blocks of a ray in one tile
+constexpr int MAX_DENSITY = 64;     // steps of a ray in one tile
 constexpr int PIECES = 32;          // of a cell, in each of which a tap of the row's kernel is a cubic
 constexpr int PHASE_TAPS = 32;      // of the filter along a ray, for its even and its odd inputs each
 constexpr int END_STEPS = PHASE_TAPS / 2 + 2;  // by which a ray extends beyond its channels
@@ -76,7 +76,7 @@ constexpr int LATTICE_REACH = 10;   // of the filter across a lattice, to either
 inline int block_at(int step) { return step >> 3; }
 
 // A line through the origin, with a complex value at each of its steps from `first` to `stop`.
-// Step j lies at j * (2 / density, across, up), in cells of u and v and layers of w.
+// Step j lies at j * (TILE / density, across, up), in cells of u and v and layers of w.
 // rays.py has the same fields, and says more about each.
 struct Ray {
   double across, up, steps_per_wave;
@@ -84,7 +84,7 @@ struct Ray {
   int32_t first, stop, density, row, channels, sign;
 
   double* block(double* store, int index) const { return store + offset + (index - block_at(first)) * stride; }
-  int tile_at(int step) const { return (block_at(step) - (step < 0) * (density - 1)) / density; }
+  int tile_at(int step) const { return (step - (step < 0) * (density - 1)) / density; }
   Place place(int step) const { return {tile_at(step), cell_at(step * across) >> TILE_SHIFT, slab_at(step * up)}; }
 };
 

@@ -127,6 +127,11 @@ inline Vector below(const Vector& value) {
   return near > value ? near - 1 : near;
 }
 
+inline Vector within(Vector value, double low, double high) {
+  value = value < low ? low - Vector{} : value;
+  return value > high ? high - Vector{} : value;
+}
+
 inline Vector lane_numbers() {
   Vector numbers;
   for (int lane = 0; lane < WIDTH; ++lane) numbers[lane] = lane;

@@ -113,7 +113,7 @@ struct Rays {
   explicit Rays(const py::array& table) : first((const Ray*)table.data()), count(table.size()) {
     require(table.itemsize() == sizeof(Ray) && table.flags() & py::array::c_style, "not a table of rays");
     for (const Ray& ray : *this)
-      require(-(1 << 23) < ray.first && ray.first < ray.stop && ray.stop < 1 << 23 && 2 <= ray.density &&
+      require(-(1 << 23) < ray.first && ray.first < ray.stop && ray.stop < 1 << 23 && TILE <= ray.density &&
                   ray.density <= MAX_DENSITY && std::abs(ray.across) <= 3 && std::abs(ray.up) <= 3,
               "a ray is out of range");
   }

@@ -33,7 +33,7 @@ inline void filter_phases(const double* const (&in)[2], const double (&taps)[2][
 class Turning {
  public:
   Turning(const RowKernel& kernel, const Ray& ray, int first) {
-    const double turns = kernel.turns[0] * 2 / ray.density + kernel.turns[1] * ray.across + kernel.turns[2] * ray.up;
+    const double turns = kernel.turns[0] * TILE / ray.density + kernel.turns[1] * ray.across + kernel.turns[2] * ray.up;
     phase = phasor((doubled(lane_numbers()) + first) * turns), advance = phasor(PAIRS * turns - Vector{});
   }
 

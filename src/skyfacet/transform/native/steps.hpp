@@ -38,7 +38,7 @@ using Segments = std::vector<GroupSegments>;
 Segments segments_in(const Tower& tower) {
   Segments groups(tower.groups());
   for (const Ray* ray = tower.rays; ray < tower.rays + tower.ray_count; ++ray) {
-    const int steps = BLOCK * ray->density;
+    const int steps = ray->density;
     int first = std::max(ray->first, tower.u.first_tile * steps);
     int stop = std::min(ray->stop, (tower.u.first_tile + tower.u.tiles) * steps);
     // Keeps the steps at which `index`, which rises or falls steadily, is from 0 to `count`.
@@ -81,13 +81,16 @@ class StepSpreader {
     for (size_t first = 0, stop; first < found; first = stop) {
       const int density = present[first]->density;
       // A band of neighbours goes through all the strip's blocks while its values and cells are in cache.
-      const double steps = std::abs((tile + 0.5) * density * BLOCK), across = present[first]->across;
+      const double steps = std::abs((tile + 0.5) * density), across = present[first]->across;
       stop = end_of(first + 1, std::min(found, first + BAND_SEGMENTS), [&](int i) {
         return present[i]->density == density && std::abs(present[i]->across - across) * steps < BAND_CELLS;
       });
-      for (int block = 0; block < density; ++block) {
-        columns = &column_taps(density, block);
-        sweep(&present[first], stop - first, found - first, tile * density + block, block);
+      // A block may lie partly in the strip before or after, which then takes those steps.
+      const int start = tile * density, blocks[2] = {block_at(start), block_at(start + density - 1)};
+      for (int block = blocks[0]; block <= blocks[1]; ++block) {
+        columns = &column_taps(density, block * BLOCK - start);
+        first_step = std::max(start, block * BLOCK), stop_step = std::min(start + density, (block + 1) * BLOCK);
+        sweep(&present[first], stop - first, found - first, blocks);
       }
     }
   }
@@ -109,12 +112,13 @@ class StepSpreader {
     int first, count;
   };
 
-  const Columns& column_taps(int density, int block) {
-    Columns& out = all_columns[density - 1][block];
+  // The block's first step is `offset` steps after the strip's.
+  const Columns& column_taps(int density, int offset) {
+    Columns& out = all_columns[{density, offset}];
     if (out.count) return out;
     alignas(64) double taps[Support][BLOCK], whole[BLOCK];
     for (int step = 0; step < BLOCK; step += WIDTH) {
-      const Vector position = (lane_numbers() + (block * BLOCK + step)) * 2 / density;
+      const Vector position = within(lane_numbers() + (offset + step), 0, density - 1) * TILE / density;
       lanes(whole, step) = below(position);
       taps_across<Support>(kernel, 2 * (position - lanes(whole, step)) - 1, &taps[0][step], BLOCK);
     }
@@ -125,16 +129,17 @@ class StepSpreader {
   }
 
   // Taps are found a segment ahead of their use, so that reading them back does not wait.
-  __attribute__((noinline)) void sweep(const Segment* const* segments, size_t count, size_t left, int block, int in_strip) {
+  __attribute__((noinline)) void sweep(const Segment* const* segments, size_t count, size_t left, const int (&blocks)[2]) {
+    const int block = block_at(first_step);
+    const bool is_last = block == blocks[1];
     int ready = 0;
     for (size_t i = 0; i < count; ++i) {
       // Fetch this segment's next block, or after the last, the first of a segment of the next band.
-      const bool is_last = in_strip + 1 == segments[i]->density;
       const Segment& later = *segments[is_last ? std::min(i + count, left - 1) : i];
-      const double* const values = later.values + (is_last ? block - in_strip : block + 1) * later.stride;
+      const double* const values = later.values + (is_last ? blocks[0] : block + 1) * later.stride;
       __builtin_prefetch(values, 0, 2), __builtin_prefetch(values + BLOCK, 0, 2);
-      if (!in_strip) __builtin_prefetch(segments[std::min(i + count, left - 1)], 0, 2);
-      if (segments[i]->first >= (block + 1) * BLOCK || segments[i]->stop <= block * BLOCK) continue;
+      if (block == blocks[0]) __builtin_prefetch(segments[std::min(i + count, left - 1)], 0, 2);
+      if (segments[i]->first >= stop_step || segments[i]->stop <= first_step) continue;
       weigh(*segments[i], block, pending[ready & 1]);
       if (ready++) visit(pending[ready & 1]);
     }
@@ -146,13 +151,9 @@ class StepSpreader {
     const int start = block * BLOCK;
     taps.values = segment.values + block * segment.stride;
     __builtin_prefetch(taps.values, !Grid), __builtin_prefetch(taps.values + BLOCK, !Grid);
-    taps.first = std::max(segment.first - start, 0), taps.stop = std::min(segment.stop - start, BLOCK);
-    Reach& reach = taps.reach = segment.reach(tower, start, start + BLOCK);
+    taps.first = std::max(segment.first, first_step) - start, taps.stop = std::min(segment.stop, stop_step) - start;
+    Reach& reach = taps.reach = segment.reach(tower, first_step, stop_step);
     // Rounding may differ between a scalar and a vector, so steps are held within their reach.
-    const auto within = [](Vector value, double low, double high) {
-      value = value < low ? low - Vector{} : value;
-      return value > high ? high - Vector{} : value;
-    };
     alignas(64) double offsets[BLOCK];
     for (int step = 0; step < BLOCK; step += WIDTH) {
       const Vector j = lane_numbers() + (start + step);
@@ -259,7 +260,8 @@ class StepSpreader {
 
   int base = INT_MAX / 2;     // the first cell of v that the ring has room for
   uint32_t held[SHEETS] = {};  // a bit for each cell from there on that is in the planes
-  Columns all_columns[MAX_DENSITY][MAX_DENSITY] = {};  // [density - 1][block], found when first needed
+  int first_step = 0, stop_step = 0;  // of the block that is being swept, within the strip
+  std::map<std::array<int, 2>, Columns> all_columns;  // by density and offset, found when first needed
   const Columns* columns = nullptr;
   Taps pending[2] = {};
   Vector planes[BLOCK][SHEETS][RING + Support - 1] = {};

@@ -114,7 +114,7 @@ class Occupancy {
       for (size_t i = 0; i < group.strips.size(); ++i)
         for (int strip = group.strips[i][0]; strip <= group.strips[i][1]; ++strip) {
           const Segment& segment = group.segments[i];
-          const int steps = BLOCK * segment.density, first = (tower.u.first_tile + strip) * steps;
+          const int steps = segment.density, first = (tower.u.first_tile + strip) * steps;
           const Reach reach = segment.reach(tower, first, first + steps);
           for (int part = reach.slabs[0] / WIDTH; part <= (reach.slabs[1] + GROUP - 1) / WIDTH; ++part)
             by_strip[part * tower.u.tiles + strip] |= bits(reach.cells[0], reach.cells[1] + support - 1);
