@@ -48,6 +48,17 @@ plans taking turns on 8 cores. These are CPU nanoseconds a visibility, the mean 
 | `standin` | 40.9, 39.4, 39.8 | 39.8, 39.3, 39.6 | 1.005 |
 | `wedge` | 13.6, 13.1, 13.3 | 13.7, 13.4, 13.7 | 0.978 |
 
+Then whole inverts through the service, of generated input, on 8 cores of a machine with a load of 100. These
+are the CPU seconds of all the cluster's processes, generating included:
+
+| | time order | sorted | ratio of the means |
+|---|---|---|---|
+| `standin` | 135, 149, 144, 143 | 144, 139, 137, 136 | 1.03 |
+| `wedge` | 65, 54, 53, 65 | 64, 63, 60, 60 | 0.96 |
+
+Both images of `wedge` matched the closed form to 4e-8. By the clock, time order took 9.3 to 15.5 s against 9.6
+to 11.8 on `wedge`, and 40 to 52 s against 39 to 53 on `standin`, which shows only that the cores were shared.
+
 ## What failed
 
 - **That one rule would do at the rim.** The outermost chunks of `karoo` had 30 to 100 rows and were 6,000

@@ -22,6 +22,7 @@ SHORTEST_UNIT = 0.1  # seconds
 MAX_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
 UNHURRIED_GRIDDERS = 200  # so few stay below that rate in any pass that lasts
 UNITS_PER_GRIDDER = 0.8  # at any price
+_MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH = 100, 15.0  # unless each would take more than these seconds
 
 # A unit is halved if it takes longer than this share of one gridder's work, or than these seconds,
 # and its halves together take less than this many times as long.
@@ -158,9 +159,10 @@ class Cutter:
         )
 
     def _shortest(self, share: float) -> float:
-        """The seconds below which units would come too often for the coordinator."""
+        """The seconds below which units would be too many, or too frequent, for the coordinator."""
         crowd = self.gridders - UNHURRIED_GRIDDERS
-        return max(SHORTEST_UNIT, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
+        in_long_pass = min(share / _MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH)
+        return max(SHORTEST_UNIT, in_long_pass, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
 
     def _worth_halving(self, seconds: Floats, halved: Floats, share: float) -> NDArray[np.bool_]:
         share = share if self.gridders > 1 else 1e9
