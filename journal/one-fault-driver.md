@@ -60,6 +60,7 @@ pixels, as they already do for the size of units, and the verdict counts the cle
 | 84 | `corners` | | | 0 of 7 checks |
 | 85 | `commands` | | | 0 of 61 checks |
 | 86 | `load`, on a cluster that was started apart | 0 | | 0 |
+| 87 | as 82, after the fix | 7 | | 0 |
 
 **A chunk did not read back as it was sent.** The API decoded it and encoded it again, which works out afresh the bits that mark rows with
 weight. A sender may set all of those. The product's own client never does, so only the audit could see it. The API now returns the stored bytes (21f62ca),

@@ -57,6 +57,7 @@ and 3,293 calls that time links.
 Two things went wrong. Slow reads first stood in for the time of gridding. Once requests to the store had deadlines, nearly half of all
 attempts failed, so the rehearsal now waits in the gridder. And 4,000 gridders with 256 facets were given up after 11 minutes and 27 GB,
 because the simulation does every facet's real arithmetic in one process. With 64 facets they took 6 minutes and 12 GB, and the image was right.
+On faba703, 4,000 gridders with 4,000 units and 16 facets took 28 processor seconds of the coordinator in a run of 41 s.
 
 ## Campaigns
 
@@ -65,13 +66,18 @@ because the simulation does every facet's real arithmetic in one process. With 6
 | 1000 | with the new transform | 30,000 | 1,174 | 58 | 289 | 0 |
 | 2000 | 21f62ca, with hedged requests to the store | 60,000 | 2,696 | 126 | 601 | 0 |
 | 3000 | 31a2ea1, with operations, workflows and the new planner | 50,000 | 2,035 | 94 | 570 | 0 |
+| 4000 | faba703, with workers that outlive the leader | 14,801 | 833 | 40 | 287 | 1 |
 | 500 | 21f62ca, on 500 nodes | 50 | 2 | 0 | 0 | 0 |
 
 Each of the first three struck all 17 steps of commits, both just before and just after. In seed 2000 the rarest was hit 20 times. Seven
 faults in ten are small ones: a short pause or partition, a slow or lost message, a clock jump, or a power cut of the store.
 The million is yet to be run, with `make simulation`.
 
-They found no bug in the product. They found two in the simulation, once nodes began to issue themselves certificates:
+They found one bug in the product, in episode 59 of seed 4000. A user repeated the deletion of a run, and the run was deleted between the repeat's check
+that it was not yet deleted and its reading of the record. The repeat was told that there was no such run, although it must succeed. Observations and
+models shared that code, and it now looks again before it refuses.
+
+They also found two bugs in the simulation, once nodes began to issue themselves certificates:
 
 - A simulated thread could be switched in the middle of an import, and another then found half a module. Imports are now never preempted.
 - Every supervisor wrote real keys into one real folder, so episodes that ran side by side disturbed each other, and a seed did not replay.

@@ -115,7 +115,12 @@ class Deletion:
         """`attempt` checks the thing, and gives the change that hides its record at `key`."""
         while self._catalog.get(f"deleted/{place}") is None:
             used = self._catalog.get(use_key(place))
-            expect, put, delete = attempt()
+            try:
+                expect, put, delete = attempt()
+            except (NotFoundError, ConflictError):
+                if self._catalog.get(f"deleted/{place}"):  # an earlier attempt has just arrived
+                    return
+                raise
             for id, ticket in self._runs.tickets().items():
                 if ticket.needs is None or place in ticket.needs:
                     raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
