@@ -21,8 +21,8 @@ from skyfacet.data.chunks import (
     spread_over_bands,
 )
 from skyfacet.data.regrouping import bucket_key
-from skyfacet.errors import BadInputError
 from skyfacet.planning import Resources, make_plan
+from skyfacet.planning.parts import too_large
 from skyfacet.planning.regrouping import RegroupPlan, load_bytes_for, plan_regrouping
 from skyfacet.simulate import PRESETS, Simulation
 
@@ -95,11 +95,10 @@ def report(name: str, simulation: Simulation, found: NDArray[np.void], cluster: 
         f"{name:18} {len(found):10,} chunks of {12e-6 * count / len(found):5.1f} MB, "
         f"{np.average(sides, weights=sizes):6,.0f} pixels of the grid wide: "
     )
-    try:
-        figures = make_plan(image, found, cluster).summary()
-    except BadInputError as error:
-        print(text + str(error), flush=True)
+    if (wide := too_large(found, image, cluster)).any():
+        print(f"{text}{np.count_nonzero(wide):,} are too large for a gridder", flush=True)
         return
+    figures = make_plan(image, found, cluster).summary()
     print(
         f"{text}{1e9 * figures['core_seconds'] / count:.1f} ns a visibility, "
         f"exchange {figures['exchange_bytes'] / (8 * count):.1%} of the input",
@@ -115,7 +114,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8, help="of 8 cores")
     arguments = parser.parse_args()
     simulation = Simulation(arguments.preset, arguments.seed, **settings(arguments.set))
-    cluster = Resources(8 * arguments.nodes, arguments.nodes, 4 * GIB, 32 * GIB)
+    cluster = Resources(8 * arguments.nodes, arguments.nodes, 4 * GIB, 96 * GIB)
     archive = Archive(simulation)
     load_bytes = load_bytes_for(cluster.gridder_memory, cluster.gridders, simulation.visibilities)
 

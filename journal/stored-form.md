@@ -73,5 +73,5 @@ it. Floating-point sums of the parts' weights would not add up exactly to the ch
 counts the chunk and its whole weight, and every part counts the visibilities that it really holds.
 
 The price is that a pass reads a chunk once for each unit that has a part of it. At first it was once for
-each part, on eight threads, which could have held eight chunks of 200 MB beside the plan's memory. That is why regrouping
+each part, on eight threads, which could have held eight chunks of 200 MB beside the plan's memory. That is why [regrouping](regrouping.md)
 exists. A plan may have a million parts.
