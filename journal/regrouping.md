@@ -33,7 +33,8 @@ Measured on stored data. `standin` has one weight a row and `wedge` one a sample
 Ingest's own order stores 8.20 and 12.24. In one process, with loads of 256 MB, scattering took 17 to 24
 CPU nanoseconds a visibility and gathering 26 to 27. The peak memory was 2.4 loads above the process's
 own, and the plan allows 3. On eight gridders that shared one disk, with loads of 50 MB, the shuffle took
-107 to 200 ns of their time and the sort 46 to 96, much of it presumably waiting for durable writes.
+107 to 200 ns of their time and the sort 46 to 96 (once 438, at a load average over 100). Much of that
+is presumably spent waiting for durable writes.
 
 ### The planner's estimates, at full size
 
@@ -87,6 +88,9 @@ about 4 ns a visibility in all.
 
 **Lost scratch is made again.** Scattering is deterministic, and its keys are digests of their bytes. A
 gridder that finds a scattered object missing or damaged scatters that load again itself, and goes on.
+
+**Faults.** `python -m tests.simulation.regrouping --seed 2 --faults 6000` completed 408 regroupings and
+cancelled 169, compared every sample of 424 sealed copies, and found no violation.
 
 ## Wrong guesses
 
