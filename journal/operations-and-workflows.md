@@ -42,6 +42,16 @@ An option of cleaning was declared in four places: the field, a type for the com
 `TypedDict` for notebooks. It is now one annotated field. The price is that a type checker no longer checks a notebook's
 keywords. They are still in each method's signature, so completion works, and a misspelt one is refused.
 
+## Speed
+
+`python -m benchmarks.main_job standin --seed 1 --set dumps=32 --nodes 2 --cores-per-node 4` ran four times in turn, before
+and after operations and workflows, on a quiet machine. The medians, in 1e6 visibilities/s, lie within each other's ranges.
+
+| | efdf213 | b9d3ba7 |
+|---|---|---|
+| invert | 49.1 (47.1 to 51.8) | 48.9 (47.9 to 51.9) |
+| predict | 44.2 (41.0 to 48.8) | 46.5 (41.5 to 49.4) |
+
 ## What we guessed wrong
 
 We expected less code, and got more. Without blank lines, docstrings and the simulated runtime, `src/` changed by:
