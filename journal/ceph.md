@@ -73,6 +73,54 @@ We had expected a local primary to speed three copies up by a third, as in the p
 One delete took 35 ms, since it is four requests in turn over a network with a round trip of 2 ms. That would have freed only
 30 objects a second, so deletes now go 32 at a time.
 
+## Slow machines
+
+Ceph never marks a slow OSD down. In the prototype, reading from another copy did not help, and neither did `osd down` or `osd out`
+alone. Keeping the OSD down with `noup` did. What remained was to decide who is slow.
+
+| option | against |
+|---|---|
+| Ceph's own figures for latency and heartbeats | they are averages over 5 s to a minute, and a heartbeat is too small to feel a slow link |
+| clients report the OSDs that keep them waiting | a write waits for all its copies, so a client cannot tell which one is slow; and nodes would need the right to fence |
+| a pool with one copy, to probe each OSD alone | losing a disk would lose that pool's groups for good, which blocks Ceph's own checks of what is safe to stop |
+| **each machine sends four peers half a megabyte with a command to write one block** | 2 MB/s for each machine, however large the cluster |
+
+Hedging, in `store/hedged.py`, is one wrapper for Ceph and S3. It covers the seconds before a fence only in part, because a key's
+index entry has a fixed place. It copies what it puts, since the losing attempt outlives the call. It hedged 1% of the requests below.
+
+## Faults on separate machines
+
+The same machines, in single runs. A client put, read and deleted 8 MB objects without pause, retrying until each succeeded, and
+at the end checked all that remained. With three copies, Skyfacet also ran inverts of 4.0 s and predicts of 4.6 s back to back, on
+machines that held no objects. The code and SeaweedFS ran later, side by side, on seven and five of the machines, with that client only.
+
+| fault | longest request, s: three copies | 4+2 | SeaweedFS | added to a pass with three copies, s |
+|---|---|---|---|---|
+| a machine is silent for 18 s | 5.1 | 4.5, and then 12.5 | 18.2, the whole fault | 10 |
+| a disk falls to 20 operations a second for 18 s | 7.7 | 5.8 | 5.2, again and again for the whole fault | 8 |
+| a link falls to 100 Mbit/s for 20 s | 4.2 | 5.4 | 2.6 | 4 |
+| one machine loses power, and restarts after 3 s | under 2 | | | 0 |
+| every storage machine loses power, and restarts after 3 s | 14.3 | 10.8 | 13.0 | 13.5 |
+| a machine is destroyed | 5.4 | | | 7 |
+| another is, a minute later | 5.0 | | | 10.5 |
+
+No object was lost or damaged in any of them. All 50 passes had exact counts and errors under 7e-8, and a scrub that read every byte
+found nothing. The copies were back 47 and 61 s after the two machines were destroyed, of which 30 s is the wait before rebuilding.
+While they were being rebuilt, passes took up to 6 s longer. The tool that cuts power keeps direct writes, so it tests Ceph's
+syncing only weakly.
+
+Two things were changed afterwards, and have been tried only on one machine.
+
+- **A pass lost 10 s where the busy client lost 5.** A client of Ceph hears of a new map from the OSDs that answer it. One whose only
+  requests are to the dead OSD asks the monitors only when a request is 10 s old, and looks every 5 s. With those set to 1 s and
+  0.5 s, an idle client's stall fell from between 11.8 and 14.5 s to 4.6 s. The code's second stall of 12.5 s has the same length,
+  and may have had the same cause, but pausing an OSD on one machine did not reproduce it with either setting.
+- **One of the nine fences was a false alarm.** It struck the OSD that was catching up after its power cut. An OSD now has 15 s after it starts.
+  There was none in the four minutes or so of full load without faults, which is far short of a proof.
+
+Not tried: more than seven storage machines, a fault on a monitor's machine over a real network, a clock that jumps there, destroyed
+machines under a code except on loopback, and the cost of `encrypt`.
+
 ## What went wrong on the way
 
 - **Three new OSDs at once crashed the monitor**, on an assertion in Ceph 16 that no more OSDs are down than are in.
