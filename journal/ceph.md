@@ -115,7 +115,7 @@ Two things were changed afterwards, and have been tried only on one machine.
   requests are to the dead OSD asks the monitors only when a request is 10 s old, and looks every 5 s. With those set to 1 s and
   0.5 s, an idle client's stall fell from between 11.8 and 14.5 s to 4.6 s. The code's second stall of 12.5 s has the same length,
   and may have had the same cause, but pausing an OSD on one machine did not reproduce it with either setting.
-- **One of the nine fences was a false alarm.** It struck the OSD that was catching up after its power cut. An OSD now has 15 s after it starts.
+- **One fence was a false alarm.** It struck the OSD that was catching up after its power cut. An OSD now has 15 s after it starts.
   There was none in the four minutes or so of full load without faults, which is far short of a proof.
 
 Not tried: more than seven storage machines, a fault on a monitor's machine over a real network, a clock that jumps there, destroyed
