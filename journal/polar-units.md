@@ -53,13 +53,17 @@ it. That reads the table twice, and a rare wide chunk that the sample missed wou
 
 ## The cost model
 
-Sixteen terms were fitted to 184 real units of 46 plans, on a crowded machine. A unit's rms error was 24%.
+Sixteen terms were fitted to 184 real units of 46 plans, on a crowded machine. A unit's rms error was 24%, and 16%
+when they were fitted again to the faster transform, with less load.
 Left free, the fit set the terms for images and contributions to 0, to make up for the layers that it
 overestimates in sparse data, so those three are held near their first values.
 
 Six real units of the true run's plan, picked by cost, took 1.02 to 1.21 times their estimates. They
 exchanged 0.75 to 0.98 times what the plan said. Their images reached 0.66 of the bound, and the rest of
 their memory 0.65.
+
+The bound on images is not proved, so it was tried on 11,000 random sectors of the plane. Two exceeded it, by
+at most 2%: each was a single tower whose size was rounded far up. It now allows for that.
 
 ## Wrong guesses
 

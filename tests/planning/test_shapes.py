@@ -3,7 +3,7 @@
 import math
 
 import numpy as np
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from skyfacet.data.chunks import Sampling, footprints
@@ -16,6 +16,9 @@ from tests.support.samples import GIB, geometry
 
 
 @examples(150)
+@example(  # one tower, whose size is rounded far up
+    seed=4042720674, rows=300, channels=1, degrees=30, facets=4, subgrids=400, support=10
+)
 @given(
     seed=st.integers(0, 2**32),
     rows=st.sampled_from([1, 3, 30, 300, 3000]),

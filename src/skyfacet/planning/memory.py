@@ -13,7 +13,7 @@ from skyfacet.planning.request import Duties
 from skyfacet.science.calibration.gain_sums import term_type
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
-from skyfacet.transform.layout import PADDED_QUANTA, Layout
+from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
 from skyfacet.transform.rows import max_joined_samples
 from skyfacet.transform.towers import largest_tower, scratch_bytes
@@ -52,7 +52,8 @@ _PEER = MIB // 4  # a connection to another worker
 def image_bytes(layout: Layout, units: Boxes) -> Floats:
     """Bound all the subgrid images of each unit."""
     towers = shapes.largest_towers(layout, units)
-    orders = 1.04 * (towers.orders + 1)  # each is rounded up to a fast size
+    # Each is rounded up to a fast size, and `towers.orders` is only their mean.
+    orders = np.maximum(1.04 * (towers.orders + 1), fast_size(towers.orders))
     return 16 * layout.covered_quanta**2 * towers.count * orders.prod(axis=0)
 
 
