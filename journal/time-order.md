@@ -87,4 +87,5 @@ chunks of 256 channels: the fixed cost of a row is now spread over 2,000.
 - Adding a generated observation and planning it each visit every row: about 0.1 s and 0.25 s a dump. That
   is seconds for the 32 dumps that make 1e12 visibilities, but minutes for the whole true run.
 - A block of dumps that are hours apart is cut by slope too late for a vast image. With 60 antennas and 4
-  dumps at 65,536 pixels, chunks are hundreds of layers deep, and facets would fold their planes again and again.
+  dumps at 65,536 pixels, chunks are hundreds of layers deep. Facets would have folded their planes again and
+  again, for half an hour, so the planner cuts such chunks into parts, about three each.

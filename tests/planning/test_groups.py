@@ -66,6 +66,18 @@ def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, d
         assert image_bytes(plan, map(sampling, plan.members(unit))) <= plan.unit_image_bytes
 
 
+@pytest.mark.parametrize(("antennas", "dumps"), [(60, 4), (100, 2)])
+def test_chunks_of_dumps_that_are_hours_apart_do_not_make_facets_fold_for_ever(antennas, dumps):
+    simulation = Simulation("karoo", 1, antennas=antennas, dumps=dumps)
+    resources, sampling = (
+        Resources(128, 32, 4 * 2**30, 12 * 2**30),
+        partial(sampling_of, simulation),
+    )
+    pages = pages_of(simulation)
+    plan = parts.plan_with_parts(simulation.image, pages, resources, Options(), sampling)
+    assert plan.fold_seconds < 2 * plan.costs.sum()
+
+
 def test_narrow_chunks_that_cross_are_not_merged_into_a_wide_group(simulation):
     crossing = np.tile(simulation.footprints()[:2], 500)
     wavelengths = np.array([[3000, 100, 0], [100, 3000, 0]]) / simulation.image.size

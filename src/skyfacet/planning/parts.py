@@ -6,6 +6,7 @@ once for each unit with a part of it. That is right, but slow for a large observ
 be regrouped instead.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -43,6 +44,9 @@ _TRIAL_LAYOUTS = ((16, 33), (32, 65))  # tiles across a subgrid, and slabs in a 
 # Generous figures, with which nearly all chunks are passed at a glance.
 _CELL_BYTES, _MARGIN_CELLS, _PLANE_SLABS = 48, 256, 64
 _ROW_BYTES, _SAMPLE_BYTES = 500, 48
+
+_VAST_IMAGE = 16384  # pixels
+_PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the image
 
 _JUDGED_AT_ONCE = 2**15
 _READERS = 8
@@ -102,12 +106,13 @@ def _left_by(duties: Duties, resources: Resources) -> Resources:
 def too_large(
     found: NDArray[np.void], image: ImageGeometry, resources: Resources
 ) -> NDArray[np.bool_]:
-    """Say which of these footprints would take too much of a gridder's memory, even alone.
+    """Say which of these footprints would take too much memory, even alone.
 
     This comes before the choice of a layout, so it asks whether either of two modest ones would do.
     """
     room = max(SLACK * resources.gridder_memory - PROCESS_BYTES - IO_BYTES, _LEAST_ROOM)
-    out = np.empty(len(found), bool)
+    out, deep = np.empty((2, len(found)), bool)
+    max_slabs = _max_slabs(image, resources)
     for first in range(0, len(found), _JUDGED_AT_ONCE):
         some = found[first : first + _JUDGED_AT_ONCE]
         u, v, w = (some["high"][:, axis] - some["low"][:, axis].astype(float) for axis in range(3))
@@ -117,9 +122,22 @@ def too_large(
         samples = some["rows"] * (_ROW_BYTES + _SAMPLE_BYTES * some["channels"].astype(float))
         suspect = (images > _IMAGE_SHARE * room) | (samples > _SAMPLE_SHARE * room)
         out[first : first + _JUDGED_AT_ONCE] = suspect
+        deep[first : first + _JUDGED_AT_ONCE] = 2 * image.depth * w > max_slabs
     if out.any():
         out[out] = _needs(found[out], image, resources) > room
-    return out
+    return out | deep
+
+
+def _max_slabs(image: ImageGeometry, resources: Resources) -> float:
+    """Limit a chunk's depth in w to well within the planes that facets can hold at once.
+
+    A deeper one makes facets fold planes again, which matters only if the image is vast.
+    """
+    if image.size < _VAST_IMAGE:
+        return math.inf
+    each_pixel = 0.75 * resources.facet_memory * min(resources.facet_workers, 64) / image.size**2
+    planes = (each_pixel - _PIXEL_BYTES) / _SPECTRUM_BYTES
+    return _PLANE_SLABS * max(planes - 1, 2)
 
 
 def _needs(found: NDArray[np.void], image: ImageGeometry, resources: Resources) -> Floats:
