@@ -4,20 +4,35 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from benchmarks.checks import PROMISED_ERROR, PredictCheck, SpotCheck, dense_model
 from benchmarks.cycle import Cycle
+from skyfacet import reference
 from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.models import Model, upload_model
 
 KINDS = ("invert", "predict")
-MISHAPS = ("facets_moved", "facets_restored", "units_replayed", "units_speculated", "checkpoints")
+MISHAPS = (
+    "facets_moved",
+    "facets_restored",
+    "facets_adopted",
+    "units_adopted",
+    "units_from_logs",
+    "units_replayed",
+    "units_speculated",
+    "checkpoints",
+)
 
 
 class RepeatedPass:
     """Its input is generated as it streams, so that it can be long without filling a disk."""
 
-    def __init__(self, client: Client, recipe: SimulationRecipe, kind: str) -> None:
+    def __init__(
+        self, client: Client, recipe: SimulationRecipe, kind: str, against_first: bool = False
+    ) -> None:
+        """With `against_first`, each image is compared with the first, which is far quicker."""
         self._client, self._kind = client, kind
         self._cycle = cycle = Cycle(client, recipe, RunOptions())
         client.simulate(
@@ -25,7 +40,10 @@ class RepeatedPass:
         )
         self.plan = cycle.plan()
         self._error: Callable[[RunStatus], float]
-        if kind == "invert":
+        self._first: np.ndarray | None = None
+        if kind == "invert" and against_first:
+            self._error = self._difference_from_first
+        elif kind == "invert":
             spots = SpotCheck(recipe, int(self.plan["facet_pixels"]))
             self._error = lambda run: spots.error(cycle.image(run))
         else:
@@ -34,6 +52,11 @@ class RepeatedPass:
             self._model = upload_model(client, model, cycle.simulation.pointing, None)
             rows = PredictCheck(recipe, pixels, every_chunk=False)
             self._error = lambda run: rows.error(partial(cycle.predicted, run))
+
+    def _difference_from_first(self, run: RunStatus) -> float:
+        image = self._client.image(run.id)
+        self._first = image if self._first is None else self._first
+        return reference.error(image, self._first)
 
     def submit(self, checkpoint_seconds: float) -> str:
         cycle = self._cycle

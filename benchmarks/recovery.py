@@ -1,7 +1,8 @@
 """The seconds that a fault adds to an invert, a predict or an ingest, from submit to complete.
 
 Each job is first timed undisturbed. It is then repeated with the fault early, halfway and late.
-The fault lasts until the job is complete, and every answer is checked.
+The fault lasts until the job is complete, and every answer is checked: a prediction against the
+reference, an ingest against what was sent, and an image against the undisturbed one.
 
 By default the cluster is on this machine: each node, and each of three etcd members, has a network
 namespace of its own, and this program applies the faults.
@@ -29,7 +30,7 @@ from benchmarks import setting
 from benchmarks.passes import RepeatedPass
 from skyfacet.api.schemas import CHECKPOINT_SECONDS, SimulationRecipe
 from skyfacet.cli.parsing import settings
-from skyfacet.client import Client
+from skyfacet.client import Client, RunStatus
 from skyfacet.client.ingest import simulation_of
 from skyfacet.errors import SkyfacetError
 from skyfacet.state.backends import open_catalog
@@ -41,8 +42,10 @@ from tests.support.clusters import Nodes
 
 JOBS = ("invert", "predict", "ingest")
 SHARES = (0.15, 0.5, 0.85)
+READY_SECONDS = 2.0
+"""From when a worker's process exists until it can be given work."""
+
 MEDIAN_AIM, WORST_AIM = 10.0, 20.0
-BASELINE_RUNS = 3
 
 Fault = AbstractContextManager[None]
 Check = Callable[[], str]
@@ -113,8 +116,14 @@ def job_of(client: Client, kind: str, arguments: argparse.Namespace) -> Job:
     if kind == "ingest":
         options = recipe.options | settings(arguments.ingest_set)
         return partial(_ingest, client, recipe.model_copy(update={"options": options}))
-    passes = RepeatedPass(client, recipe, kind)
-    return lambda: partial(passes.verdict, passes.timed(arguments.checkpoint_seconds)[0])
+    passes = RepeatedPass(client, recipe, kind, against_first=True)
+
+    def check(run: RunStatus) -> str:
+        verdict = passes.verdict(run)
+        client.delete_run(run.id)
+        return verdict
+
+    return lambda: partial(check, passes.timed(arguments.checkpoint_seconds)[0])
 
 
 def _ingest(client: Client, recipe: SimulationRecipe) -> Check:
@@ -144,10 +153,10 @@ def timed(job: Job) -> tuple[float, Check]:
     return time.monotonic() - began, check
 
 
-def undisturbed(kind: str, job: Job) -> float:
+def undisturbed(kind: str, job: Job, runs: int) -> float:
     """Return the job's median seconds, after a first run that warms the cluster up."""
     times = []
-    for _ in range(1 + BASELINE_RUNS):
+    for _ in range(1 + runs):
         seconds, check = timed(job)
         times.append(seconds)
         check()
@@ -169,12 +178,15 @@ def with_fault(cluster: NetworkCluster, job: Job, fault: str, delay: float) -> t
     """Time the job with the fault `delay` seconds in, on a cluster that has fully recovered."""
     nodes = Nodes(open_catalog(cluster.catalog_url))
     nodes.await_engine(cluster.names)
+    time.sleep(READY_SECONDS)
     leader = (nodes.await_standby() if nodes.leader().redis else nodes.leader()).node
     # Facets go first to the first nodes by name, so this worker has some.
     node = next(name for name in cluster.names if (name == leader) == fault.startswith("leader"))
     with ExitStack() as faults, ThreadPoolExecutor(1) as pool:
         outcome = pool.submit(timed, job)
         time.sleep(delay)
+        if outcome.done():
+            print("  The next job ended before its fault.")
         faults.enter_context(FAULTS[fault](cluster, node))
         return outcome.result()
 
@@ -201,7 +213,7 @@ def on_this_machine(arguments: argparse.Namespace) -> None:
     ):
         for kind in arguments.jobs:
             job = job_of(client, kind, arguments)
-            baseline = undisturbed(kind, job)
+            baseline = undisturbed(kind, job, arguments.baseline_runs)
             for fault, _ in product(arguments.faults, range(arguments.repeats)):
                 added = []
                 for share in arguments.shares:
@@ -225,7 +237,9 @@ def by_timetable(arguments: argparse.Namespace) -> None:
     entries = [entry.split(":") for entry in arguments.timetable]
     with Client() as client:
         jobs = {kind: job_of(client, kind, arguments) for kind in {entry[0] for entry in entries}}
-        baselines = {kind: undisturbed(kind, job) for kind, job in jobs.items()}
+        baselines = {
+            kind: undisturbed(kind, job, arguments.baseline_runs) for kind, job in jobs.items()
+        }
         for kind, fault, share, strike in entries:
             wait = float(strike) - float(share) * baselines[kind] - time.time()
             if wait < 0:
@@ -247,7 +261,8 @@ def main() -> None:
     add("--shares", nargs="+", type=float, default=SHARES, help="of the job, at which to strike")
     add("--ingest-set", action="append", default=[], metavar="NAME=NUMBER", help="as --set")
     add("--checkpoint-seconds", type=float, default=CHECKPOINT_SECONDS)
-    add("--rest", type=float, default=12.0, metavar="SECONDS", help="after each fault has ended")
+    add("--rest", type=float, default=3.0, metavar="SECONDS", help="after each fault has ended")
+    add("--baseline-runs", type=int, default=3, help="undisturbed, after one to warm up")
     add("--timetable", nargs="+", metavar="JOB:FAULT:SHARE:TIME")
     parser.set_defaults(nodes=5, gridder_memory=Setup.gridder_memory)
     parser.set_defaults(facet_memory=Setup.facet_memory)

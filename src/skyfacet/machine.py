@@ -13,6 +13,8 @@ import psutil
 from skyfacet.errors import BadInputError
 
 LOOPBACK = "127.0.0.1"
+UNIT_LOG = "SKYFACET_UNIT_LOG"
+"""The variable that names the folder for gridders' logs, or is `off`."""
 
 _MIB = 2**20
 _CGROUPS = Path("/sys/fs/cgroup")

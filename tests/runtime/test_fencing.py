@@ -29,8 +29,8 @@ def test_a_worker_obeys_the_latest_coordinator_and_its_peers():
 def test_a_deposed_coordinator_writes_no_roster():
     catalog = MemoryCatalog()
     old, new = (catalog.commit({}, {LEADER: b""}) for _ in range(2))
-    assert write_rosters(catalog, new, {"a": Roster(new, 1, {"kept": "raylet"})})
-    assert not write_rosters(catalog, old, {"a": Roster(old, 7, {})})
+    assert write_rosters(catalog, new, {"a": Roster(2, new, 1, {"kept": "raylet"})})
+    assert not write_rosters(catalog, old, {"a": Roster(1, old, 7, {})})
     assert list(all_rosters(catalog)["a"].workers) == ["kept"]
 
 
@@ -38,7 +38,7 @@ def test_a_stale_roster_dismisses_no_worker_that_was_started_after_it():
     names = [
         worker_name("a", "Gridder", *age) for age in [(5, 1), (5, 99), (9, 2), (9, 3), (10, 1)]
     ]
-    roster = Roster(9, 2, {names[0]: "raylet"})
+    roster = Roster(1, 9, 2, {names[0]: "raylet"})
     assert [is_dismissed(name, roster) for name in names] == [False, True, True, False, False]
 
 

@@ -6,8 +6,16 @@ import pytest
 from skyfacet.data.chunks import Tally
 from skyfacet.scheduler.dispatch import choose
 from skyfacet.scheduler.draining import occupied_nodes, vacate
-from skyfacet.scheduler.invert import Finish, InvertSchedule, Save
-from skyfacet.scheduler.messages import MAX_WRITING, Delivery, Gridded, Predicted, Spent, Worker
+from skyfacet.scheduler.invert import Finish, InvertSchedule, Save, Trim
+from skyfacet.scheduler.messages import (
+    MAX_WRITING,
+    Delivery,
+    Gridded,
+    Incarnation,
+    Predicted,
+    Spent,
+    Worker,
+)
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import Attempt, Drop, Fail, Release, Schedule
@@ -80,6 +88,75 @@ def receipt(unit: int) -> Receipt:
 
 def write(schedule: PredictSchedule, attempt: Attempt, now: float = 0.0) -> None:
     schedule.predicted(attempt, Predicted(Spent(), 1, {}), receipt(attempt.unit), now)
+
+
+def grid_and_log(schedule: InvertSchedule, gridder: Worker) -> Attempt:
+    attempt = feed(schedule, gridder)
+    schedule.gridded(attempt, Gridded(IMAGES, 10, 1, 1, Spent(), logged=True), 0.0)
+    deliver(schedule, A, B)
+    return attempt
+
+
+def lose_and_reload(schedule: InvertSchedule, *workers: Worker) -> None:
+    """B's facets start again from nothing, on A."""
+    for worker in (B, *workers):
+        schedule.worker_lost(worker, 0.0)
+    schedule.place({A: [2, 3]})
+    for facet in (2, 3):
+        schedule.loaded(schedule.facets.current[facet], np.zeros(schedule.plan.unit_count, bool))
+
+
+class TestUnitLogs:
+    def test_a_lost_facet_is_rebuilt_from_the_logs_that_survive(self) -> None:
+        schedule = inverting(units=2)
+        kept, lost = grid_and_log(schedule, G1), grid_and_log(schedule, G2)
+        lose_and_reload(schedule, G2)
+        offers = schedule.take_offers(A)
+        assert {(each.gridding, each.logged) for each in offers} == {(kept.id, True)}
+        assert sorted(each.facet for offer in offers for each in offer.facets) == [2, 3]
+        assert schedule.held[G1] == 0
+        assert feed(schedule, G3).unit == lost.unit and feed(schedule, G1) is None
+
+    def test_a_unit_that_has_gone_from_its_log_is_gridded_again(self) -> None:
+        schedule = inverting(units=1)
+        attempt = grid_and_log(schedule, G1)
+        lose_and_reload(schedule)
+        assert feed(schedule, G2) is None
+        for offer in schedule.take_offers(A):
+            schedule.delivered(A, Delivery(offer), 0.0)
+        assert schedule.take_offers(A) == [] and feed(schedule, G2).unit == attempt.unit
+
+    def test_a_unit_leaves_the_log_once_every_facet_has_saved_it(self) -> None:
+        schedule = inverting(units=2)
+        attempt, ledger = grid_and_log(schedule, G1), np.zeros(2, bool)
+        ledger[attempt.unit] = True
+        for incarnation in schedule.facets.current.values():
+            assert taken(schedule, Trim) == []
+            schedule.checkpoint(incarnation, (REF,), ledger)
+        assert taken(schedule, Trim) == [Trim(attempt)]
+
+
+class TestAdoption:
+    def adopted(self) -> InvertSchedule:
+        schedule = InvertSchedule(plan(3), (), 10.0, 0.0)
+        for facet in range(4):
+            schedule.adopt(Incarnation(facet, 7, A))
+        return schedule
+
+    def test_only_what_the_ledgers_lack_is_gridded_and_only_once(self) -> None:
+        schedule = self.adopted()
+        schedule.begin(1, G1, 0.0, id=99)
+        assert feed(schedule, G2) is None
+        for incarnation in schedule.facets.current.values():
+            schedule.loaded(incarnation, np.array([True, False, False]))
+        assert feed(schedule, G2).unit == 2 and feed(schedule, G3) is None
+
+    def test_an_adopted_facet_is_not_taken_to_be_saved(self) -> None:
+        schedule = self.adopted()
+        for incarnation in schedule.facets.current.values():
+            schedule.loaded(incarnation, np.array([True, False, False]))
+        schedule.tick(10.0)
+        assert taken(schedule, Save) and not schedule.at_rest
 
 
 class TestInvert:

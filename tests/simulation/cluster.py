@@ -33,6 +33,7 @@ from skyfacet.state.commits import DeposedError
 from skyfacet.state.identity import IdentifiedStore, identity_key
 from skyfacet.state.runs import Runs
 from skyfacet.store.hedged import HedgedStore
+from skyfacet.workers import unit_log
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.faults.inside.hooks import plan_as_if_large
 
@@ -97,6 +98,9 @@ class Cluster:
             patch("psutil.virtual_memory", lambda: memory),
             patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
             patch("gc.collect", _nothing),
+            patch.multiple(
+                unit_log, Segment=_Segment, log_folder=lambda: "log", has_room=_has_room
+            ),
             patch("skyfacet.scheduler.links.PAYLOAD_BYTES", 0),  # a delay stands for a slow link
         ]
         plan_as_if_large()
@@ -242,6 +246,36 @@ class _Redis:
             return None
         node.redis = primary.redis.copy()
         return True
+
+
+class _Segment:
+    """Stands in for a file of a gridder's log, on a disk that is often slow, full or faulty."""
+
+    def __init__(self, *_: object) -> None:
+        self._data = bytearray()
+
+    @property
+    def size(self) -> int:
+        return len(self._data)
+
+    def append(self, data: bytes) -> int:
+        offset, chance = self.size, random.random()
+        time.sleep(5 if chance < 0.01 else 0.001)
+        if chance > 0.99:
+            raise OSError("The disk is full.")
+        self._data += data
+        return offset
+
+    def read_into(self, buffer: memoryview, offset: int) -> None:
+        chance = random.random()
+        time.sleep(5 if chance < 0.01 else 0.001)
+        buffer[:] = self._data[offset : offset + len(buffer)]
+        if chance > 0.98:
+            buffer[len(buffer) // 2 + 7] ^= 0x40
+
+
+def _has_room(*_: object) -> bool:
+    return random.random() < 0.95
 
 
 def _relative(pid: int) -> Process | None:

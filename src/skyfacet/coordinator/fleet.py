@@ -7,6 +7,7 @@ A retired worker is struck off its node's roster in the catalog, and its supervi
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Mapping
@@ -15,6 +16,7 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
+from skyfacet.coordinator.inheritance import Inheritance
 from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
 from skyfacet.scheduler.links import Links
 from skyfacet.scheduler.messages import Worker
@@ -33,6 +35,9 @@ START_SECONDS = 120.0
 RESTART_SECONDS = 0.25
 SETTLE_SECONDS = 10.0
 """The longest that facets wait to be placed for a node that is joining."""
+
+ADOPTION_SECONDS = 3.0
+"""How long a new coordinator waits to hear what the workers hold. Later answers are not used."""
 
 REPLACEMENT_SECONDS = 5.0
 """The same, for the replacement of a facet worker on a node that is otherwise well."""
@@ -79,6 +84,7 @@ class Clock:
 class _Member:
     calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
     heard: float = 0.0  # when it last answered
+    inherited: bool = False
     pinged: float | None = None  # when it was sent a ping that it has not answered
 
 
@@ -111,9 +117,13 @@ class Fleet:
         self.busy = False
         """Whether any pass is under way. Links are timed only then."""
         self.deposed = False
-        """Whether it is known that a later coordinator has taken the workers over."""
+        """Whether this coordinator is ending, and must leave the workers to its successor."""
+        self.inheritance = Inheritance(self._end_job, clock.now())
+        self._unheard: set[str] | None = None  # inherited workers, once the raylets are known
+        self._adoption_ends = math.inf
+        self._unadopted: list[str] = []
         self._stranding, self._silence = Stranding(), Silence()
-        self._runtime, self._fence, self._clock, self._spawn = runtime, fence, clock, spawn
+        self._runtime, self.fence, self._clock, self._spawn = runtime, fence, clock, spawn
         self._on_loss, self._on_overflow = on_loss, on_overflow
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
         self._members: dict[Worker, _Member] = {}
@@ -124,18 +134,28 @@ class Fleet:
         self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
         self._known: set[str] = set()
         self._not_awaited: str | None = None
-        self._epoch: int | None = None  # for the workers' logs
+        self._epoch = 0
         self._serial = 0  # of the latest worker that was named
         self._rosters: defaultdict[str, dict[str, str]] = defaultdict(dict)
         self._unwritten: set[str] = set()  # nodes whose roster has changed
         self._roster_changed = asyncio.Event()
-        self._unannounced: list[tuple[Worker, bool]] = []  # as `on_loss` was told
+        self._unannounced: list[tuple[Worker, bool]] = []  # with whether it may have facets
 
     def inherit(self, rosters: Mapping[str, Roster], leader: Leader | None) -> None:
-        """Adopt these rosters' workers if they live, and do not wait for a deposed leader."""
+        """Adopt these rosters' workers if they live, except those of a leader that fell silent."""
         self._rosters.update({node: dict(roster.workers) for node, roster in rosters.items()})
         if leader:
             self._epoch, self._not_awaited = leader.epoch, leader.deposed
+            # Only the first coordinator of the epoch finds that node's roster as it was left.
+            if (roster := rosters.get(leader.deposed or "")) and roster.epoch != leader.epoch:
+                self._unadopted += self._rosters.pop(leader.deposed or "")
+            else:
+                self._not_awaited = None
+
+    @property
+    def adopting(self) -> bool:
+        """Whether `inheritance` may still lack what some workers hold. This ends for good."""
+        return self._unheard != set() and self._clock.now() < self._adoption_ends
 
     @property
     def settling(self) -> bool:
@@ -179,6 +199,11 @@ class Fleet:
         for raylet in sorted(alive.keys() - self._raylets.keys()):
             if node := working.get(alive[raylet]):
                 self._staff(raylet, node, alive)
+        if self._unheard is None:
+            inherited = {name: id for each in self._rosters.values() for name, id in each.items()}
+            self._unheard = {name for name, id in inherited.items() if id in self._raylets}
+            self._unadopted += sorted(name for name, id in inherited.items() if id not in raylets)
+            self._adoption_ends = self._clock.now() + ADOPTION_SECONDS
 
     async def changed_rosters(self, most: int) -> dict[str, Roster]:
         """Wait until rosters have changed, and return up to `most`. The caller must commit them."""
@@ -188,7 +213,8 @@ class Fleet:
         nodes = sorted(self._unwritten)[:most]
         self._unwritten.difference_update(nodes)
         return {
-            node: Roster(self._fence, self._serial, dict(self._rosters[node])) for node in nodes
+            node: Roster(self._epoch, self.fence, self._serial, dict(self._rosters[node]))
+            for node in nodes
         }
 
     # Calls
@@ -217,6 +243,9 @@ class Fleet:
         """Call every facet worker, and wait for none."""
         for worker in self.facet_workers:
             self._spawn(self._tell(worker, method, *args, **kwargs))
+
+    def _end_job(self, worker: Worker, job: str) -> None:
+        self._spawn(self._tell(worker, Actor.end, job))
 
     async def _tell(
         self, worker: Worker, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
@@ -292,8 +321,8 @@ class Fleet:
             return
         log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
         was_facet_worker = worker in self.facet_workers
-        if was_facet_worker or worker in self.gridders:
-            self._unannounced.append((worker, was_facet_worker))
+        if was_facet_worker or worker in self.gridders or member.inherited:
+            self._unannounced.append((worker, worker not in self.gridders))
         if was_facet_worker and worker.node not in self.links.slow:
             self._replacing[worker.node] = self._clock.now() + REPLACEMENT_SECONDS
         self.gridders.discard(worker)
@@ -342,6 +371,8 @@ class Fleet:
 
     def _strike_off(self, worker: Worker) -> None:
         self._rosters[worker.node].pop(worker.name, None)
+        if self._unheard:
+            self._unheard.discard(worker.name)
         self._note_change(worker.node)
 
     def _note_change(self, node: str) -> None:
@@ -364,7 +395,7 @@ class Fleet:
                 log.warning("Ray does not have %s: %s", worker.name, error)
                 self._strike_off(worker)
             else:
-                self._members[worker] = _Member()
+                self._members[worker] = _Member(inherited=bool(inherited))
                 staff.append(worker)
                 if self._raylets.get(raylet) is not staff:
                     self._retire(worker, "its node left while it was being made")
@@ -381,18 +412,25 @@ class Fleet:
     def _enrol(self, role: Role, raylet: str, node: str) -> str:
         """Name a new worker. It is on every roster from now on, so none can have it killed."""
         self._serial += 1
-        name = worker_name(node, role.__name__, self._fence, self._serial)
+        name = worker_name(node, role.__name__, self.fence, self._serial)
         self._rosters[node][name] = raylet
         self._note_change(node)
         return name
 
     async def _welcome(self, role: Role, worker: Worker, seconds: float) -> None:
         """Make the first call, which also shuts every earlier coordinator out of the worker."""
-        pid, jobs = await self.call(worker, seconds, Actor.introduce, self._epoch)
-        for job in jobs:
-            await self.call(worker, CEILING, Actor.end, job)
+        epoch, lost = self._epoch, self._unadopted
+        pid, holdings = await self.call(worker, seconds, Actor.introduce, epoch, lost)
+        while holdings and not self.adopting:
+            for holding in holdings:
+                await self.call(worker, CEILING, Actor.end, holding.job)
+            # This lets it take part afresh in any of those jobs that has been adopted.
+            _, holdings = await self.call(worker, CEILING, Actor.introduce, epoch, lost)
         if worker not in self._members:
             raise WorkerLostError
+        self.inheritance.add(worker, holdings)
+        if self._unheard:
+            self._unheard.discard(worker.name)
         (self.gridders if role is Gridder else self.facet_workers).add(worker)
         if role is FacetWorker:
             self._joining.pop(worker.node, None)

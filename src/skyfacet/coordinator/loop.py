@@ -20,6 +20,7 @@ from skyfacet.catalog import MAX_KEYS
 from skyfacet.coordinator.drainer import Drainer
 from skyfacet.coordinator.fleet import Clock, Fleet
 from skyfacet.coordinator.housekeeping import chores
+from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
 from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
@@ -147,7 +148,14 @@ class Coordinator:
                 self._spawn(_restarting(chore))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        return self._tasks.create_task(work)
+        task = self._tasks.create_task(work)
+        task.add_done_callback(self._note_failure)
+        return task
+
+    def _note_failure(self, task: asyncio.Task[None]) -> None:
+        """A task that fails ends the coordinator, whose passes must then end no job."""
+        if not task.cancelled() and task.exception():
+            self._fleet.deposed = True
 
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog
@@ -186,6 +194,8 @@ class Coordinator:
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
+            if not self._fleet.adopting:
+                self._fleet.inheritance.prune(self._queue, self._clock.now())
             rest = max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000)
             if not waiting:
                 rest = min(rest, max(EMPTY_QUEUE_SECONDS, 20 * (time.monotonic() - began)))
@@ -249,6 +259,7 @@ class Coordinator:
             except StepEndedError:
                 pass
             except MissingObjectError as error:
+                self._fleet.inheritance.renounce(id)
                 entry.reserved, delay = None, partial(self._await_object, fenced, error.key)
             if not fenced.run.finished:
                 self._overflows.forget(id)
@@ -270,19 +281,30 @@ class Coordinator:
         entry.reserved = None
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
-        entry.wants = demand
+        inherited = await self._inherit(fenced.run)
+        entry.wants = inherited.occupying(demand) if inherited else demand
         try:
+            if inherited:  # it has its memory, and is given homes for any other facets later
+                entry.admitted.set_result({})
             homes = await self._await_admission(fenced, entry)
             if not await retry_until_available(fenced.start):
                 return  # it has just been paused, and queues again
             if fenced.run.agenda.forecast:
                 entry.reserved = entry.wants
-            entry.active = active = await new_pass(self._context, self._runs, fenced)
+            job = inherited.id if inherited else new_job_id(fenced.run)
+            entry.active = active = await new_pass(self._context, self._runs, fenced, job)
             entry.active_since = self._clock.now()
         finally:
             entry.wants = None
+            if inherited and not entry.active and not self._fleet.deposed:
+                self._fleet.inheritance.discard(inherited)
         id, step = fenced.run.id, fenced.run.step.name
-        log.info("Run %s starts its %s on %d nodes", id, step, len(homes), extra={"run": id})
+        if inherited:
+            count = len(inherited.facets)
+            log.info("Run %s goes on with its %s and %d facets", id, step, count, extra={"run": id})
+            active.adopt(inherited)
+        else:
+            log.info("Run %s starts its %s on %d nodes", id, step, len(homes), extra={"run": id})
         active.schedule.place(homes)
         self._passes.append(active)
         try:
@@ -291,6 +313,12 @@ class Coordinator:
         finally:
             self._passes.remove(active)
             self._admit()
+
+    async def _inherit(self, run: Run) -> InheritedJob | None:
+        """Return what the workers hold of the run's step from an earlier coordinator, if any."""
+        while self._fleet.adopting:
+            await asyncio.sleep(0.02)
+        return self._fleet.inheritance.claim(run) if self._fleet.inheritance else None
 
     def _needs_of(self, run: Run) -> tuple[Demand, int]:
         """The plan is read again on admission, because a long queue's plans would fill memory."""
@@ -303,7 +331,7 @@ class Coordinator:
         """A run that was planned for larger gridders than any here holds nothing while it waits."""
         told = False
         while not any(each.memory >= size for each in self._fleet.gridders):
-            if self._fleet.gridders and not told:
+            if self._fleet.gridders and not (told or self._fleet.adopting):
                 wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
                 await self._say_waiting(fenced, wanted)
                 told = True
@@ -377,7 +405,7 @@ class Coordinator:
         for id, demand in demands.items():
             if not demand.homeless:
                 self._queue[id].since = now
-        if self._fleet.settling or self._drainer.handing_over:
+        if self._fleet.settling or self._fleet.inheritance or self._drainer.handing_over:
             return
         overdue = [
             id

@@ -19,7 +19,7 @@ from pathlib import Path
 from threading import Event
 
 from skyfacet.logs import EPOCH, NODE, log_to_stderr
-from skyfacet.machine import LOOPBACK, api_processes
+from skyfacet.machine import LOOPBACK, UNIT_LOG, api_processes
 from skyfacet.node import engine
 from skyfacet.node.dismissals import Dismissals
 from skyfacet.node.head_state import RedisServer, redis_server
@@ -236,7 +236,9 @@ class Supervisor:
 
     def _raylet_launch(self, term: Term) -> Launch:
         command = engine.raylet_command(self._settings, self._folders, self._relay.address)
-        return Launch(command, term.leader.session, {EPOCH: str(term.leader.session)})
+        unit_log = os.environ.get(UNIT_LOG) or str(self._folders.run)
+        variables = {EPOCH: str(term.leader.session), UNIT_LOG: unit_log}
+        return Launch(command, term.leader.session, variables)
 
     def _coordinator_launch(self, term: Term) -> Launch:
         command = self._command(

@@ -67,7 +67,7 @@ class Dataset:
 class Job:
     """What workers need to know of a pass. Every call carries it, so none has to come first."""
 
-    id: str  # new each time that the run is admitted
+    id: str  # new each time that the run is admitted, but kept by a coordinator that adopts it
     run: str
     observation: Observation
     layout: Layout
@@ -195,6 +195,16 @@ class Piece:
 
 
 @dataclass(frozen=True)
+class SubgridImages:
+    """What the transform makes of a unit."""
+
+    layout: Layout
+    subgrids: list[Subgrid]
+    images: list[NDArray[np.complex128]]  # [y, x], for each subgrid
+    tally: Tally
+
+
+@dataclass(frozen=True)
 class Gridding:
     """What a gridder has made of a unit. It waits in the outbox until every facet has its part."""
 
@@ -205,6 +215,7 @@ class Gridding:
     facet_bytes: int  # the most that one facet pulls
     subgrids: int = 0
     report: Any = None  # a small value that `Operation.result` gets, unless a fault loses it
+    images: SubgridImages | None = None  # if all of it is cut from these, which can then be logged
 
     def with_terms(self, terms: Callable[[int], Any], size: int, facet_bytes: int) -> "Gridding":
         """Add a last contribution, `terms(facet)`, of `size` bytes in all."""
@@ -216,7 +227,7 @@ class Gridding:
             return piece
 
         size, facet_bytes = self.size + size, self.facet_bytes + facet_bytes
-        return replace(self, cut=cut, size=size, facet_bytes=facet_bytes)
+        return replace(self, cut=cut, size=size, facet_bytes=facet_bytes, images=None)
 
     @classmethod
     def empty(cls, tally: Tally) -> "Gridding":

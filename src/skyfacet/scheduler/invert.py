@@ -2,6 +2,9 @@
 
 The table of which facet has which unit is only a copy, used to decide what to grid and offer.
 A facet's own ledger is the truth, and replaces the copy whenever the facet is loaded.
+
+A unit that some facet turns out to lack is offered again from its gridder's log. Only if that
+fails is it gridded again.
 """
 
 from collections import Counter, defaultdict
@@ -45,11 +48,19 @@ class Finish:
     incarnation: Incarnation
 
 
+@dataclass(frozen=True)
+class Trim:
+    """Every facet has this attempt's unit durably, so the gridder may drop it from its log."""
+
+    attempt: Attempt
+
+
 @dataclass
 class _Gridding:
     attempt: Attempt
     result: Gridded
     awaited: set[int] = field(default_factory=set)  # facets that have been offered it
+    replayed: bool = False  # it is in the gridder's log, and takes no room in its outbox
 
 
 class InvertSchedule(Schedule):
@@ -71,6 +82,9 @@ class InvertSchedule(Schedule):
         self._shares_in = [0.0] * facet_count
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
+        self._logged: dict[int, tuple[Attempt, Gridded]] = {}  # by unit
+        self._durable = np.zeros_like(self._has)  # as far as we know
+        self._adopted: set[Incarnation] = set()
         self._unsent: defaultdict[Worker, list[Offer]] = defaultdict(list)
         self._interval = checkpoint_seconds
         stagger = np.linspace(0.5, 1, facet_count)
@@ -118,6 +132,28 @@ class InvertSchedule(Schedule):
     def _needs(self, unit: int) -> bool:
         return self._lacking[unit] > 0 and unit not in self._griddings
 
+    def _enqueue(self, units: Iterable[int]) -> None:
+        for unit in units:
+            if unit in self._logged and self._is_open(unit):
+                gridding = self._griddings[unit] = _Gridding(*self._logged[unit], replayed=True)
+                self._offer(gridding, sorted(self.facets.current.values()))
+            else:
+                super()._enqueue([unit])
+
+    # Going on from an earlier coordinator
+
+    def adopt(self, incarnation: Incarnation) -> None:
+        """As with a checkpoint, nothing is gridded on its account until its ledger is read."""
+        super().adopt(incarnation)
+        self._adopted.add(incarnation)
+        self._lacking -= ~self._has[:, incarnation.facet]
+        self._has[:, incarnation.facet] = True
+
+    def adopt_logged(self, id: int, unit: int, gridder: Worker, result: Gridded) -> None:
+        """Note that a gridder has an earlier coordinator's attempt at this unit in its log."""
+        self._logged[unit] = Attempt(id, unit, gridder, 0.0, 0.0, False, adopted=True), result
+        self._enqueue([unit])
+
     # From a gridder's outbox into the facets
 
     def gridded(self, attempt: Attempt, result: Gridded, now: float) -> None:
@@ -128,6 +164,8 @@ class InvertSchedule(Schedule):
         self.counts["visibilities"] += result.visibilities
         self._gridded_before[attempt.unit] = True
         self.held[attempt.gridder] += result.image_bytes
+        if result.logged:
+            self._logged[attempt.unit] = attempt, result
         gridding = self._griddings[attempt.unit] = _Gridding(attempt, result)
         self._offer(gridding, sorted(self.facets.current.values()))
 
@@ -162,7 +200,9 @@ class InvertSchedule(Schedule):
                 gridding.awaited.add(incarnation.facet)
         size = gridding.result.contribution_bytes
         for host, takers in lacking.items():
-            offer = Offer(attempt.id, attempt.unit, attempt.gridder, size, tuple(takers))
+            offer = Offer(
+                attempt.id, attempt.unit, attempt.gridder, size, tuple(takers), gridding.replayed
+            )
             self._unsent[host].append(offer)
             self.backlog[host] += 1
             if self.backlog[host] == 1:
@@ -182,12 +222,26 @@ class InvertSchedule(Schedule):
         """A facet that is away may turn out to lack any unit, so nothing is released until then."""
         if not gridding.awaited and not self.facets.away:
             self._forget(gridding)
-            self.actions.append(Release(gridding.attempt))
+            if not gridding.replayed:
+                self.actions.append(Release(gridding.attempt))
 
     def _forget(self, gridding: _Gridding) -> None:
-        del self._griddings[gridding.attempt.unit]
-        self.held[gridding.attempt.gridder] -= gridding.result.image_bytes
-        self._enqueue([gridding.attempt.unit])
+        unit = gridding.attempt.unit
+        del self._griddings[unit]
+        if self._lacking[unit]:  # it could not be pulled, so a second try would only cost time
+            self._logged.pop(unit, None)
+        else:
+            self.counts["units_from_logs"] += gridding.replayed
+        if not gridding.replayed:
+            self.held[gridding.attempt.gridder] -= gridding.result.image_bytes
+        self._enqueue([unit])
+
+    def _note_durable(self, facet: int, units: NDArray[np.bool_]) -> None:
+        self._durable[:, facet] |= units
+        logged = np.fromiter(self._logged, int)
+        for unit in logged[self._durable[logged].all(axis=1)].tolist():
+            if unit not in self._griddings:
+                self.actions.append(Trim(self._logged.pop(unit)[0]))
 
     # The life of a facet
 
@@ -203,10 +257,12 @@ class InvertSchedule(Schedule):
         self._has[:, facet] = ledger
         self._units_in[facet] = self._units_saved[facet] = int(ledger.sum())
         self._shares_in[facet] = float(self._shares[ledger].sum())
-        self._enqueue(forgotten.tolist())
+        if incarnation in self._adopted:  # what it holds may be in no checkpoint
+            self._units_saved[facet] = 0
         for gridding in list(self._griddings.values()):
             gridding.awaited.discard(facet)
             self._offer(gridding, [incarnation])
+        self._enqueue(forgotten.tolist())
         self._finish_if_whole(incarnation)
 
     def checkpoint(
@@ -216,6 +272,7 @@ class InvertSchedule(Schedule):
         if not self.facets.is_current(incarnation):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
+        self._note_durable(incarnation.facet, ledger)
         del self._facet_failures[incarnation.facet]  # it has got further, so they were passing
         return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
 
@@ -233,6 +290,7 @@ class InvertSchedule(Schedule):
         """The facet's tile is durable, so from now on its worker may die at no cost."""
         if self.facets.is_serving(incarnation):
             self.tiles[incarnation.facet] = tile, tally
+            self._durable[:, incarnation.facet] = True
             self._retire(incarnation)
             for gridding in list(self._griddings.values()):
                 gridding.awaited.discard(incarnation.facet)
@@ -302,11 +360,11 @@ class InvertSchedule(Schedule):
         return self._save_due[facet]
 
     def worker_lost(self, worker: Worker, now: float) -> None:
-        if self.held[worker] or worker in self._by_gridder:
-            for gridding in list(self._griddings.values()):
-                if gridding.attempt.gridder == worker:
-                    self._forget(gridding)
         self._moved -= {incarnation.facet for incarnation in self.facets.on(worker)}
+        self._logged = {u: each for u, each in self._logged.items() if each[0].gridder != worker}
+        for gridding in list(self._griddings.values()):
+            if gridding.attempt.gridder == worker:
+                self._forget(gridding)
         self._unsent.pop(worker, None)
         del self.backlog[worker]
         super().worker_lost(worker, now)

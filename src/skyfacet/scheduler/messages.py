@@ -22,8 +22,15 @@ class Incarnation(NamedTuple):
     host: Worker
 
 
-Released = list[tuple[str, int]]
-"""Jobs and attempts whose images a gridder may free."""
+class Freed(NamedTuple):
+    """An attempt whose result a gridder may free."""
+
+    job: str
+    attempt: int
+    from_log: bool = False  # from its disk too, and not only from its memory
+
+
+Released = list[Freed]
 
 
 @dataclass
@@ -45,6 +52,19 @@ class Gridded:
     visibilities: int
     spent: Spent
     report: Any = None  # for the operation: see `Gridding.report`
+    logged: bool = False  # they will probably be in the gridder's log, after their release too
+
+
+@dataclass(frozen=True)
+class Holding:
+    """What one worker has of one job, as it tells a new coordinator."""
+
+    job: str
+    facets: tuple[Incarnation, ...] = ()  # resident, or being loaded
+    attempts: dict[int, int] = field(default_factory=dict)
+    """The unit of each attempt that is running, or whose result has not been released."""
+    logged: dict[int, tuple[int, Gridded]] = field(default_factory=dict)
+    """The unit and the result of each attempt that is only in the log."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +76,7 @@ class Offer:
     gridder: Worker
     contribution_bytes: int  # for one facet
     facets: tuple[Incarnation, ...]
+    logged: bool = False  # it has left the outbox, and is to be cut from the gridder's log
 
 
 @dataclass

@@ -16,6 +16,13 @@ class Residency:
         self.current: dict[int, Incarnation] = {}
         self._numbers = count()
 
+    def number_from(self, first: int) -> None:
+        self._numbers = count(first)
+
+    def adopt(self, incarnation: Incarnation) -> None:
+        self.homeless.remove(incarnation.facet)
+        self.current[incarnation.facet] = incarnation
+
     def place(self, facet: int, host: Worker) -> Incarnation:
         self.homeless.remove(facet)
         self.current[facet] = Incarnation(facet, next(self._numbers), host)

@@ -43,6 +43,7 @@ class Attempt:
     since: float
     cost: float  # with that of the attempt ahead of it on the gridder
     trial: bool
+    adopted: bool = False  # an earlier coordinator began it
 
 
 @dataclass(frozen=True)
@@ -149,6 +150,19 @@ class Schedule(ABC):
     def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
         """Take these facets off workers that are alive, to be placed again."""
 
+    # Going on from an earlier coordinator
+
+    def number_from(self, first: int) -> None:
+        """Give new attempts and incarnations numbers that no earlier coordinator has used."""
+        self._ids = count(first)
+        self.facets.number_from(first)
+
+    def adopt(self, incarnation: Incarnation) -> None:
+        """Take over a resident facet. Loading it only reads its ledger."""
+        self.facets.adopt(incarnation)
+        self.counts["facets_adopted"] += 1
+        self.actions.append(Load(incarnation))
+
     # Handing out units
 
     def _best_turns(self) -> NDArray[np.float64]:
@@ -198,12 +212,14 @@ class Schedule(ABC):
         units = [unit, *(attempt.unit for attempt in self.attempts_on(gridder))]
         return float(self.plan.costs[units].sum())
 
-    def begin(self, unit: int, gridder: Worker, now: float) -> Attempt:
-        cost = self._cost_until(unit, gridder)
+    def begin(self, unit: int, gridder: Worker, now: float, id: int | None = None) -> Attempt:
+        """Record a new attempt, or with `id` one that an earlier coordinator began."""
+        cost, trial = self._cost_until(unit, gridder), unit == self.quarantine.accused
+        adopted = id is not None
         attempt = Attempt(
-            next(self._ids), unit, gridder, now, cost, unit == self.quarantine.accused
+            next(self._ids) if id is None else id, unit, gridder, now, cost, trial, adopted
         )
-        self.counts["units_speculated"] += unit in self._by_unit
+        self.counts["units_speculated"] += unit in self._by_unit and not adopted
         self.running[attempt.id] = attempt
         self._by_gridder[gridder].append(attempt)
         self._by_unit.setdefault(unit, []).append(attempt)
@@ -248,12 +264,14 @@ class Schedule(ABC):
         if not self._end(attempt):
             return False
         self.quarantine.acquit(attempt.unit)
-        self._cost_done += attempt.cost
-        self._seconds_taken += now - attempt.since
-        for name, seconds in vars(spent).items():
-            self.spent[name] += seconds
+        if not attempt.adopted:  # or most of its time was spent before this pass began
+            self._cost_done += attempt.cost
+            self._seconds_taken += now - attempt.since
+            for name, seconds in vars(spent).items():
+                self.spent[name] += seconds
         if not self._needs(attempt.unit):
             return False
+        self.counts["units_adopted"] += attempt.adopted
         self.last_succeeded = now
         self.actions.extend(map(Release, self._by_unit.pop(attempt.unit, ())))
         return True

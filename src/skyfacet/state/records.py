@@ -74,7 +74,8 @@ class Lease:
 class Roster:
     """The workers that the coordinator wants on one node. The node's supervisor kills any other."""
 
-    fence: int  # of the coordinator that wrote this
+    epoch: int  # of the coordinator that wrote this
+    fence: int  # likewise
     serial: int  # of the latest worker that it had named. This says nothing of later ones.
     workers: dict[str, str]  # the id of each one's raylet, by the worker's name
 

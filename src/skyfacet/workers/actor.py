@@ -17,7 +17,7 @@ from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by
 from skyfacet.runtime.shared_memory import Address, place
 from skyfacet.scheduler import links
-from skyfacet.scheduler.messages import GoneError
+from skyfacet.scheduler.messages import GoneError, Holding
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
@@ -47,10 +47,21 @@ class Actor(ABC, Generic[State]):
         return os.getpid()
 
     @served_by("control")
-    def introduce(self, epoch: int | None) -> tuple[int, list[str]]:
-        """Answer a coordinator's first call with the process's id, and the jobs that are here."""
+    def introduce(self, epoch: int, lost: list[str]) -> tuple[int, list[Holding]]:
+        """Answer a coordinator's first call.
+
+        Args:
+            epoch: The coordinator's, for the log.
+            lost: The workers that it has not adopted, for which nothing should wait.
+
+        Returns:
+            The process's id, and what it holds of each job.
+        """
         identify(epoch=epoch)
-        return os.getpid(), list(self._jobs)
+        runtime.current().give_up(lost)
+        with self._jobs_lock:
+            self._ended.clear()  # a job that was ended only here may yet be adopted
+            return os.getpid(), [self._holding(*each) for each in self._jobs.items()]
 
     @served_by("control")
     def give_up_on(self, peers: list[str]) -> None:
@@ -88,6 +99,9 @@ class Actor(ABC, Generic[State]):
 
     @abstractmethod
     def _new_state(self, job: Job) -> State: ...
+
+    @abstractmethod
+    def _holding(self, job: str, state: State) -> Holding: ...
 
     def _open(self, job: Job) -> State:
         with self._jobs_lock:

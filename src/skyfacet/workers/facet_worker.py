@@ -30,6 +30,7 @@ from skyfacet.runtime import served_by
 from skyfacet.scheduler.messages import (
     Delivery,
     GoneError,
+    Holding,
     Incarnation,
     Offer,
     UnreachableError,
@@ -69,10 +70,15 @@ class Ready(NamedTuple):
     value: Any
 
 
+Deliveries = Queue[tuple[int, Delivery]]
+
+
 @dataclass
 class _State:
     job: Job
     credit: Budget
+    stays: dict[Incarnation, threading.Lock] = field(default_factory=dict)
+    """The facets that are resident or being loaded, each with a lock that its loader holds."""
     facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
     models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
     surveyed: dict[Incarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
@@ -81,7 +87,8 @@ class _State:
         default_factory=lambda: ThreadPoolExecutor(FACETS_AT_ONCE)
     )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
-    deliveries: Queue[tuple[int, Delivery]] = field(default_factory=Queue)
+    deliveries: dict[int, Deliveries] = field(default_factory=dict)
+    """By the fence of the coordinator that made the offers, so that none takes another's."""
 
 
 class FacetWorker(Actor[_State]):
@@ -112,12 +119,16 @@ class FacetWorker(Actor[_State]):
             MINOR_CYCLE_PROCESSES.start()
         return state
 
+    def _holding(self, job: str, state: _State) -> Holding:
+        return Holding(job, tuple(state.stays))
+
     def _facet(self, job: Job, incarnation: Incarnation) -> WorkerFacet:
         return WorkerFacet(self._store, job, incarnation.facet, self._cache, self._spread)
 
     @served_by("control")
     def drop(self, job: str, incarnation: Incarnation) -> None:
         if state := self._jobs.get(job):
+            state.stays.pop(incarnation, None)
             state.facets.pop(incarnation, None)
             state.models.pop(incarnation, None)
             state.surveyed.pop(incarnation, None)
@@ -155,16 +166,23 @@ class FacetWorker(Actor[_State]):
     def restore(
         self, job: Job, incarnation: Incarnation, checkpoint: Ref | None
     ) -> NDArray[np.bool_]:
-        """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger."""
+        """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger.
+
+        A facet that an earlier coordinator made resident is kept as it is.
+        """
         state = self._open(job)
         replaced = job.run, incarnation.facet, job.operation.CACHED_AS
         self._cache.give_up(lambda cache_key: cache_key == replaced)
-        facet = ResidentFacet(self._facet(job, incarnation), checkpoint)
-        state.facets[incarnation] = facet
+        with state.stays.setdefault(incarnation, threading.Lock()):
+            if (facet := state.facets.get(incarnation)) is None:
+                facet = ResidentFacet(self._facet(job, incarnation), checkpoint)
+                _move_in(state, state.facets, incarnation, facet)
         return facet.ledger.units.copy()
 
     @served_by("collect")
-    def collect(self, job: str, offers: bytes, linger: float) -> dict[int, Delivery | None]:
+    def collect(
+        self, job: str, fence: int, offers: bytes, linger: float
+    ) -> dict[int, Delivery | None]:
         """Start on these offers, and report on all, new or earlier, that have been dealt with.
 
         Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
@@ -173,12 +191,13 @@ class FacetWorker(Actor[_State]):
         """
         state = self._state(job)
         tickets = pickle.loads(offers).items()
-        wait([state.threads.submit(self._take, state, *each) for each in tickets], linger)
+        done = state.deliveries.setdefault(fence, Deliveries())
+        wait([state.threads.submit(self._take, state, fence, *each) for each in tickets], linger)
         deliveries = []
         with suppress(Empty):
-            deliveries.append(state.deliveries.get(timeout=POLL_SECONDS))
+            deliveries.append(done.get(timeout=POLL_SECONDS))
             while True:
-                deliveries.append(state.deliveries.get_nowait())
+                deliveries.append(done.get_nowait())
         return {ticket: None if each.flawless else each for ticket, each in deliveries}
 
     def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
@@ -187,7 +206,7 @@ class FacetWorker(Actor[_State]):
     def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
         return _resident(self._state(job).facets, incarnation).finish()
 
-    def _take(self, state: _State, ticket: int, offer: Offer) -> None:
+    def _take(self, state: _State, fence: int, ticket: int, offer: Offer) -> None:
         """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
         delivery = Delivery(offer)
         at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
@@ -208,7 +227,7 @@ class FacetWorker(Actor[_State]):
                 delivery.broken |= dict.fromkeys(group, explain(error))
             finally:
                 state.credit.give(size)
-        state.deliveries.put((ticket, delivery))
+        state.deliveries[fence].put((ticket, delivery))
 
     # Operations on each facet. These calls return None if they need longer: `poll` for the result.
 
@@ -265,9 +284,12 @@ class FacetWorker(Actor[_State]):
     def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
         state = self._open(job)
         region = job.layout.facet_region(incarnation.facet)
-        pixels = self._facet(job, incarnation).read(model, region, "model")
-        facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
-        state.models[incarnation] = facet, threading.Lock()
+        with state.stays.setdefault(incarnation, threading.Lock()):
+            if incarnation in state.models:  # an earlier coordinator had it loaded
+                return
+            pixels = self._facet(job, incarnation).read(model, region, "model")
+            facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
+            _move_in(state, state.models, incarnation, (facet, threading.Lock()))
         state.threads.submit(self._prepare, job, incarnation)
 
     def _prepare(self, job: Job, incarnation: Incarnation) -> None:
@@ -295,6 +317,13 @@ def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:
     return facet
 
 
+def _move_in(state: _State, home: dict[Incarnation, T], incarnation: Incarnation, value: T) -> None:
+    """Keep what has been loaded, unless the facet has been dropped meanwhile."""
+    home[incarnation] = value
+    if incarnation not in state.stays:
+        home.pop(incarnation, None)
+
+
 def _shuffled(facets: list[T]) -> list[T]:
     """Threads that all took facets in one order would queue behind whichever is at an FFT."""
     return random.sample(facets, len(facets))
@@ -304,10 +333,10 @@ def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
     """All of one gridding, for these facets. Nothing is applied until all of it is here."""
     facets = [incarnation.facet for incarnation in group]
     pieces: list[Piece] = []
-    start = 0
+    start, cut = 0, Outbox.cut_logged if offer.logged else Outbox.cut
     while not (pieces and pieces[-1].last):
         arguments = job.id, offer.gridding, facets, start
-        pieces.append(PeerCall(offer.gridder, MESSAGE_BYTES, Outbox.cut, *arguments).result())
+        pieces.append(PeerCall(offer.gridder, MESSAGE_BYTES, cut, *arguments).result())
         start += len(pieces[-1].subgrids)
     return pieces
 

@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeVar
 
 from skyfacet import allocator
 from skyfacet.data.chunks import Chunk, Sampling, Tally
@@ -26,6 +26,7 @@ from skyfacet.scheduler.messages import (
     MAX_WRITING,
     GoneError,
     Gridded,
+    Holding,
     Predicted,
     Released,
     Spent,
@@ -44,7 +45,10 @@ from skyfacet.workers.model_reader import ModelReader
 from skyfacet.workers.read_ahead import ReadAhead
 from skyfacet.workers.reserve import Reserve
 from skyfacet.workers.unit import GridderUnit, Hosts
+from skyfacet.workers.unit_log import UnitLog
 from skyfacet.workers.write_behind import UnitWriter, WriteBehind, Written
+
+T = TypeVar("T")
 
 READ_THREADS = 8
 WRITE_THREADS = 8
@@ -59,15 +63,29 @@ class _Writes:
     tally: Tally
 
 
+@dataclass(frozen=True)
+class _Attempt:
+    unit: int
+    outcome: Future[Any] = field(default_factory=Future)  # for a coordinator that adopts it
+
+
 @dataclass
 class _State:
     source: ChunkSource
+    log: UnitLog
+    attempts: dict[int, _Attempt] = field(default_factory=dict)  # until they fail or are released
+    logged: dict[int, tuple[int, Gridded]] = field(default_factory=dict)  # as in `Holding`
     cache: dict[str, Any] = field(default_factory=dict)
     """What the operation keeps from one unit to the next, such as tiles of density."""
     outbox: dict[int, Gridding] = field(default_factory=dict)
     """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
     writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
-    running: set[int] = field(default_factory=set)
+
+    def keep_result(self, attempt: int, result: T) -> T:
+        """Keep an attempt's result for a coordinator that adopts it, and return it."""
+        if found := self.attempts.get(attempt):
+            found.outcome.set_result(result)
+        return result
 
 
 class _Turn:
@@ -98,6 +116,8 @@ class Gridder(Actor[_State]):
         "link": 1,
         "serve": 2,
         "receipts": MAX_WRITING,
+        "adopted": 4,
+        "log": 2,
     }
     CACHE_PUTS = False
 
@@ -109,6 +129,7 @@ class Gridder(Actor[_State]):
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._behind = WriteBehind(self._store, writers, IO_BYTES)
         self._reserve = Reserve(memory)
+        self._log_writer = ThreadPoolExecutor(1, "log")
         self._tidy_soon()
 
     def _new_state(self, job: Job) -> _State:
@@ -116,7 +137,12 @@ class Gridder(Actor[_State]):
         if not self._jobs and self._core.acquire(timeout=0.1):
             self._reserve.workspace(job.layout, job.sample_bytes)
             self._core.release()
-        return _State(open_source(self._store, job.observation))
+        return _State(open_source(self._store, job.observation), UnitLog(self._log_writer))
+
+    def _holding(self, job: str, state: _State) -> Holding:
+        attempts = {id: each.unit for id, each in list(state.attempts.items())}
+        logged = {id: each for id, each in list(state.logged.items()) if state.log.holds(id)}
+        return Holding(job, (), attempts, {id: logged[id] for id in logged if id not in attempts})
 
     def grid(
         self,
@@ -125,14 +151,15 @@ class Gridder(Actor[_State]):
         released: Released,
         chunks: list[ChunkOrPart],
         hosts: Hosts | None = None,
+        number: int = 0,
     ) -> Gridded:
         """Grid a whole unit into the outbox, where it stays until it is released.
 
-        `hosts` hold the facets of the operation's model, if it has one.
+        `hosts` hold the facets of the operation's model, if it has one. `number` is the unit's.
         """
         operation = job.operation
         assert isinstance(operation, Reduce)
-        with self._attempt(job, attempt, released) as (state, check):
+        with self._attempt(job, attempt, released, number) as (state, check):
             opened = list(self._readers.map(state.source.open_member, chunks))
             samplings = [each.sampling for each in opened]
             visibilities = operation.READS_VISIBILITIES
@@ -149,9 +176,19 @@ class Gridder(Actor[_State]):
                 )
                 made = state.outbox[attempt] = operation.grid(unit)
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
-                return Gridded(
-                    made.size, made.facet_bytes, made.subgrids, count, spent, made.report
-                )
+            logged = made.images is not None and state.log.add(attempt, made.images)
+            sizes_made = made.size, made.facet_bytes, made.subgrids, count
+            result = Gridded(*sizes_made, spent, made.report, logged)
+            if logged:
+                state.logged[attempt] = number, result
+            return state.keep_result(attempt, result)
+
+    @served_by("adopted")
+    def result(self, job: str, attempt: int) -> Any:
+        """Wait for an attempt that an earlier coordinator began, and return what its call did."""
+        if (found := self._state(job).attempts.get(attempt)) is None:
+            raise GoneError
+        return found.outcome.result()
 
     @served_by("serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
@@ -159,14 +196,25 @@ class Gridder(Actor[_State]):
             raise GoneError
         return gridding.cut(facets, start)
 
+    @served_by("log")
+    def cut_logged(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
+        """Cut from the log. It has its own threads, so that a slow disk delays no other pull."""
+        state = self._state(job)
+        if (gridding := state.outbox.get(attempt)) is not None:
+            return gridding.cut(facets, start)
+        return state.log.cut(attempt, facets, start)
+
     @served_by("control")
     def release(self, job: str, attempt: int) -> None:
         """Free an attempt's images, or call it off if it is still running."""
         self._release(job, attempt)
 
-    def _release(self, job: str, attempt: int) -> None:
+    def _release(self, job: str, attempt: int, from_log: bool = False) -> None:
         if state := self._jobs.get(job):
-            state.running.discard(attempt)
+            (state.log.remove if from_log else state.log.free_memory)(attempt)
+            if not state.log.holds(attempt):
+                state.logged.pop(attempt, None)
+            state.attempts.pop(attempt, None)
             state.outbox.pop(attempt, None)
             state.writing.pop(attempt, None)
 
@@ -177,11 +225,12 @@ class Gridder(Actor[_State]):
         released: Released,
         chunks: list[ChunkOrPart],
         hosts: Hosts,
+        number: int = 0,
     ) -> Predicted:
         """Predict a whole unit. Returns as soon as the core is free: ask for the `receipt` next."""
         operation = job.operation
         assert isinstance(operation, Map)
-        with self._attempt(job, attempt, released) as (state, check):
+        with self._attempt(job, attempt, released, number) as (state, check):
             samplings = deque(self._readers.map(state.source.sampling, chunks))
             with self._core:
                 turn = _Turn()
@@ -199,12 +248,13 @@ class Gridder(Actor[_State]):
                 del unit, arrays  # the next unit needs its memory
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
             state.writing[attempt] = _Writes(indices, writer.objects, tally)
-            return Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
+            result = Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
+            return state.keep_result(attempt, result)
 
     @served_by("receipts")
     def receipt(self, job: str, attempt: int) -> Receipt:
         """On return the unit's chunks are durable, under keys that nothing names."""
-        if (writes := self._state(job).writing.pop(attempt, None)) is None:
+        if (writes := self._state(job).writing.get(attempt)) is None:
             raise GoneError
         refs, ranges = zip(*(each.result() for each in writes.objects), strict=True)
         return Receipt(tuple(writes.chunks), refs, writes.tally, tuple(chain(*ranges)))
@@ -228,25 +278,30 @@ class Gridder(Actor[_State]):
 
     @contextmanager
     def _attempt(
-        self, job: Job, attempt: int, released: Released
+        self, job: Job, attempt: int, released: Released, unit: int = 0
     ) -> Iterator[tuple[_State, Callable[[], None]]]:
-        """Gives the job's state, and a check that raises once the attempt is no longer wanted."""
+        """Begin an attempt, which lasts until its release if it ends with `keep_result`.
+
+        Gives the job's state, and a check that raises once the attempt is no longer wanted.
+        """
         for each in released:
             self._release(*each)
         state = self._open(job)
 
         def check() -> None:
-            if attempt not in self._state(job.id).running:
+            if attempt not in self._state(job.id).attempts:
                 raise GoneError
 
-        state.running.add(attempt)
+        begun = state.attempts[attempt] = _Attempt(unit)
         try:
             yield state, check
         except Exception:
             self._tidy_soon()  # the traceback holds the unit
             raise
         finally:
-            state.running.discard(attempt)
+            if not begun.outcome.done():
+                state.attempts.pop(attempt, None)
+                begun.outcome.set_exception(GoneError())  # if it failed, its next try will say why
 
     def _return_memory(self) -> None:
         if self._jobs:

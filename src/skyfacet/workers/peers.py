@@ -35,6 +35,8 @@ class Outbox(Protocol):
 
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
 
+    def cut_logged(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
+
 
 class FacetHost(Protocol):
     """What other workers may ask of a facet worker."""
@@ -58,7 +60,9 @@ class PeerCall(Generic[T]):
         self.size = size
         self._times = times = [time.monotonic()]
         send, self._buffers = runtime.current().send, runtime.current().reply_buffers
-        self._buffer = self._buffers.take(peer.name) if self._buffers else None
+        # A call with a buffer is served by the common threads, which must not wait for a disk.
+        buffers = None if method.__name__ == Outbox.cut_logged.__name__ else self._buffers
+        self._buffer = buffers.take(peer.name) if buffers else None
         self._reply: Future[Any]
         if self._buffer:
             request = self._buffer.address, method.__name__, args, kwargs

@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Literal, TypeVar
 
+from numpy.typing import NDArray
+
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.operations.base import Gridding, Job, Piece, Visibilities
+from skyfacet.operations.base import Gridding, Job, Piece, SubgridImages, Visibilities
 from skyfacet.scheduler.messages import Incarnation, Worker
 from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
@@ -54,16 +56,22 @@ class GridderUnit:
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         images = self._transform.invert(chunks)
         layout, subgrids, tally = self.job.layout, self._transform.subgrids, self._transform.tally
-
-        def cut(facets: Sequence[int], start: int) -> Piece:
-            contributions, size, stop = [], 0, start
-            while stop < len(subgrids) and size < MESSAGE_BYTES:
-                contributions.append(
-                    cut_contributions(layout, subgrids[stop], images[stop], facets)
-                )
-                size += contributions[-1].nbytes
-                stop += 1
-            return Piece(subgrids[start:stop], contributions, tally, last=stop == len(subgrids))
-
+        unit = SubgridImages(layout, subgrids, images, tally)
+        cut, size = partial(cut_images, unit, images.__getitem__), sum(x.nbytes for x in images)
         for_a_facet = sum(map(layout.contribution_bytes, subgrids))
-        return Gridding(cut, tally, sum(each.nbytes for each in images), for_a_facet, len(images))
+        return Gridding(cut, tally, size, for_a_facet, len(images), images=unit)
+
+
+def cut_images(
+    unit: SubgridImages, image: Callable[[int], NDArray[Any]], facets: Sequence[int], start: int
+) -> Piece:
+    """Cut about one message of contributions for these facets, from the subgrid `start` onwards.
+
+    `image` gives the [y, x] image of the subgrid with some index.
+    """
+    contributions, size, stop, subgrids = [], 0, start, unit.subgrids
+    while stop < len(subgrids) and size < MESSAGE_BYTES:
+        contributions.append(cut_contributions(unit.layout, subgrids[stop], image(stop), facets))
+        size += contributions[-1].nbytes
+        stop += 1
+    return Piece(subgrids[start:stop], contributions, unit.tally, last=stop == len(subgrids))

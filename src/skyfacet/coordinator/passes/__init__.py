@@ -3,7 +3,6 @@
 A pass is a thin shell, which carries out what its schedule decides. None knows any operation.
 """
 
-import secrets
 from typing import Any
 
 from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
@@ -18,12 +17,15 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.runs import Runs
 
 
-async def new_pass(context: Context, runs: Runs, fenced: FencedRun) -> Pass[Any, Any]:
-    """Return the pass for the step that a run is at, resumed from whatever has been committed."""
+async def new_pass(context: Context, runs: Runs, fenced: FencedRun, id: str) -> Pass[Any, Any]:
+    """Return the pass for the step that a run is at, resumed from whatever has been committed.
+
+    `id` is that of its job, which is new unless the pass is to be adopted.
+    """
     run, store, operation = fenced.run, runs.store, operation_of(fenced.run.step)
     plan = await retry_until_available(runs.plan, run)
     job = Job(
-        id=f"{run.id}/{secrets.token_hex(4)}",
+        id=id,
         run=run.id,
         observation=run.step.observation,
         layout=plan.layout,

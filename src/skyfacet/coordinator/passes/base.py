@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 from skyfacet.coordinator.fleet import Clock, Fleet, WorkerLostError
+from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.report import Report
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.errors import (
@@ -21,6 +22,7 @@ from skyfacet.errors import (
 from skyfacet.operations.base import Gathered, Job, Operation
 from skyfacet.runtime import Method
 from skyfacet.scheduler.messages import (
+    Freed,
     GoneError,
     Incarnation,
     Released,
@@ -37,7 +39,7 @@ from skyfacet.scheduler.schedule import (
     Release,
     Schedule,
 )
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.store import Ref, Store
 from skyfacet.workers.actor import Actor
 from skyfacet.workers.facet_worker import FacetWorker
@@ -57,6 +59,8 @@ SLOWEST_CORE = 100.0  # times the planner's estimate
 SLOWEST_STORE = 1e6  # bytes/s
 CONTROL_SECONDS = 60.0
 FAREWELL_SECONDS = 0.5
+NUMBERS_PER_FENCE = 1 << 32
+"""For the attempts, and for the incarnations, of one pass under one coordinator."""
 
 
 class FacetError(Exception):
@@ -104,9 +108,11 @@ class Pass(ABC, Generic[S, O]):
         self._store, self._fenced = context.store, fenced
         self._log = logging.LoggerAdapter(log, {"run": job.run})
         self._committing = asyncio.Lock()
+        schedule.number_from(context.fleet.fence * NUMBERS_PER_FENCE)
         self._report = Report(schedule, self._now())
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._used: set[Worker] = set()
+        self._adopted_facets: list[Incarnation] = []
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -121,17 +127,34 @@ class Pass(ABC, Generic[S, O]):
     def _gathered(self) -> Gathered:
         """Return what the workers have made, once the schedule is done."""
 
+    def adopt(self, job: InheritedJob) -> None:
+        """Go on from what the workers hold of this pass. Call this once, before `run`."""
+        self._used.update(job.holdings)
+        self._adopted_facets = list(job.facets.values())
+        for incarnation in self._adopted_facets:
+            self.schedule.adopt(incarnation)
+        for worker, holding in job.holdings.items():
+            self.schedule.actions.extend(
+                Drop(each) for each in holding.facets if each not in self._adopted_facets
+            )
+            if worker in self._fleet.gridders:
+                for id, unit in sorted(holding.attempts.items()):
+                    self._spawn(self._attempt(self.schedule.begin(unit, worker, self._now(), id)))
+
     async def run(self) -> None:
-        """Returns when the step is done. However it ends, the workers free what it held."""
+        """Return when the step is done. The workers free it, unless a successor may adopt it."""
         try:
             self._spawn(self._publish())
             self.act()
             await self._outcome
+        except DeposedError:
+            self._fleet.deposed = True
+            raise
         finally:
             self._outcome.cancel()
             for task in self._tasks:
                 task.cancel()
-            peaks = await self._end_job()
+            peaks = {} if self._fleet.deposed else await self._end_job()
         manifest, findings = await retry_until_available(self.operation.result, self._gathered())
         ref = await retry_until_available(self._fenced.write_manifest, manifest)
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
@@ -185,8 +208,8 @@ class Pass(ABC, Generic[S, O]):
             case Release(attempt):
                 if attempt.id in self.schedule.running:
                     await self._tell(attempt.gridder, Gridder.release, self.job.id, attempt.id)
-                elif attempt.gridder in self._fleet.gridders:
-                    self._released.setdefault(attempt.gridder, []).append((self.job.id, attempt.id))
+                else:
+                    self._free_later(attempt)
                 self._feed(attempt.gridder)
             case Load(incarnation):
                 await self._tend(incarnation, self._move_in)
@@ -199,6 +222,11 @@ class Pass(ABC, Generic[S, O]):
             case Fail(reason):
                 causes = (error for text, error in self._missing.items() if reason.endswith(text))
                 raise next(causes, SkyfacetError(reason))
+
+    def _free_later(self, attempt: Attempt, from_log: bool = False) -> None:
+        if attempt.gridder in self._fleet.gridders:
+            freed = Freed(self.job.id, attempt.id, from_log)
+            self._released.setdefault(attempt.gridder, []).append(freed)
 
     async def _move_in(self, incarnation: Incarnation) -> None:
         facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
@@ -251,6 +279,18 @@ class Pass(ABC, Generic[S, O]):
         arguments = self.job, attempt.id, released, chunks
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         return await self._fleet.call(attempt.gridder, seconds, method, *arguments, *args, **kwargs)
+
+    async def _adopted_result(self, attempt: Attempt) -> Any:
+        """Return what the gridder's call for this attempt would have told the last coordinator.
+
+        Whether it is still needed is known only once the adopted facets' ledgers have been read.
+        """
+        facets = self.schedule.facets
+        while any(facets.is_current(x) and x.facet in facets.away for x in self._adopted_facets):
+            await asyncio.sleep(0.02)
+        seconds = PATIENCE + SLOWEST_CORE * attempt.cost
+        arguments = self.job.id, attempt.id
+        return await self._fleet.call(attempt.gridder, seconds, Gridder.result, *arguments)
 
     async def _call_host(
         self, incarnation: Incarnation, method: Method[P, T], *args: P.args, **kwargs: P.kwargs

@@ -55,14 +55,21 @@ class MapPass(ReceiptPass[Map]):
         self._model = model
 
     async def _compute(self, attempt: Attempt) -> None:
-        if self.schedule.facets.away:  # since the attempt was chosen
+        if attempt.adopted:
+            result = await self._adopted_result(attempt)
+        elif self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.abandoned(attempt)
-        result = await self._call_gridder(attempt, Gridder.predict, self.schedule.facets.by_host())
+        else:
+            hosts = self.schedule.facets.by_host()
+            result = await self._call_gridder(attempt, Gridder.predict, hosts, attempt.unit)
         self.schedule.computed(attempt)
         self._feed(attempt.gridder)
-        receipt = await self._fleet.call(
-            attempt.gridder, WRITING_SECONDS, Gridder.receipt, self.job.id, attempt.id
-        )
+        try:
+            receipt = await self._fleet.call(
+                attempt.gridder, WRITING_SECONDS, Gridder.receipt, self.job.id, attempt.id
+            )
+        finally:
+            self._free_later(attempt)
         self.schedule.predicted(attempt, result, receipt, self._now())
         if self.schedule.all_written:
             self._commit_soon()

@@ -8,6 +8,7 @@ from itertools import count
 from typing import Any
 
 from skyfacet.coordinator.fleet import WorkerLostError
+from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.base import (
     CONTROL_SECONDS,
     Context,
@@ -18,7 +19,7 @@ from skyfacet.coordinator.passes.base import (
 from skyfacet.errors import DamagedError
 from skyfacet.operations.base import Gathered, Job, Reduce
 from skyfacet.planning import Plan
-from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
+from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save, Trim
 from skyfacet.scheduler.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import Attempt
@@ -46,6 +47,13 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
 
+    def adopt(self, job: InheritedJob) -> None:
+        super().adopt(job)
+        for gridder in sorted(job.holdings.keys() & self._fleet.gridders):
+            for id, (unit, result) in job.holdings[gridder].logged.items():
+                self._reports[unit] = result.report
+                self.schedule.adopt_logged(id, unit, gridder, result)
+
     def tick(self) -> None:
         self.schedule.tick(self._now())
         super().tick()
@@ -59,16 +67,21 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 self.schedule.saved(incarnation, self._now())
             case Finish(incarnation):
                 await self._tend(incarnation, self._finish)
+            case Trim(attempt):
+                self._free_later(attempt, from_log=True)
             case _:
                 await super()._perform(action)
 
     async def _compute(self, attempt: Attempt) -> None:
-        if self._model and self.schedule.facets.away:  # since the attempt was chosen
+        if attempt.adopted:
+            result = await self._adopted_result(attempt)
+        elif self._model and self.schedule.facets.away:  # since the attempt was chosen
             self.schedule.abandoned(attempt)
             return
-        self._gridders_idle.clear()
-        hosts = self.schedule.facets.by_host() if self._model else {}
-        result = await self._call_gridder(attempt, Gridder.grid, hosts)
+        else:
+            self._gridders_idle.clear()
+            hosts = self.schedule.facets.by_host() if self._model else {}
+            result = await self._call_gridder(attempt, Gridder.grid, hosts, attempt.unit)
         self._reports[attempt.unit] = result.report
         self.schedule.gridded(attempt, result, self._now())
         if not self.schedule.running:
@@ -86,7 +99,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 due = asyncio.get_running_loop().time() + period
                 offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
                 unanswered |= offers
-                arguments = self.job.id, pickle.dumps(offers), period / 2
+                arguments = self.job.id, self._fleet.fence, pickle.dumps(offers), period / 2
                 call = self._fleet.call(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
                 answers, now = await call, self._now()
                 for ticket, flawed in answers.items():

@@ -14,10 +14,13 @@ from skyfacet.state.records import Live
 RATE_SAMPLES = 5
 COUNTS = (
     "units_replayed",
+    "units_from_logs",
+    "units_adopted",
     "units_speculated",
     "units_called_off",
     "facets_moved",
     "facets_restored",
+    "facets_adopted",
     "checkpoints",
     "saving_seconds",
     "contributions",

@@ -1,0 +1,94 @@
+"""What the workers still hold from the last coordinator's passes, until this one adopts it.
+
+A pass is adopted under its old job's id, with its facets where they are and its units in progress.
+Nothing has to be handed over: a facet's own ledger says what is in it, and a gridder knows its own
+attempts. Whatever is not adopted is freed, and made again from the checkpoints.
+"""
+
+import secrets
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, replace
+
+from skyfacet.scheduler.messages import Holding, Incarnation, Worker
+from skyfacet.scheduler.placement import Demand
+from skyfacet.state.records import Run, encode
+from skyfacet.store import checksum
+
+CLAIM_SECONDS = 60.0
+"""No new run starts while old jobs hold memory, so a job that is not adopted by then is ended."""
+
+
+def new_job_id(run: Run) -> str:
+    """Return an id for a job that carries out the run's present step."""
+    return f"{_job_prefix(run)}{secrets.token_hex(4)}"
+
+
+def _job_prefix(run: Run) -> str:
+    """Two jobs with the same prefix compute the same thing, even if a run's id is used again."""
+    return f"{run.id}/{checksum(encode(run.step), encode(run.submitted))}/"
+
+
+@dataclass(frozen=True)
+class InheritedJob:
+    id: str
+    holdings: dict[Worker, Holding]
+
+    @property
+    def facets(self) -> dict[int, Incarnation]:
+        """The latest incarnation of each facet that is still resident."""
+        found = sorted(each for holding in self.holdings.values() for each in holding.facets)
+        return {incarnation.facet: incarnation for incarnation in found}
+
+    def occupying(self, demand: Demand) -> Demand:
+        """Return the part of a run's demand that these facets have taken already."""
+        hosts = Counter(incarnation.host for incarnation in self.facets.values())
+        return replace(demand, homeless=(), held=hosts)
+
+
+class Inheritance:
+    """Jobs that have been found on the workers, and are neither adopted nor ended yet."""
+
+    def __init__(self, end: Callable[[Worker, str], None], now: float) -> None:
+        """`end` has a worker end the job with some id."""
+        self._end, self._deadline = end, now + CLAIM_SECONDS
+        self._jobs: defaultdict[str, dict[Worker, Holding]] = defaultdict(dict)
+
+    def __bool__(self) -> bool:
+        return bool(self._jobs)
+
+    def add(self, worker: Worker, holdings: Iterable[Holding]) -> None:
+        for holding in holdings:
+            self._jobs[holding.job][worker] = holding
+
+    def claim(self, run: Run) -> InheritedJob | None:
+        """Return the job that can go on with the run's present step, and end its other jobs."""
+        prefix = _job_prefix(run)
+        jobs = [InheritedJob(*each) for each in self._jobs.items() if each[0].startswith(prefix)]
+        best = max(jobs, key=lambda job: (len(job.facets), job.id), default=None)
+        if best and best.facets and not run.paused:
+            del self._jobs[best.id]
+        else:
+            best = None
+        self.renounce(run.id)
+        return best
+
+    def discard(self, job: InheritedJob) -> None:
+        """End a job that was claimed, but for which no pass was made."""
+        for worker in job.holdings:
+            self._end(worker, job.id)
+
+    def renounce(self, run: str) -> None:
+        """End every job of this run."""
+        for id in [id for id in self._jobs if _run_of(id) == run]:
+            self.discard(InheritedJob(id, self._jobs.pop(id)))
+
+    def prune(self, queued: Collection[str], now: float) -> None:
+        """End the jobs of runs that are not `queued`, and in the end all."""
+        for run in [_run_of(id) for id in self._jobs]:
+            if run not in queued or now > self._deadline:
+                self.renounce(run)
+
+
+def _run_of(job: str) -> str:
+    return job.partition("/")[0]

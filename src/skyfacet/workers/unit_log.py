@@ -1,0 +1,178 @@
+"""A gridder's log: the subgrid images of its units, on its own disk, until checkpoints cover them.
+
+A lost facet goes back to its last checkpoint, and must be sent every unit since then. Cutting its
+share from the log is far quicker than reading and gridding those units again.
+
+The log is only a cache. It is written in the background and never synced, so a slow or full disk
+holds nothing up. An entry that is missing or damaged is reported as gone, and its unit is gridded
+again. Its files have no names, so they vanish with the process.
+"""
+
+import logging
+import os
+import shutil
+import tempfile
+import weakref
+from collections.abc import Callable
+from concurrent.futures import Executor
+from dataclasses import dataclass, field, replace
+from functools import cache, partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import psutil
+from numpy.typing import NDArray
+
+from skyfacet.machine import UNIT_LOG
+from skyfacet.operations.base import Piece, SubgridImages
+from skyfacet.scheduler.messages import GoneError
+from skyfacet.store import Bytes, checksum
+from skyfacet.workers.unit import cut_images
+
+log = logging.getLogger(__name__)
+
+MAX_BYTES = 4 << 30
+"""Of one gridder's log for one pass."""
+
+SEGMENT_BYTES = 256 << 20
+MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
+"""Nothing is logged unless so much of the disk stays free, since the store may be on it too."""
+
+
+class Segment:
+    """A file that is only appended to. It is deleted once nothing refers to it."""
+
+    def __init__(self, folder: str, closer: Executor) -> None:
+        """`closer` closes the file, which takes a while if it is large or its disk is slow."""
+        file = tempfile.TemporaryFile(buffering=0, dir=folder)  # noqa: SIM115
+        self.size, self._descriptor = 0, file.fileno()
+        weakref.finalize(self, closer.submit, file.close).atexit = False
+
+    def append(self, data: Bytes) -> int:
+        """Write the data, and return their offset. Raises `OSError`."""
+        offset, self.size = self.size, self.size + len(data)
+        if os.pwrite(self._descriptor, data, offset) != len(data):
+            raise OSError("The disk is full.")
+        return offset
+
+    def read_into(self, buffer: memoryview, offset: int) -> None:
+        os.preadv(self._descriptor, [buffer], offset)
+
+
+@dataclass(frozen=True)
+class _StoredArray:
+    segment: Segment
+    offset: int
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]
+    checksum: str
+
+    def read(self) -> NDArray[Any]:
+        array = np.empty(self.shape, self.dtype)
+        self.segment.read_into(_bytes_of(array), self.offset)
+        if checksum(_bytes_of(array)) != self.checksum:
+            raise OSError("Its checksum is wrong.")
+        return array
+
+
+@dataclass
+class _Entry:
+    outline: SubgridImages  # with no images
+    size: int
+    unwritten: list[NDArray[Any]]
+    written: list[_StoredArray] = field(default_factory=list)
+
+    @property
+    def is_whole(self) -> bool:
+        return len(self.written) == len(self.outline.subgrids)
+
+
+class UnitLog:
+    """The log of one pass on one gridder, by attempt. Safe to share between threads."""
+
+    def __init__(self, writer: Executor) -> None:
+        """`writer` must have just one thread."""
+        self._writer, self._folder = writer, log_folder()
+        self._entries: dict[int, _Entry] = {}
+        self._segment: Callable[[], Segment | None] = lambda: None  # a weak reference to the last
+
+    def add(self, attempt: int, unit: SubgridImages) -> bool:
+        """Begin to write a unit's images. Return False if there is no room for them."""
+        size = sum(image.nbytes for image in unit.images)
+        held = sum(entry.size for entry in list(self._entries.values()))
+        if self._folder is None or held + size > MAX_BYTES:
+            return False
+        self._entries[attempt] = _Entry(replace(unit, images=[]), size, list(unit.images))
+        self._writer.submit(self._write, attempt, self._folder)
+        return True
+
+    def holds(self, attempt: int) -> bool:
+        """Return whether the attempt's images are written, or still to be."""
+        return attempt in self._entries
+
+    def free_memory(self, attempt: int) -> None:
+        """Give the entry up unless it is written, since the room for its images is needed."""
+        if (entry := self._entries.get(attempt)) and not entry.is_whole:
+            self.remove(attempt)
+
+    def remove(self, attempt: int) -> None:
+        if entry := self._entries.pop(attempt, None):
+            entry.unwritten = []
+
+    def cut(self, attempt: int, facets: list[int], start: int) -> Piece:
+        """Return what `Gridding.cut` would have. Only one image is in memory at a time."""
+        entry = self._entries.get(attempt)
+        if entry is None or not entry.is_whole:
+            raise GoneError
+        try:
+            return cut_images(entry.outline, partial(_read, entry.written), facets, start)
+        except OSError as error:
+            log.warning("A unit cannot be read from the log, and will be gridded again: %s", error)
+            self.remove(attempt)
+            raise GoneError from None
+
+    def _write(self, attempt: int, folder: str) -> None:
+        if (entry := self._entries.get(attempt)) is None:
+            return None
+        try:
+            if not has_room(folder, entry.size):
+                return self.remove(attempt)
+            segment = self._segment()
+            if segment is None or segment.size >= SEGMENT_BYTES:
+                self._segment = weakref.ref(segment := Segment(folder, self._writer))
+            while unwritten := entry.unwritten:
+                image = np.ascontiguousarray(unwritten.pop(0))
+                del unwritten  # so that a write which hangs holds on to one image only
+                place = segment, segment.append(_bytes_of(image)), image.shape, image.dtype
+                entry.written.append(_StoredArray(*place, checksum(_bytes_of(image))))
+        except OSError:
+            self.remove(attempt)
+
+
+def log_folder() -> str | None:
+    """Return the folder for logs, or None if there is to be no log."""
+    folder = os.environ.get(UNIT_LOG, "off")
+    return None if folder == "off" or _is_in_memory(folder) else folder
+
+
+def has_room(folder: str, size: int) -> bool:
+    disk = shutil.disk_usage(folder)
+    return disk.free - size > max(MIN_FREE_BYTES, MIN_FREE_SHARE * disk.total)
+
+
+@cache
+def _is_in_memory(folder: str) -> bool:
+    """Return whether files there would take the memory that workers have been promised."""
+    path = Path(folder).resolve()
+    mounts = {Path(each.mountpoint): each.fstype for each in psutil.disk_partitions(all=True)}
+    nearest = next((each for each in (path, *path.parents) if each in mounts), None)
+    return nearest is not None and mounts[nearest] in ("tmpfs", "ramfs")
+
+
+def _read(arrays: list[_StoredArray], index: int) -> NDArray[Any]:
+    return arrays[index].read()
+
+
+def _bytes_of(array: NDArray[Any]) -> memoryview:
+    return array.reshape(-1).view(np.uint8).data

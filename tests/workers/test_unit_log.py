@@ -1,0 +1,94 @@
+"""A gridder's log gives back exactly what was gridded, or says that it is gone."""
+
+import gc
+import os
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+from skyfacet.machine import UNIT_LOG
+from skyfacet.operations.base import SubgridImages
+from skyfacet.scheduler.messages import GoneError
+from skyfacet.transform import Unit, Workspace
+from skyfacet.workers import unit_log
+from skyfacet.workers.unit import cut_images
+from skyfacet.workers.unit_log import UnitLog
+from tests.support.plans import TINY, plan_of, simulation_of
+
+
+@pytest.fixture(scope="module")
+def unit() -> SubgridImages:
+    plan, chunk = plan_of(TINY), simulation_of(TINY).chunk(0)
+    transform = Unit(plan.layout, [chunk.sampling], "invert", Workspace(), plan.sample_bytes)
+    images = transform.invert([chunk])
+    return SubgridImages(plan.layout, transform.subgrids, images, transform.tally)
+
+
+@pytest.fixture
+def writer() -> Iterator[ThreadPoolExecutor]:
+    with ThreadPoolExecutor(1) as pool:
+        yield pool
+        gc.collect()
+
+
+@pytest.fixture
+def log(writer, tmp_path, monkeypatch) -> UnitLog:
+    monkeypatch.setenv(UNIT_LOG, str(tmp_path))
+    monkeypatch.setattr(unit_log, "_is_in_memory", lambda _: False)
+    monkeypatch.setattr(unit_log, "has_room", lambda *_: True)
+    return UnitLog(writer)
+
+
+def settle(writer: ThreadPoolExecutor) -> None:
+    writer.submit(int).result()
+
+
+def files_in(folder: Path) -> list[Path]:
+    links = [Path(f"/proc/self/fd/{n}") for n in range(psutil.Process().num_fds() + 100)]
+    return [x for x in links if x.is_symlink() and x.readlink().is_relative_to(folder)]
+
+
+def test_a_logged_unit_is_cut_as_it_was_in_memory_until_it_is_removed(log, writer, unit, tmp_path):
+    assert log.add(5, unit)
+    settle(writer)
+    log.free_memory(5)
+    logged, fresh = log.cut(5, [1, 2], 0), cut_images(unit, unit.images.__getitem__, [1, 2], 0)
+    assert (logged.subgrids, logged.tally, logged.last) == (fresh.subgrids, fresh.tally, fresh.last)
+    assert all(map(np.array_equal, logged.contributions, fresh.contributions))
+
+    assert files_in(tmp_path) and not list(tmp_path.iterdir())
+    log.remove(5)
+    settle(writer)
+    assert not files_in(tmp_path)
+    with pytest.raises(GoneError):
+        log.cut(5, [1], 0)
+
+
+@pytest.mark.parametrize("damage", ["overwritten", "truncated"])
+def test_a_damaged_unit_is_gone(log, writer, unit, tmp_path, damage):
+    log.add(5, unit)
+    settle(writer)
+    with files_in(tmp_path)[0].open("r+b") as file:
+        file.write(b"not an image") if damage == "overwritten" else file.truncate(12)
+    with pytest.raises(GoneError):
+        log.cut(5, [1], 0)
+
+
+def test_a_slow_disk_holds_neither_the_gridder_nor_its_memory(log, writer, unit):
+    writer.submit((stalled := threading.Event()).wait)
+    assert log.add(5, unit)
+    log.free_memory(5)
+    assert not log.holds(5)
+    stalled.set()
+
+
+def test_a_full_disk_only_leaves_the_unit_out(log, writer, unit, monkeypatch):
+    monkeypatch.setattr(os, "pwrite", lambda *_: 1)
+    log.add(5, unit)
+    settle(writer)
+    assert not log.holds(5)
