@@ -1,5 +1,7 @@
 # Replay: grid again, or keep a log
 
+The choice here has since been reversed, with [a log on each gridder's own disk](quick-failover.md#a-lost-facet).
+
 ## The problem
 
 When a facet worker is lost, its facets go back to their last checkpoint, and must be sent every unit

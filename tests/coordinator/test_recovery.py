@@ -76,4 +76,4 @@ def test_a_lost_facet_is_rebuilt_from_the_logs(service):
     id, placement = begin(service, "invert")
     service.cluster.process(next(iter(placement)), "facet_worker").kill()
     figures = service.checked(id).statistics
-    assert figures["units_from_logs"] > figures["units_replayed"]
+    assert figures["units_from_logs"] > 0

@@ -120,6 +120,9 @@ class Judge:
             require(not before.finished, 2, f"Run {id} changed after it had ended.")
             require(run.progress >= before.progress, 5, f"The progress of run {id} fell.")
             self._counts["steps completed"] += run.steps_done - before.steps_done
+            for step in run.steps[before.steps_done : run.steps_done]:
+                for name in ("facets_adopted", "units_adopted", "units_from_logs"):
+                    self._counts[name.replace("_", " ")] += int(step.statistics.get(name, 0))
         require((run.progress == 1) == (run.state == "complete"), 5, f"Run {id} shows 1 wrongly.")
         named, known = dict(self._objects_of(run)), self._named.get(id, {})
         for ref in [ref for ref in named if ref not in known]:

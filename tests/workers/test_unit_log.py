@@ -1,10 +1,10 @@
 """A gridder's log gives back exactly what was gridded, or says that it is gone."""
 
-import gc
 import os
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 
 import numpy as np
@@ -18,6 +18,7 @@ from skyfacet.transform import Unit, Workspace
 from skyfacet.workers import unit_log
 from skyfacet.workers.unit import cut_images
 from skyfacet.workers.unit_log import UnitLog
+from tests.support.clusters import wait_for
 from tests.support.plans import TINY, plan_of, simulation_of
 
 
@@ -33,7 +34,6 @@ def unit() -> SubgridImages:
 def writer() -> Iterator[ThreadPoolExecutor]:
     with ThreadPoolExecutor(1) as pool:
         yield pool
-        gc.collect()
 
 
 @pytest.fixture
@@ -50,11 +50,11 @@ def settle(writer: ThreadPoolExecutor) -> None:
 
 def files_in(folder: Path) -> list[Path]:
     links = [Path(f"/proc/self/fd/{n}") for n in range(psutil.Process().num_fds() + 100)]
-    return [x for x in links if x.is_symlink() and x.readlink().is_relative_to(folder)]
+    return [link for link in links if os.path.realpath(link).startswith(f"{folder}/")]
 
 
 def test_a_logged_unit_is_cut_as_it_was_in_memory_until_it_is_removed(log, writer, unit, tmp_path):
-    assert log.add(5, unit)
+    assert log.add(5, unit, 1.0)
     settle(writer)
     log.free_memory(5)
     logged, fresh = log.cut(5, [1, 2], 0), cut_images(unit, unit.images.__getitem__, [1, 2], 0)
@@ -63,15 +63,14 @@ def test_a_logged_unit_is_cut_as_it_was_in_memory_until_it_is_removed(log, write
 
     assert files_in(tmp_path) and not list(tmp_path.iterdir())
     log.remove(5)
-    settle(writer)
-    assert not files_in(tmp_path)
+    wait_for(lambda: not files_in(tmp_path), "the file to be closed")
     with pytest.raises(GoneError):
         log.cut(5, [1], 0)
 
 
 @pytest.mark.parametrize("damage", ["overwritten", "truncated"])
 def test_a_damaged_unit_is_gone(log, writer, unit, tmp_path, damage):
-    log.add(5, unit)
+    log.add(5, unit, 1.0)
     settle(writer)
     with files_in(tmp_path)[0].open("r+b") as file:
         file.write(b"not an image") if damage == "overwritten" else file.truncate(12)
@@ -81,7 +80,7 @@ def test_a_damaged_unit_is_gone(log, writer, unit, tmp_path, damage):
 
 def test_a_slow_disk_holds_neither_the_gridder_nor_its_memory(log, writer, unit):
     writer.submit((stalled := threading.Event()).wait)
-    assert log.add(5, unit)
+    assert log.add(5, unit, 1.0)
     log.free_memory(5)
     assert not log.holds(5)
     stalled.set()
@@ -89,6 +88,14 @@ def test_a_slow_disk_holds_neither_the_gridder_nor_its_memory(log, writer, unit)
 
 def test_a_full_disk_only_leaves_the_unit_out(log, writer, unit, monkeypatch):
     monkeypatch.setattr(os, "pwrite", lambda *_: 1)
-    log.add(5, unit)
+    log.add(5, unit, 1.0)
     settle(writer)
     assert not log.holds(5)
+
+
+def test_logging_takes_only_its_share_of_the_time(log, writer, unit, monkeypatch):
+    monkeypatch.setattr(unit_log.time, "thread_time", count().__next__)  # a second for each unit
+    assert log.add(1, unit, 1.0)
+    settle(writer)
+    assert not log.add(2, unit, 1.0)
+    assert log.add(3, unit, 1 / unit_log.MAX_SHARE)

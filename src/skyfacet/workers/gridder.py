@@ -176,7 +176,7 @@ class Gridder(Actor[_State]):
                 )
                 made = state.outbox[attempt] = operation.grid(unit)
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
-            logged = made.images is not None and state.log.add(attempt, made.images)
+            logged = made.images is not None and state.log.add(attempt, made.images, spent.busy)
             sizes_made = made.size, made.facet_bytes, made.subgrids, count
             result = Gridded(*sizes_made, spent, made.report, logged)
             if logged:

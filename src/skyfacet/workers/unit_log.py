@@ -8,10 +8,12 @@ holds nothing up. An entry that is missing or damaged is reported as gone, and i
 again. Its files have no names, so they vanish with the process.
 """
 
+import _thread
 import logging
 import os
 import shutil
 import tempfile
+import time
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Executor
@@ -35,6 +37,13 @@ log = logging.getLogger(__name__)
 MAX_BYTES = 4 << 30
 """Of one gridder's log for one pass."""
 
+MAX_SHARE = 0.02
+"""Of the processor time spent gridding, that may be spent logging. Sparse data, whose images are
+large and quick to make, are therefore logged only in part."""
+
+FIRST_SECONDS = 0.02
+"""Of logging that a pass may do before that share counts."""
+
 SEGMENT_BYTES = 256 << 20
 MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
 """Nothing is logged unless so much of the disk stays free, since the store may be on it too."""
@@ -43,11 +52,12 @@ MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
 class Segment:
     """A file that is only appended to. It is deleted once nothing refers to it."""
 
-    def __init__(self, folder: str, closer: Executor) -> None:
-        """`closer` closes the file, which takes a while if it is large or its disk is slow."""
+    def __init__(self, folder: str) -> None:
         file = tempfile.TemporaryFile(buffering=0, dir=folder)  # noqa: SIM115
         self.size, self._descriptor = 0, file.fileno()
-        weakref.finalize(self, closer.submit, file.close).atexit = False
+        # Closing takes a while if the file is large or its disk is slow, so a thread does it.
+        # This way of starting one takes no lock, which the garbage collector might be inside.
+        weakref.finalize(self, _thread.start_new_thread, file.close, ()).atexit = False
 
     def append(self, data: Bytes) -> int:
         """Write the data, and return their offset. Raises `OSError`."""
@@ -94,14 +104,19 @@ class UnitLog:
     def __init__(self, writer: Executor) -> None:
         """`writer` must have just one thread."""
         self._writer, self._folder = writer, log_folder()
+        self._allowed, self._spent = FIRST_SECONDS, 0.0  # processor seconds
         self._entries: dict[int, _Entry] = {}
         self._segment: Callable[[], Segment | None] = lambda: None  # a weak reference to the last
 
-    def add(self, attempt: int, unit: SubgridImages) -> bool:
-        """Begin to write a unit's images. Return False if there is no room for them."""
+    def add(self, attempt: int, unit: SubgridImages, seconds: float) -> bool:
+        """Begin to write a unit's images, which took `seconds` to make.
+
+        Returns False if there is no room for them, or if logging has had its share of the time.
+        """
+        self._allowed += MAX_SHARE * seconds
         size = sum(image.nbytes for image in unit.images)
         held = sum(entry.size for entry in list(self._entries.values()))
-        if self._folder is None or held + size > MAX_BYTES:
+        if self._folder is None or held + size > MAX_BYTES or self._spent > self._allowed:
             return False
         self._entries[attempt] = _Entry(replace(unit, images=[]), size, list(unit.images))
         self._writer.submit(self._write, attempt, self._folder)
@@ -135,12 +150,13 @@ class UnitLog:
     def _write(self, attempt: int, folder: str) -> None:
         if (entry := self._entries.get(attempt)) is None:
             return None
+        began = time.thread_time()
         try:
             if not has_room(folder, entry.size):
                 return self.remove(attempt)
             segment = self._segment()
             if segment is None or segment.size >= SEGMENT_BYTES:
-                self._segment = weakref.ref(segment := Segment(folder, self._writer))
+                self._segment = weakref.ref(segment := Segment(folder))
             while unwritten := entry.unwritten:
                 image = np.ascontiguousarray(unwritten.pop(0))
                 del unwritten  # so that a write which hangs holds on to one image only
@@ -148,6 +164,8 @@ class UnitLog:
                 entry.written.append(_StoredArray(*place, checksum(_bytes_of(image))))
         except OSError:
             self.remove(attempt)
+        finally:
+            self._spent += time.thread_time() - began
 
 
 def log_folder() -> str | None:
