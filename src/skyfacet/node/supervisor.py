@@ -51,7 +51,7 @@ _TRIM_SECONDS = 30.0
 _HASTE_SECONDS = 5.0
 """For so long after its start, or after a change of leader, a node uses the shorter tick."""
 
-_FAILING = 3  # coordinators lost in quick succession
+_FAILING = 3  # processes of one kind lost in quick succession
 _CUT_OFF_SECONDS = 10.0
 """A raylet hears from its head every few seconds. After so long it no longer counts as joined."""
 
@@ -168,7 +168,7 @@ class Supervisor:
             self._head.keep(None)
             self._redis.keep(None)  # or an empty primary would empty its replicas
             return leader.epoch
-        if self._head.failures > 1:
+        if self._head.failures >= _FAILING:  # so the next head starts cold
             self._holds_epoch = None
         elif on_redis and self._coordinator.serving == term.fence:
             self._holds_epoch = leader.epoch
