@@ -65,3 +65,34 @@ outlast the lease. The leader's next look finds a live member after 1.5 s, and r
 
 **A clock that is set back replaces the head.** Some of Ray's timers use the time of day. The supervisor compares
 that with the monotonic clock, and a new head now costs little. Skyfacet's own deadlines never used it.
+
+**A new coordinator adopts a pass under its old job id.** Nothing is handed over, since a facet's ledger already says what
+it holds. The id contains a checksum of the step, so a job is adopted only for the very same computation. Attempts and
+incarnations are numbered from the coordinator's fence, so old and new never collide. Loading a facet that is already
+resident only reads its ledger, which makes adoption the ordinary path of placement. A coordinator that is ending no longer
+frees its jobs. Two things are still lost with a coordinator: facets whose tiles were written in its last moments, and steps
+that read no visibilities.
+
+## A lost facet
+
+[Earlier](replay.md) we chose to grid again, because a log in the store would have charged every pass in store traffic.
+A log on each gridder's own disk costs the store nothing. It dies with its node, but that is one node's share of the units.
+
+The first plan was to replay a logged unit as an ordinary attempt, which loads it into the outbox. At full size a unit takes
+minutes, so each replay would have waited behind two of them. Instead the gridder cuts straight from the file, one subgrid at
+a time, and a replay is only a second offer of the same attempt. It needs no place in the outbox and no call to the gridder.
+
+Processor seconds for four units of a hundred, on a crowded machine:
+
+| data | gridding | their images | writing the log | cutting one facet from it |
+|---|---|---|---|---|
+| `wedge` | 1.21 | 10 MB | 0.007 (0.6%) | 0.007 |
+| `cored` | 0.49 | 14 MB | 0.009 (1.9%) | 0.011 |
+| `standin`, 20 dumps, 4,096 pixels | 0.87 | 30 MB | 0.100 (11.5%) | 0.036 |
+
+So a replay is 24 to 170 times cheaper than gridding again. We had expected the log to cost about 2% throughout. The last row
+was the process's first, and may be the price of fresh pages, but sparse data do have large images for their cost. A gridder
+therefore stops logging whenever that has taken more than 2% of its time, and the units that it skips are gridded again.
+
+Checkpoints are as they were. Float32 would halve them, but each restore would add an error of 3e-8, and nothing bounds the
+number of restores. That needs a count of roundings in each checkpoint, and a return to float64 after a few.
