@@ -4,6 +4,7 @@ It records what it finds and judges nothing. While the store is out of reach it 
 """
 
 import time
+from collections import defaultdict
 from contextlib import suppress
 from functools import lru_cache
 
@@ -14,8 +15,10 @@ from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.chunk_objects import StoredChunk, locate
+from skyfacet.state.records import VISIBILITY_BYTES
 from skyfacet.state.runs import folder
 from skyfacet.store import Ref, Store, checksum
+from skyfacet.workers.write_behind import OBJECT_BYTES
 from tests.faults.history import History, Objects, Planned, SavedWork
 
 ROUNDING = 1e-9
@@ -27,6 +30,7 @@ class Witness:
         self._store, self._history = store, history
         self._plan = lru_cache(64)(self._read_plan)
         self._ledger_share = lru_cache(4096)(self._read_ledger_share)
+        self._size = lru_cache(4096)(lambda key: len(store.get(key)))
 
     def chunk_accepted(
         self, observation: ObservationInfo, index: int, request: dict[int, bytes]
@@ -71,8 +75,18 @@ class Witness:
         return float(best.mean())
 
     def _predicted_share(self, run: str, keys: list[str]) -> float:
-        plan, written = self._plan(run), set(map(_number, keys))
-        whole = [written.issuperset(plan.unit(unit).tolist()) for unit in range(plan.unit_count)]
+        """A unit's objects are named by its first chunk. They must hold all of its bytes.
+
+        Only a unit that is too large for one object may have its bytes in several.
+        """
+        plan, sizes = self._plan(run), defaultdict[int, list[int]](lambda: [0])
+        for key in keys:
+            with suppress(NotFoundError):
+                sizes[_number(key)].append(self._size(key))
+        whole = [
+            (sum if needed > OBJECT_BYTES else max)(sizes[int(plan.unit(unit)[0])]) >= needed
+            for unit, needed in enumerate((VISIBILITY_BYTES * plan.sizes).tolist())
+        ]
         return float(plan.costs[whole].sum() / plan.costs.sum())
 
     def _read_ledger_share(self, run: str, key: str) -> float:
@@ -107,5 +121,5 @@ _EVIDENCE = {
 
 
 def _number(key: str) -> int:
-    """The facet or chunk that an object belongs to."""
+    """The facet that an object belongs to, or the first chunk of its unit."""
     return int(key.rpartition("/")[2].partition("-")[0])
