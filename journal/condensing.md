@@ -1,5 +1,7 @@
 # Condensing short tracks
 
+*Condensing was replaced by [gridding along rays](rays.md) in df8f5ee.*
+
 ## The problem
 
 Gridding costs 60 to 100 ns a sample, and neighbouring channels of a short baseline land on almost
