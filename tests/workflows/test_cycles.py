@@ -4,6 +4,7 @@ import pytest
 
 from skyfacet.errors import ConflictError
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.service.cycles import cycle_infos
 from skyfacet.workflows import Clean, SelfCalibrate
 from tests.support.workflows import REF, WHOLE, Stepped, gains_in, stage
 
@@ -108,3 +109,11 @@ def test_a_cycle_ends_when_it_stalls(afresh, noises, peaks, ends):
     for noise, peak in zip(noises, peaks, strict=True):
         state = state.end(noise=noise, peak=peak).end()
     assert (state.run.step.series == "2") == ends
+
+
+def test_a_psf_that_is_made_again_after_a_diverged_restore_belongs_to_a_cycle():
+    """A step of no series would be listed as a second dirty image."""
+    state = selfcal().until("model-final-1", gridded_weight=0.9).end(converged=1)
+    state = state.until("image", gridded_weight=0.8).end(peak=1e3).until("image").end(peak=1.0)
+    assert [step.name for step in state.finished[-3:]] == ["diverged-image", "psf-3", "image"]
+    assert [cycle.name for cycle in cycle_infos(state.run)] == ["dirty", "1", "2", "final"]

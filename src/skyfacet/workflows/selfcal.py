@@ -351,7 +351,8 @@ class SelfCalibrator(Cleaner):
         weights = (each.statistics.get("gridded_weight", 0.0) for each in (psf, residual))
         if gains_of(psf) or not math.isclose(*weights, rel_tol=_SAME_WEIGHT):
             number = 1 + sum(each.name.startswith("psf") for each in outcomes)
-            self.make_psf(f"psf-{number}", residual.data, gains, outcomes[-1].series)
+            latest = next((each.series for each in outcomes[::-1] if each.series), "")
+            self.make_psf(f"psf-{number}", residual.data, gains, latest)
 
     def expire_old_images(self, series: str = "") -> None:
         """Once too many major cycles are held, give up the oldest that nothing can go back to.
