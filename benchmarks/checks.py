@@ -93,6 +93,27 @@ class WholeCheck:
         return reference.error(found, self._truth)
 
 
+class RepeatedCheck:
+    """Many images of the same data, at the price of one direct sum.
+
+    The first image gets the check that is given. Each later one is compared with the first on
+    every pixel, and its error is taken to be that difference, or the first's error if larger.
+    """
+
+    def __init__(self, check: SpotCheck | WholeCheck, size: int) -> None:
+        self._check, self._size = check, size
+        self._first: tuple[np.ndarray, float] | None = None
+
+    def error(self, pieces: Pieces) -> float:
+        image = np.full((self._size, self._size), np.nan)
+        for top, left, pixels in pieces:
+            image[top : top + pixels.shape[0], left : left + pixels.shape[1]] = pixels
+        if self._first is None:
+            self._first = image, self._check.error([(0, 0, image)])
+        first, first_error = self._first
+        return max(first_error, reference.error(image, first))
+
+
 class PredictCheck:
     """Rows of a dense model's visibilities, by ducc0 at 1e-10: from some chunks, or from all."""
 

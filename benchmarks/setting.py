@@ -21,6 +21,7 @@ SHAPES: dict[str, dict[str, float]] = {
     "snapshot": {"dumps": 1, "antennas": 360, "size": 4096},
     "sparse": {"dumps": 4, "size": 5632},  # 4 visibilities a pixel
     "few-channels": {"channels": 4, "dumps": 1280, "size": 2048},
+    "32-channels": {"channels": 32, "dumps": 160, "size": 2048},
 }
 """Variants of `standin` with about 1e8 visibilities, which are hard in other ways."""
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from ducc0.misc import thread_pool_size
 from ducc0.wgridder import dirty2vis, vis2dirty
 
 from benchmarks.checks import generated
@@ -46,6 +47,11 @@ class Wgridder:
     """
 
     def __init__(self, simulation: Simulation, threads: int) -> None:
+        if thread_pool_size() < threads:
+            raise SystemExit(
+                f"ducc0 would use only {thread_pool_size()} of {threads} threads: "
+                f"unset OMP_NUM_THREADS, or set DUCC0_NUM_THREADS={threads}."
+            )
         self._simulation, self._threads = simulation, threads
         self._uvw = simulation.tracks.uvw(np.arange(simulation.tracks.rows))
         self._shape = len(self._uvw), len(simulation.frequencies)

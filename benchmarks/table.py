@@ -1,0 +1,221 @@
+"""The figures of docs/performance.md, a part at a time, on a machine of 32 processors and 125 GB.
+
+A part runs up to three benchmarks at once, each on its own 8 processors and within its own time
+limit. Each benchmark's output goes to a file in `--logs`, and a summary is printed last.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.setting import SHAPES
+
+LANE_CORES, MAX_LANES = 8, 3
+SPARE_GIGABYTES = 5
+ONE_NODE = "--nodes 1 --cores-per-node 8"
+
+TUNINGS = {
+    "wedge": ("mixed:4e-6 mixed:2e-6 mixed:1e-6", "single:4e-6 single:2e-6 single:1e-6"),
+    "cored": ("mixed:8e-6 mixed:4e-6 mixed:2e-6", "single:4e-6 single:2e-6 single:1e-6"),
+    "wide": ("mixed:2e-6 mixed:1e-6 mixed:5e-7", "single:4e-6 single:2e-6 single:1e-6"),
+}
+"""ducc0's settings for invert and for predict, loosest first. Other shapes take `wedge`'s."""
+
+STORED_GIGABYTES = {"wedge": 25, "standin": 17, "cored": 7}
+PREDICTED_GIGABYTES = {"wedge": 17, "standin": 17, "cored": 5}
+
+
+@dataclass(frozen=True)
+class Job:
+    """One benchmark. `command` follows `python -m benchmarks.`."""
+
+    name: str
+    command: str
+    seconds: float  # after which it is ended
+    gigabytes: float = 4  # of disk
+    cores: int = LANE_CORES
+    checkout: Path = Path()
+
+
+def gigabytes(shape: str, only: str = "") -> float:
+    return STORED_GIGABYTES.get(shape, 2) + (only != "invert") * PREDICTED_GIGABYTES.get(shape, 2)
+
+
+def beside_ducc(shape: str, seconds: float, only: str = "", rounds: int = 3, nodes: int = 1) -> Job:
+    invert, predict = TUNINGS.get(shape, TUNINGS["wedge"])
+    command = (
+        f"beside_ducc {shape} --nodes {nodes} --cores-per-node 8 --rounds {rounds} --first-right "
+        f"--invert {invert} --predict {predict} --disk-lock {tempfile.gettempdir()}/disk.lock "
+        f"{only and '--only'} {only}"
+    )
+    return Job(f"{shape} {only}".strip(), command, seconds, gigabytes(shape, only), 8 * nodes)
+
+
+def earlier(shape: str, seconds: float, checkout: Path, repeats: int = 1) -> Job:
+    """The main job in another checkout, which need not know the shapes by name."""
+    figures = " ".join(f"--set {name}={value}" for name, value in SHAPES.get(shape, {}).items())
+    preset = "standin" if figures else shape
+    command = f"main_job {preset} {figures} {ONE_NODE} --repeats {repeats}"
+    return Job(f"earlier {shape}", command, seconds, gigabytes(shape), checkout=checkout)
+
+
+def stages(preset: str, instructions: str) -> Job:
+    command = f"stages {preset} --every 3 --instructions {instructions}"
+    return Job(f"{preset} {instructions}", command, 90, 0)
+
+
+def parts(checkout: Path) -> dict[str, list[Job]]:
+    """`checkout` holds the earlier commit, with its own .venv."""
+    return {
+        "first": [
+            beside_ducc("wedge", 700),
+            beside_ducc("wide", 660, "invert"),
+            beside_ducc("cored", 300),
+            beside_ducc("sparse", 300),
+            beside_ducc("snapshot", 200),
+        ],
+        "second": [
+            beside_ducc("standin", 720, "invert"),
+            beside_ducc("standin", 450, "predict"),
+            beside_ducc("wide", 400, "predict"),
+            beside_ducc("few-channels", 350),
+            beside_ducc("32-channels", 200),
+        ],
+        "earlier": [
+            earlier("standin", 240, checkout),
+            earlier("few-channels", 150, checkout),
+            earlier("wide", 150, checkout),
+            *(earlier(s, 90, checkout) for s in ("cored", "sparse", "32-channels", "snapshot")),
+        ],
+        "stages": [
+            *(stages(preset, "avx512") for preset in ("standin", "wide", "wedge", "cored")),
+            stages("wedge", "avx2"),
+        ],
+    }
+
+
+@dataclass
+class Running:
+    job: Job
+    process: subprocess.Popen[bytes]
+    cores: list[int]
+    scratch: Path
+    began: float
+
+
+def start(job: Job, cores: list[int], arguments: argparse.Namespace) -> Running:
+    scratch, words = Path(tempfile.mkdtemp(prefix="table-")), f"benchmarks.{job.command}".split()
+    words += [f"--set={each}" for each in arguments.set]
+    taskset = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    settings = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "TMPDIR": str(scratch)}
+    settings["DUCC0_NUM_THREADS"] = str(len(cores))  # or ducc0 would obey OMP_NUM_THREADS
+    with (arguments.logs / job.name).open("w") as log:
+        process = subprocess.Popen(
+            [*taskset, ".venv/bin/python", "-u", "-m", *words],
+            cwd=job.checkout,
+            env=os.environ | settings,
+            stdout=log,
+            stderr=subprocess.STDOUT,
+            process_group=0,
+        )
+    return Running(job, process, cores, scratch, time.monotonic())
+
+
+def run_all(jobs: list[Job], arguments: argparse.Namespace) -> dict[str, str]:
+    """Start each job as soon as there are processors and disk for it. Returns how each ended."""
+    waiting, running, endings = list(jobs), list[Running](), {}
+    disk = shutil.disk_usage(tempfile.gettempdir()).free / 1e9 - SPARE_GIGABYTES
+    deadline = time.monotonic() + arguments.seconds
+    while running or (waiting and time.monotonic() < deadline):
+        for job in list(waiting) if time.monotonic() < deadline else []:
+            free = sorted(os.sched_getaffinity(0).difference(*(each.cores for each in running)))
+            room = disk - sum(each.job.gigabytes for each in running)
+            fits = len(running) < MAX_LANES and job.cores <= len(free) and job.gigabytes <= room
+            if fits or not running:
+                waiting.remove(job)
+                running.append(start(job, free[: job.cores], arguments))
+        time.sleep(0.5)
+        for each in list(running):
+            seconds, code = time.monotonic() - each.began, each.process.poll()
+            if code is not None or seconds > each.job.seconds or time.monotonic() > deadline:
+                with suppress(ProcessLookupError):
+                    os.killpg(each.process.pid, signal.SIGKILL)  # its cluster then stops itself
+                each.process.wait()
+                time.sleep(5 if code is None else 0)
+                shutil.rmtree(each.scratch, ignore_errors=True)
+                running.remove(each)
+                ending = "CUT OFF " if code is None else "FAILED " if code else ""
+                endings[each.job.name] = f"{ending}{seconds:.0f}s"
+    return endings
+
+
+def summary(log: str) -> str:
+    """Each step's seconds and worst error, then the worst of its peaks against the plan in MiB."""
+    steps: dict[str, list[tuple[str, float]]] = defaultdict(list)
+    notes: dict[str, list[str]] = defaultdict(list)
+    since_last = ""
+    for line in log.splitlines():
+        since_last += line
+        if found := re.match(r"(.+?): ([\d.]+) s, .* cores, error ([^ ;]+)", line):
+            step = found[1].replace("ducc0 ", "").replace("e-0", "e-").removesuffix(":1.1")
+            steps[step].append((found[2], float(found[3])))
+            notes[step].append(since_last)
+            since_last = ""
+    if not steps:
+        return " ".join(log.split("for each of those:")[-1].split())[-370:]
+    return "; ".join(
+        f"{step} {' '.join(seconds for seconds, _ in runs)} e{1e7 * max(e for _, e in runs):.1f}"
+        f"{anatomy(' '.join(notes[step]))}"
+        for step, runs in steps.items()
+    )
+
+
+def anatomy(text: str) -> str:
+    words = []
+    for letter, kind in (("g", "gridder"), ("f", "facet worker")):
+        if peaks := re.findall(rf"{kind} peak (\d+) MiB, plan (\d+)", text):
+            words.append(letter + "/".join(max(peaks, key=lambda pair: int(pair[0]))))
+    patterns = {
+        "busy": r"gridders busy (\d+)%",
+        "store": r"awaiting store (\d+)%",
+        "fixed": r"([\d.]+) s fixed",
+        "readGB": r"([\d.]+) GB read",
+    }
+    for name, pattern in patterns.items():
+        if values := [float(each) for each in re.findall(pattern, text)]:
+            words.append(f"{name}{min(values) if name == 'busy' else max(values):g}")
+    return "".join(f" {word}" for word in words)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("part", choices=list(parts(Path())))
+    add("--earlier", type=Path, default=Path(), help="a checkout to compare with, with its .venv")
+    add("--logs", type=Path, default=Path("build/table"))
+    add("--seconds", type=float, default=870, help="the limit on the whole part")
+    add("--set", action="append", default=[], metavar="NAME=NUMBER", help="shrink it, to rehearse")
+    arguments = parser.parse_args()
+    arguments.logs.mkdir(parents=True, exist_ok=True)
+    jobs = parts(arguments.earlier)[arguments.part]
+    endings = run_all(jobs, arguments)
+    print("Seconds, and errors in units of 1e-7:")
+    for job in jobs:
+        if (ending := endings.get(job.name)) is None:
+            print(f"{job.name}: NOT RUN")
+            continue
+        log = (arguments.logs / job.name).read_text()
+        print(f"{job.name} ({ending}): {summary(log)}", log[-120:] * ending.startswith("FAILED"))
+
+
+if __name__ == "__main__":
+    main()
