@@ -142,7 +142,10 @@ class Load:
                 ledger = self._ledger(checkpoint["copies"], plan.unit_count)
                 saved += shares[ledger].sum() / plan.layout.facet_count
             for key, receipt in self._catalog.scan(f"predicted/{run}/").items():
-                if all(map(self._intact, json.loads(receipt.value)["refs"])):
+                index = json.loads(receipt.value)["index"]
+                if self._intact(index) and all(
+                    map(self._intact, json.loads(bytes(self._store.get(index["key"])))["refs"])
+                ):
                     saved += shares[int(key.rpartition("/")[2])]
             if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
                 self.record.note("saved", run=run, reported=reported, saved=float(saved))

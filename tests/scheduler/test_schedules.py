@@ -83,7 +83,7 @@ def taken(schedule: Schedule, kind: type) -> list:
 
 
 def receipt(unit: int) -> Receipt:
-    return Receipt((unit,), (REF,), Tally(1, 10))
+    return Receipt(Tally(1, 10), REF)
 
 
 def write(schedule: PredictSchedule, attempt: Attempt, now: float = 0.0) -> None:

@@ -7,10 +7,11 @@ from skyfacet.api.schemas import NewModel
 from skyfacet.client.models import Model, upload_model
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
-from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
+from skyfacet.state.artifacts import ChunkIndex, Manifest, Receipt, StoredImage
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.models import Models
+from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs
 from skyfacet.store import find_damage, write
 from skyfacet.workflows import complete_step
@@ -83,7 +84,8 @@ def test_a_run_is_swept_and_deleted(service, kind):
     accepted, image = fenced.run.observation.accepted, None
     result = write(service.store, f"runs/{id}/result", b"result")
     if kind == "predict":
-        fenced.name_receipts({0: Receipt((0,), (result,), Tally())}, 0.5)
+        index = write(service.store, f"runs/{id}/index", encode(ChunkIndex((result,), ())))
+        fenced.name_receipts({0: Receipt(Tally(), index)}, 0.5)
     else:
         image = StoredImage(IMAGE, NEW.pointing, IMAGE.size, "float32", (result,))
     complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,), image)), {})

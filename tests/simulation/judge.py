@@ -14,6 +14,7 @@ from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import Process
 from skyfacet.service.views import run_status
 from skyfacet.state.checkpoints import read_checkpoint
+from skyfacet.state.predictions import read_index
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.store import Ref, read
@@ -141,7 +142,9 @@ class Judge:
             yield from ((ref, 4) for ref in (run.workflow, *_refs_in(run.steps)))
         yield from ((ref, 5) for ref in _refs_in(run.checkpoints))
         for _, receipt in self.runs.receipts(run):
-            yield from ((ref, 3) for ref in receipt.refs)
+            if index := receipt.index:
+                self.require_durable(index, 3)
+                yield from ((ref, 3) for ref in (index, *read_index(self.runs.store, index).refs))
         for step in run.steps[: run.steps_done]:
             self.require_durable(step.manifest, 2)
             manifest = self.runs.manifest(run, step.name)

@@ -8,9 +8,10 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
-from skyfacet.state.artifacts import ChunkRange, Manifest, Receipt, StoredImage
+from skyfacet.state.artifacts import ChunkIndex, ChunkRange, Manifest, Receipt, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
+from skyfacet.state.predictions import read_index
 from skyfacet.state.records import Checkpoint, Live, Run, encode
 from skyfacet.state.runs import Runs
 from skyfacet.store import Ref, write
@@ -43,7 +44,8 @@ def receipt(runs: Runs, unit: int, content: str, tally: Tally | None = None) -> 
     chunks = tuple(PLAN.unit(unit).tolist())
     refs = [write(runs.store, f"runs/run/{content}-{i}", f"{content}{i}".encode()) for i in chunks]
     ranges = [ChunkRange(number, 0, ref.size, ref.checksum) for number, ref in enumerate(refs)]
-    return Receipt(chunks, tuple(refs), tally or Tally(), tuple(ranges))
+    index = encode(ChunkIndex(tuple(refs), tuple(ranges)))
+    return Receipt(tally or Tally(), write(runs.store, f"runs/run/{content}-index{unit}", index))
 
 
 def test_runs_queue_in_order_and_a_repeat_changes_nothing(runs: Runs) -> None:
@@ -109,10 +111,10 @@ def test_a_deposed_coordinator_commits_nothing(runs: Runs) -> None:
 def test_a_chunk_is_absent_until_named_and_then_never_changes(runs: Runs) -> None:
     fenced = started(runs)
     first = receipt(runs, 0, "first")
-    chunk = first.chunks[-1]
+    chunk = int(PLAN.unit(0)[-1])
     assert runs.predicted_chunk(fenced.run, chunk) is None
     fenced.name_receipts({0: first}, 0.5)
-    assert runs.predicted(fenced.run) == sorted(first.chunks)
+    assert runs.predicted(fenced.run) == sorted(PLAN.unit(0))
     fenced.name_receipts({0: receipt(runs, 0, "second"), 1: receipt(runs, 1, "second")}, 1.0)
     assert runs.predicted_chunk(fenced.run, chunk) == f"first{chunk}".encode()
     assert runs.predicted(fenced.run) == list(range(len(PLAN.chunks)))
@@ -173,11 +175,28 @@ def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Pat
     assert not [key for key in runs.store.keys("runs/") if "orphan" in key]
     assert runs.verify(fenced.run) == []
 
-    key = named[1].refs[0].key
+    key = read_index(runs.store, named[1].index).refs[0].key
     (tmp_path / "store" / key).write_bytes(b"rot")
     assert [key in problem for problem in runs.verify(fenced.run)] == [True]
     with pytest.raises(DamagedError):
-        runs.predicted_chunk(fenced.run, named[1].chunks[0])
+        runs.predicted_chunk(fenced.run, int(PLAN.unit(1)[0]))
+
+
+def test_a_damaged_index_is_named_and_its_chunks_are_not_swept(runs: Runs, tmp_path: Path) -> None:
+    fenced = started(runs)
+    accepted = fenced.run.observation.accepted
+    named = {0: receipt(runs, 0, "named", accepted), 1: receipt(runs, 1, "named")}
+    fenced.name_receipts(named, 1.0)
+    complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,))), {})
+    path, chunk = tmp_path / "store" / named[1].index.key, int(PLAN.unit(1)[0])
+    intact = path.read_bytes()
+    path.write_bytes(b"rot")
+    assert [named[1].index.key in problem for problem in runs.verify(fenced.run)] == [True]
+    with pytest.raises(DamagedError):
+        runs.predicted_chunk(fenced.run, chunk)
+    runs.sweep("run")
+    path.write_bytes(intact)
+    assert runs.predicted_chunk(fenced.run, chunk) == f"named{chunk}".encode()
 
 
 def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Runs) -> None:

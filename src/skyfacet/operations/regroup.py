@@ -132,7 +132,7 @@ class Gather(_Regrouping):
 
 def _receipt(done: Regrouped) -> Receipt:
     tally = done.read.tally if done.read.tally.chunks else done.written.tally
-    return Receipt((), (), tally, report=encode(done).decode())
+    return Receipt(tally, report=encode(done).decode())
 
 
 def _reports(gathered: Gathered) -> list[Regrouped]:

@@ -1,6 +1,7 @@
 """The predict pass: one receipt for every unit. Facets only serve, so they hold no work."""
 
 from collections.abc import Iterable
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,9 +12,6 @@ from skyfacet.scheduler.messages import MAX_WRITING, Incarnation, Predicted, Wor
 from skyfacet.scheduler.schedule import Attempt, Schedule
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
-
-MAX_CHUNKS = 4000
-"""Named in one commit, which keeps it well below the size of request that etcd accepts."""
 
 
 class PredictSchedule(Schedule):
@@ -86,14 +84,7 @@ class PredictSchedule(Schedule):
 
     def batch(self) -> dict[int, Receipt]:
         """The receipts to commit next."""
-        batch: dict[int, Receipt] = {}
-        chunks = 0
-        for unit, receipt in self.uncommitted.items():
-            chunks += len(receipt.chunks)
-            if batch and (len(batch) == MAX_RECEIPTS or chunks > MAX_CHUNKS):
-                break
-            batch[unit] = receipt
-        return batch
+        return dict(islice(self.uncommitted.items(), MAX_RECEIPTS))
 
     def share_with(self, units: Iterable[int]) -> float:
         """The durable share of the pass, once these units are committed too."""

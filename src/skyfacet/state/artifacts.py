@@ -4,7 +4,8 @@ An artifact is a small description that names its objects in the store, each wit
 step's manifest holds its artifacts, and a run's record names its manifests. An object is kept for
 as long as it can be reached from a record in this way: see `Runs.reachable`.
 
-Visibilities are too many for a manifest. They are named by the step's receipts in the catalog.
+Visibilities are too many for a manifest. Each unit has a receipt in the catalog, which names an
+index in the store, which names the unit's chunks.
 """
 
 from collections.abc import Iterator
@@ -71,20 +72,26 @@ class StoredGains:
 class ChunkRange(NamedTuple):
     """Where a predicted chunk lies, as a bare little-endian complex64 [row, channel] array."""
 
-    object: int  # an index into its receipt's `refs`
+    object: int  # its place in the `refs` of its `ChunkIndex`
     start: int  # bytes
     size: int
     checksum: str
 
 
 @dataclass(frozen=True)
-class Receipt:
-    """The predicted chunks of one unit, in the unit's order. Only these may be read."""
+class ChunkIndex:
+    """Where the predicted chunks of one unit are. It is kept in the store, beside them."""
 
-    chunks: tuple[int, ...]  # a chunk that is cut is named once for each part that the unit has
     refs: tuple[Ref, ...]  # the objects, each of which holds some whole chunks
+    ranges: tuple[ChunkRange, ...]  # one for each of the unit's members, in the plan's order
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The catalog's record that a unit's results are durable. Its size does not depend on them."""
+
     tally: Tally
-    ranges: tuple[ChunkRange, ...] = ()  # one for each of `chunks`
+    index: Ref | None = None  # the encoded `ChunkIndex`; only the chunks in it may be read
     report: str = ""  # in place of chunks, what a `Rewrite` has to say of its unit, as JSON
 
 

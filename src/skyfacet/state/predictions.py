@@ -1,15 +1,42 @@
 """Reading a predict's chunks back, whole or not at all, through the receipts of its units."""
 
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 import numpy as np
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkPart
+from skyfacet.errors import DamagedError
 from skyfacet.planning import Plan
-from skyfacet.state.artifacts import Receipt
+from skyfacet.state.artifacts import ChunkIndex
+from skyfacet.state.records import decode
 from skyfacet.store import Ref, Store, read
+
+_READERS = 16
+
+
+def read_index(store: Store, ref: Ref) -> ChunkIndex:
+    return decode(ChunkIndex, read(store, ref))
+
+
+def indexed_objects(store: Store, indices: Iterable[Ref], skip_damaged: bool) -> Iterator[Ref]:
+    """Yield the objects that these indices name. Several indices are read at once."""
+
+    def objects(index: Ref) -> tuple[Ref, ...]:
+        try:
+            return read_index(store, index).refs
+        except DamagedError:
+            if skip_damaged:
+                return ()
+            raise
+
+    unread = iter(indices)
+    with ThreadPoolExecutor(_READERS, "index") as threads:
+        while batch := list(islice(unread, 8 * _READERS)):
+            for refs in threads.map(objects, batch):
+                yield from refs
 
 
 class PredictedChunks:
@@ -21,15 +48,18 @@ class PredictedChunks:
         self._places[plan.chunks] = np.arange(len(plan.chunks), dtype=np.uint32)
         by_chunk = np.argsort(plan.parts["chunk"], kind="stable")
         self._parts, self._part_places = plan.parts[by_chunk], plan.part_places[by_chunk]
-        self._part_counts = Counter(plan.parts["chunk"].tolist())
 
     def __len__(self) -> int:
         return len(self._places)
 
-    def complete(self, receipts: Iterable[Receipt]) -> list[int]:
-        """List, in order, the chunks that these receipts hold all of."""
-        written = Counter(chunk for receipt in receipts for chunk in receipt.chunks)
-        return sorted(i for i, count in written.items() if count >= self._part_counts[i])
+    def complete(self, units: list[int]) -> list[int]:
+        """List, in order, the chunks that are whole once these units have been written."""
+        written = np.zeros(len(self._edges) - 1, bool)
+        written[units] = True
+        by_place = written.repeat(np.diff(self._edges))
+        whole = by_place[self._places]
+        whole[self._parts["chunk"][~by_place[self._part_places]]] = False
+        return np.flatnonzero(whole).tolist()
 
     def units(self, index: int) -> list[int]:
         """List the units whose receipts a chunk needs."""
@@ -39,20 +69,20 @@ class PredictedChunks:
         self,
         store: Store,
         index: int,
-        receipts: dict[int, Receipt],
+        indices: dict[int, ChunkIndex],
         sampling: Callable[[], Sampling],
     ) -> memoryview:
         """Read a chunk's checksummed visibilities, as the bytes of complex64 [row, channel].
 
         Args:
-            receipts: by unit, for all of `units(index)`.
+            indices: by unit, for all of `units(index)`.
             sampling: gives the chunk's coordinates, which are needed to put parts together.
         """
 
         def values_at(place: int) -> memoryview:
             unit = self._unit_at(place)
-            number, start, size, checksum = receipts[unit].ranges[place - self._edges[unit]]
-            return read(store, Ref(receipts[unit].refs[number].key, size, checksum), start)
+            number, start, size, checksum = indices[unit].ranges[place - self._edges[unit]]
+            return read(store, Ref(indices[unit].refs[number].key, size, checksum), start)
 
         members = self._members(index)
         if members[0][1] is None:

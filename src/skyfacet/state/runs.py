@@ -23,7 +23,7 @@ from skyfacet.errors import (
 from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
-from skyfacet.state.predictions import PredictedChunks
+from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
     VISIBILITY_BYTES,
     Agenda,
@@ -219,6 +219,7 @@ class Runs:
         self.catalog = catalog
         self.store = store
         self._predicted_chunks = lru_cache(maxsize=8)(self._read_predicted_chunks)
+        self._chunk_index = lru_cache(64)(partial(read_index, store))
         self._decode_queued = lru_cache(maxsize=4 * RECENT)(self.decode)  # most of them only wait
         self._earlier_steps = lru_cache(maxsize=4 * RECENT)(self._read_earlier_steps)
         self._lately_ended: dict[str, Run] = {}
@@ -415,8 +416,8 @@ class Runs:
     def predicted(self, run: Run) -> list[int]:
         """The chunks that can be read."""
         step = self.predicting_step(run)
-        receipts = [receipt for _, receipt in self.receipts(run, step)]
-        return self._predicted_chunks(step.plan).complete(receipts) if receipts else []
+        units = [unit for unit, _ in self.receipts(run, step)]
+        return self._predicted_chunks(step.plan).complete(units) if units else []
 
     def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
         """A whole, checksummed chunk as complex64 [row, channel], or None while it is absent."""
@@ -428,12 +429,13 @@ class Runs:
         entries = get_all(self.catalog, list(keys.values()))
         if len(entries) < len(keys):
             return None
-        receipts = {unit: decode(Receipt, entries[key].value) for unit, key in keys.items()}
+        refs = {unit: decode(Receipt, entries[key].value).index for unit, key in keys.items()}
+        indices = {unit: self._chunk_index(ref) for unit, ref in refs.items()}
 
         def coordinates() -> Sampling:
             return whole_source(self.store, run.observation).sampling(index)
 
-        return chunks.read(self.store, index, receipts, coordinates)
+        return chunks.read(self.store, index, indices, coordinates)
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
@@ -456,7 +458,7 @@ class Runs:
             manifest = replace(manifest, counted=(tally,))
         for problem in miscounts(step, replace(manifest, accepted=step.observation.accepted)):
             yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
-        yield from find_damage(self.store, self._artifacts(run, step))
+        yield from find_damage(self.store, self._artifacts(run, step, skip_damaged=True))
 
     def reachable(self, run: Run) -> list[Ref]:
         """Return every object in a run's folder that its record leads to, the manifests last.
@@ -467,9 +469,16 @@ class Runs:
         named = [*(ref for step in run.steps for ref in self._artifacts(run, step)), *refs_in(run)]
         return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
 
-    def _artifacts(self, run: Run, step: Step) -> Iterator[Ref]:
-        if "visibilities" in step.makes:
-            yield from refs_in([receipt.refs for _, receipt in self.receipts(run, step)])
+    def _indices(self, run: Run, step: Step) -> list[Ref]:
+        """List the index of each unit that has predicted chunks in this step."""
+        receipts = self.receipts(run, step) if "visibilities" in step.makes else ()
+        return [receipt.index for _, receipt in receipts if receipt.index]
+
+    def _artifacts(self, run: Run, step: Step, skip_damaged: bool = False) -> Iterator[Ref]:
+        """Yield a step's objects. With `skip_damaged`, a damaged index hides only its own."""
+        if indices := self._indices(run, step):
+            yield from indexed_objects(self.store, indices, skip_damaged)
+            yield from indices
         if step.manifest:
             yield from refs_in(self._manifest(run, step.name))
 
@@ -495,9 +504,14 @@ class Runs:
     def delete_objects(self, record: bytes) -> None:
         """Delete all that can be reached from the record of a run in the trash."""
         run = self.decode(record)
+        # Indices go after their chunks, so that a try which is cut short can be continued.
+        indices = [index for step in run.steps for index in self._indices(run, step)]
+        chunks = list(indexed_objects(self.store, indices, skip_damaged=True))
+        for refs in (chunks, indices):
+            delete_many(self.store, (ref.key for ref in refs))
         named = list(refs_in(run))
         with suppress(DamagedError):  # an earlier try has got as far as the manifests
-            named = self.reachable(run)
+            named += refs_in([self._manifest(run, s.name) for s in run.steps if s.manifest])
         own = [ref.key for ref in named if ref.key.startswith(folder(run.id))]
         documents = {ref.key for ref in refs_in(run)}
         delete_many(self.store, (key for key in own if key not in documents))

@@ -31,11 +31,12 @@ from skyfacet.scheduler.messages import (
     Released,
     Spent,
 )
-from skyfacet.state.artifacts import Receipt
+from skyfacet.state.artifacts import ChunkIndex, Receipt
+from skyfacet.state.records import encode
 from skyfacet.state.runs import folder
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import open_source
-from skyfacet.store import Store
+from skyfacet.store import Store, write
 from skyfacet.transform import (
     Unit,
     Workspace,
@@ -58,9 +59,9 @@ WRITE_THREADS = 8
 class _Writes:
     """Of one unit's predicted chunks."""
 
-    chunks: list[int]
     objects: list[Future[Written]]
     tally: Tally
+    index_key: str
 
 
 @dataclass(frozen=True)
@@ -247,7 +248,8 @@ class Gridder(Actor[_State]):
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
                 del unit, arrays  # the next unit needs its memory
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
-            state.writing[attempt] = _Writes(indices, writer.objects, tally)
+            index_key = _predicted_key(job, indices[0], "indices")
+            state.writing[attempt] = _Writes(writer.objects, tally, index_key)
             result = Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
             return state.keep_result(attempt, result)
 
@@ -257,7 +259,8 @@ class Gridder(Actor[_State]):
         if (writes := self._state(job).writing.get(attempt)) is None:
             raise GoneError
         refs, ranges = zip(*(each.result() for each in writes.objects), strict=True)
-        return Receipt(tuple(writes.chunks), refs, writes.tally, tuple(chain(*ranges)))
+        index = encode(ChunkIndex(refs, tuple(chain(*ranges))))
+        return Receipt(writes.tally, write(self._store, writes.index_key, index))
 
     def rewrite(
         self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]
@@ -317,9 +320,9 @@ class Gridder(Actor[_State]):
         return self._reserve.workspace(job.layout, job.sample_bytes)
 
 
-def _predicted_key(job: Job, index: int) -> str:
+def _predicted_key(job: Job, index: int, kind: str = "predicted") -> str:
     """Name a new object of the unit whose first chunk has this index."""
-    return f"{folder(job.run)}predicted/{index // 1000}/{index}-{secrets.token_hex(12)}"
+    return f"{folder(job.run)}{kind}/{index // 1000}/{index}-{secrets.token_hex(12)}"
 
 
 def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:
