@@ -12,7 +12,9 @@ __version__ = "0.1.0"
 def connect(
     url: str | None = None, token: str | None = None, *, home: str | Path | None = None
 ) -> "Cluster":
-    """A running cluster, for a notebook or a script. By default, the one that the command finds.
+    """Connect to a running cluster from a notebook or script, by default the one the command uses.
+
+    By default, the one that the command finds.
 
     `url` may list several nodes, with commas. `home` is the folder of a local cluster.
     """

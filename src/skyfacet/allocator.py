@@ -1,4 +1,4 @@
-"""The memory of a process that handles many chunks, on Linux with glibc."""
+"""Tuning glibc's memory allocator for a process that handles many large arrays."""
 
 import ctypes
 import mmap
@@ -16,7 +16,7 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
 
 def reuse_buffers(most: int = 64 << 20) -> None:
-    """Keep freed buffers for the next chunk, which would otherwise fault in fresh pages."""
+    """Make malloc keep up to `most` freed bytes, so that the next chunk needs no fresh pages."""
     with suppress(AttributeError):  # another C library has its own habits
         mallopt = ctypes.CDLL(None).mallopt
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
@@ -24,7 +24,9 @@ def reuse_buffers(most: int = 64 << 20) -> None:
 
 
 def keep_large_buffers(most: int = 512 << 20) -> None:
-    """The same for buffers of any size, which glibc would map afresh each time from 32 MB up."""
+    """Make malloc reuse freed buffers of any size, even those of 32 MB and more that it would
+    unmap.
+    """
     reuse_buffers(most)
     with suppress(AttributeError):
         ctypes.CDLL(None).mallopt(_M_MMAP_MAX, 0)
@@ -36,7 +38,7 @@ def return_memory() -> None:
 
 
 def drop_pages(array: Any) -> None:
-    """Give back the whole pages of a NumPy array of bytes whose contents do not matter."""
+    """Return to the system the memory pages of a byte array whose contents no longer matter."""
     skipped = -array.ctypes.data % PAGE
     if (size := (len(array) - skipped) // PAGE * PAGE) > 0:
         start = ctypes.c_void_p(array.ctypes.data + skipped)
@@ -49,6 +51,6 @@ def reset_peak_memory() -> None:
 
 
 def peak_memory() -> int:
-    """The most resident bytes since the last reset."""
+    """Return this process's peak resident memory in bytes, since `reset_peak_memory`."""
     status = Path("/proc/self/status").read_text()
     return 1024 * int(status.partition("VmHWM:")[2].split()[0])

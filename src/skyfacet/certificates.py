@@ -22,7 +22,10 @@ _CURVE_BITS = 255  # any number of this many bits is below the order of P-256
 
 @dataclass(frozen=True)
 class Keys:
-    """A folder of three PEM files. Whoever can read it may act as a client or as a server."""
+    """A folder with a TLS certificate, its private key and the authority's certificate.
+
+    Whoever can read it may act as a client or as a server.
+    """
 
     folder: Path
 
@@ -61,7 +64,9 @@ class Authority:
 
     @classmethod
     def from_secret(cls, secret: bytes) -> "Authority":
-        """Return the authority that every holder of these 32 random bytes arrives at."""
+        """Derive a certificate authority from 32 secret bytes, so all who hold them get the same
+        one.
+        """
         number = int.from_bytes(secret) % 2**_CURVE_BITS + 1
         return cls(ec.derive_private_key(number, ec.SECP256R1()))
 
@@ -159,7 +164,10 @@ def _private_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
 
 
 def _name(text: str) -> x509.Name:
-    """There is no common name, because etcd logs a warning for each request that has one."""
+    """Build an X.509 name that has only an organisation.
+
+    It has no common name, because etcd logs a warning for each request that has one.
+    """
     return x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, text)])
 
 

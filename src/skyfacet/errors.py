@@ -22,7 +22,9 @@ class UnauthorisedError(SkyfacetError):
 
 
 class ForbiddenError(SkyfacetError):
-    """It is another user's, or for admins, or past the user's quota."""
+    """The user may not do this: it concerns another user's data, needs an admin, or exceeds a
+    quota.
+    """
 
 
 class DamagedError(SkyfacetError):

@@ -1,4 +1,4 @@
-"""Equivalent servers, of which one is used for as long as it works."""
+"""Failing over between equivalent servers, using each for as long as it works."""
 
 import random
 import time
@@ -21,7 +21,10 @@ T = TypeVar("T")
 
 
 class Failover(Generic[Server]):
-    """A request fails by raising `UnavailableError`. Safe to share between threads."""
+    """A list of equivalent servers that moves on to the next when a request to one fails.
+
+    A request fails by raising `UnavailableError`. Safe to share between threads.
+    """
 
     def __init__(self, servers: Sequence[Server], patience: float) -> None:
         self._servers = servers
@@ -39,7 +42,10 @@ class Failover(Generic[Server]):
         self._current = min(in_turn, key=ages.__getitem__)
 
     def once(self, request: Callable[[Server], T]) -> T:
-        """Ask the current server. If it fails, the next request goes to another."""
+        """Send a request to the current server only.
+
+        If it fails, the next request goes to another.
+        """
         index, token = self._current, object()
         self._waiting[token] = index, time.monotonic()
         try:
@@ -52,7 +58,9 @@ class Failover(Generic[Server]):
             del self._waiting[token]
 
     def repeat(self, request: Callable[[Server], T]) -> T:
-        """Ask until one answers, or all have been tried and patience has run out."""
+        """Send a request to each server in turn until one answers, or all have failed and time is
+        up.
+        """
         retrying = Retrying(
             retry=retry_if_exception_type(UnavailableError),
             stop=stop_after_attempt(len(self._servers)) & stop_after_delay(self._patience),

@@ -36,7 +36,9 @@ def invert(
     options: Options = _DEFAULTS,
     memory: int = DEFAULT_MEMORY,
 ) -> NDArray[np.float32]:
-    """I[y, x] = sum W Re(V exp(-2 pi i (u l + v m + w (n - 1)))) / sum W, in Jy/beam.
+    """Make a dirty image from visibilities, in this process.
+
+    I[y, x] = sum W Re(V exp(-2 pi i (u l + v m + w (n - 1)))) / sum W, in Jy/beam.
 
     uvw is [row, 3] in metres, frequencies [channel] in Hz, visibilities [row, channel] in Jy, and
     weights [row, channel], [row, 1] or None. Samples off the grid are left out. `memory` bounds
@@ -79,7 +81,10 @@ def predict(
     options: Options = _DEFAULTS,
     memory: int = DEFAULT_MEMORY,
 ) -> NDArray[np.complex64]:
-    """V[row, channel] = sum I exp(2 pi i (u l + v m + w (n - 1))), for I[y, x] in Jy/pixel.
+    """Predict visibilities from a model image, in this process.
+
+    V[row, channel] = sum I exp(2 pi i (u l + v m + w (n - 1))), for the model I[y, x] in Jy/pixel.
+    uvw is [row, 3] in metres, frequencies are [channel] in Hz, and `pixel` is in radians.
 
     The adjoint of `invert`. Samples off the grid are 0.
     """
@@ -113,7 +118,7 @@ def predict(
 
 @dataclass(frozen=True)
 class _Piece:
-    """Where a chunk is in the caller's arrays."""
+    """The rows and channels of the caller's arrays that make up one chunk."""
 
     rows: NDArray[np.int64] | slice
     channels: slice

@@ -50,11 +50,11 @@ class DeadlineError(Exception):
 
 
 class ChildDiedError(Exception):
-    """The child crashed, or something else killed it."""
+    """The child process crashed, or something else killed it."""
 
 
 class Child:
-    """A process that makes calls one after another. Closing it kills it."""
+    """A child process that runs function calls one after another. Closing it kills it."""
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
@@ -86,7 +86,10 @@ class Child:
 
     @property
     def usable(self) -> bool:
-        """Whether it is open and alive. Between calls, only its death makes its socket readable."""
+        """Whether the child process is alive and its connection is open.
+
+        Between calls, only its death makes its socket readable.
+        """
         return not (self._connection.closed or self._connection.poll())
 
     def close(self) -> None:
@@ -110,10 +113,13 @@ class Child:
 
 
 class ForkServer:
-    """Makes children. It starts when first needed, and again if it dies. Threads may share one."""
+    """A server that forks child processes with their libraries already imported.
+
+    It starts when first needed, and again if it dies. Threads may share one.
+    """
 
     def __init__(self, *modules: str) -> None:
-        """`modules` are imported once, so that a new child is ready within milliseconds."""
+        """Name the modules to import once, so that a new child is ready within milliseconds."""
         self._modules = modules
         self._lock = threading.Lock()
         self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
@@ -124,7 +130,9 @@ class ForkServer:
             self._control_socket()
 
     def fork(self, memory: int = 0) -> Child:
-        """A new child, which may allocate `memory` more bytes, or any amount if that is 0."""
+        """Start a child process that may allocate `memory` more bytes, or any amount if
+        that is 0.
+        """
         ours, theirs = socket.socketpair()
         with self._lock, ours, theirs:
             try:
@@ -153,7 +161,12 @@ def call_with_scratch(folder: str, work: Callable[[], T]) -> T:
 
 
 def _serve_forks(control: socket.socket) -> None:
-    """The fork server's loop. It has one thread, which is what makes forking safe."""
+    """Run the fork server's loop: fork a child for each socket received, and kill it when that
+    closes.
+
+    The server has one thread, which is what makes forking safe. It has one thread, which is what
+    makes forking safe.
+    """
     poller = select.poll()
     poller.register(control, select.POLLIN)
     children: dict[int, tuple[int, int]] = {}  # by socket: the process id, and a pipe from it
@@ -200,7 +213,7 @@ def _be_child(connection: Connection, memory: int, server: int) -> NoReturn:
 
 
 def _limit_memory(memory: int) -> None:
-    """Past the limit, an allocation raises `MemoryError`."""
+    """Limit this process to `memory` more bytes, beyond which allocating raises `MemoryError`."""
     with suppress(OSError):  # if the machine runs out first, the kernel should choose this process
         Path("/proc/self/oom_score_adj").write_text("1000")
     if memory:
@@ -210,7 +223,7 @@ def _limit_memory(memory: int) -> None:
 
 
 def _answer(request: bytes) -> bytes:
-    """The pickled pair of a call's result and its exception."""
+    """Run a pickled call, and return the pickled pair of its result and its exception."""
     outcome: tuple[Any, Exception | None]
     try:
         outcome = pickle.loads(request)(), None

@@ -47,7 +47,7 @@ def log_to_stderr(level: str, role: str) -> None:
 
 
 def identify(**fields: object) -> None:
-    """Give all later lines these fields, except any that is None."""
+    """Add these fields to all later log lines of this process, except any that is None."""
     _identity.update({name: value for name, value in fields.items() if value is not None})
 
 
@@ -57,7 +57,7 @@ def _add_identity(record: logging.LogRecord) -> bool:
 
 
 class _Censor(logging.Formatter):
-    """Skyfacet logs no secret, but another library's message or a traceback might quote one."""
+    """A log formatter that hides secrets, which a library's message or a traceback might quote."""
 
     def __init__(self, style: logging.Formatter) -> None:
         super().__init__()

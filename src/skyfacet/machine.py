@@ -1,4 +1,4 @@
-"""What this machine, or the control group that confines us, has to give; and how to share it."""
+"""The cores, memory and address that this machine offers, and how workers share them."""
 
 import ipaddress
 import math
@@ -40,7 +40,7 @@ def usable_memory() -> int:
 def memory_caps(
     memory: int, cores: int, gridder: int | None = None, facet: int | None = None
 ) -> tuple[int, int]:
-    """The caps on each gridder and on the facet worker of a node that has `memory` bytes.
+    """Return the memory limits, in bytes, of each gridder and of the facet worker on a node.
 
     A cap that is given is kept, and the other is derived.
     """
@@ -57,18 +57,21 @@ def memory_caps(
 def affordable_cores(
     memory: int, cores: int, gridder: int | None = None, facet: int | None = None
 ) -> int:
-    """How many of a node's cores can have a gridder, without the caps adding up to too much."""
+    """Return how many gridders, at most one for each core, fit in a node's memory."""
     room = _budget(memory) - (facet or _SMALLEST_CAP)
     return max(min(cores, int(room // (gridder or _SMALLEST_CAP))), 1)
 
 
 def api_processes(cores: int) -> int:
-    """Enough for an ingest to use the node's cores, of which its senders may want half."""
+    """Choose how many API processes a node runs: one for every two cores, up to a limit.
+
+    That is enough for an ingest, whose senders may want the other half of the cores.
+    """
     return min(max(cores // 2, 1), _MAX_API_PROCESSES)
 
 
 def own_address(host: str | None, catalog: str) -> str:
-    """The IPv4 address of `host`, or else this machine's on its route to the catalog."""
+    """Return the IPv4 address of `host`, or else this machine's on its route to the catalog."""
     first_member = urlsplit(f"//{urlsplit(catalog).netloc.split(',')[0]}").hostname
     try:
         address = socket.gethostbyname(host) if host else _address_towards(first_member or LOOPBACK)
@@ -96,7 +99,7 @@ def _cap(size: float) -> int:
 
 
 def _cgroup_limits(name: str, controller: str = "") -> Iterator[list[int]]:
-    """The numbers in the file `name` of our control group and of each above it, where set."""
+    """Yield the numbers in the file `name` of our control group and of each above it, where set."""
     for line in Path("/proc/self/cgroup").read_text().splitlines():
         _, controllers, path = line.split(":", 2)
         if controllers != controller:

@@ -30,7 +30,9 @@ _CACHED = 2**16  # elements in a temporary array that should stay in the cache
 
 
 def error(out: ArrayLike, ref: ArrayLike) -> float:
-    """max(|out - ref|_2 / |ref|_2, max|out - ref| / max|ref|), with nothing fitted.
+    """Return the relative error of `out`: the larger of the L2 error and the peak error.
+
+    That is max(|out - ref|_2 / |ref|_2, max|out - ref| / max|ref|), with nothing fitted.
 
     Infinite if anything is not finite, so that no comparison can mistake NaN for a pass.
     """
@@ -55,19 +57,21 @@ def invert(
     pixel: float,
     threads: int = 1,
 ) -> Array:
-    """The dirty image in Jy/beam, by ducc0's wgridder."""
+    """Make the reference dirty image in Jy/beam, with ducc0's wgridder."""
     return invert_blocks([(uvw, frequencies, visibilities, weights)], size, pixel, threads)
 
 
 def predict(uvw: Array, frequencies: Array, model: Array, pixel: float, threads: int = 1) -> Array:
-    """The visibilities of a model in Jy/pixel, by ducc0's wgridder."""
+    """Predict the reference visibilities of a model in Jy/pixel, with ducc0's wgridder."""
     return next(predict_blocks([(uvw, frequencies)], model, pixel, threads))
 
 
 def invert_blocks(
     blocks: Iterable[Block], size: int, pixel: float, threads: int = 1, batch: int = 2**28
 ) -> Array:
-    """`invert` of any number of blocks, holding `batch` samples at 10 to 45 bytes each.
+    """Make the reference dirty image of any number of blocks of visibilities.
+
+    It holds `batch` samples at a time, at 10 to 45 bytes each.
 
     Every call of ducc0 pays for all of its FFTs, so a large image wants a large batch.
     """
@@ -94,7 +98,9 @@ def predict_blocks(
     threads: int = 1,
     batch: int = 2**26,
 ) -> Iterator[Array]:
-    """`predict` for each (uvw, frequencies), holding `batch` samples at about 100 bytes each.
+    """Yield the reference visibilities of a model for each block of (uvw, frequencies).
+
+    It holds `batch` samples at a time, at about 100 bytes each.
 
     Each sample becomes a row of its own, so that blocks of any frequencies share a call of ducc0.
     """
@@ -125,7 +131,7 @@ def weighted(
     min_uvw_metres: float | None = None,
     max_uvw_metres: float | None = None,
 ) -> Iterator[Block]:
-    """The blocks with WSClean's imaging weights, from one whole grid in float64.
+    """Yield the blocks of visibilities with WSClean's imaging weights, computed in float64.
 
     The grid has 1.2 times the image's cells, rounded up to a multiple of 4, and covers v >= 0.
     `taper` is the full width at half maximum of its beam, in radians.
@@ -161,14 +167,14 @@ def weighted(
 
 
 def of_a_point(blocks: Iterable[Block]) -> Iterator[Block]:
-    """The blocks whose image is the PSF: those of 1 Jy at the phase centre."""
+    """Replace the blocks' visibilities by those of 1 Jy at the phase centre, to image the PSF."""
     return ((uvw, band, np.ones_like(values), weights) for uvw, band, values, weights in blocks)
 
 
 def minus_model(
     blocks: Sequence[Block], model: Array, pixel: float, threads: int = 1
 ) -> Iterator[Block]:
-    """The blocks whose image is the residual."""
+    """Subtract a model's visibilities from each block, to image the residual."""
     predictions = predict_blocks((block[:2] for block in blocks), model, pixel, threads)
     for (uvw, band, values, weights), predicted in zip(blocks, predictions, strict=True):
         yield uvw, band, values - predicted, weights
@@ -184,7 +190,7 @@ def direct_invert(
     y: ArrayLike,
     x: ArrayLike,
 ) -> Array:
-    """The dirty image at pixels (y, x), by the definition, in float64."""
+    """Compute the dirty image at pixels (y, x) by direct Fourier summation, in float64."""
     values, weight_sum = _weigh((uvw, frequencies, visibilities, weights), pixel)
     positions, values = _in_wavelengths(uvw, np.sort(frequencies)), values.ravel()
     directions = _directions(size, pixel, y, x)
@@ -197,7 +203,9 @@ def direct_invert(
 def even_channel_sums(
     blocks: Iterable[Block], size: int, pixel: float, y: ArrayLike, x: ArrayLike
 ) -> tuple[Array, float]:
-    """`direct_invert`'s numerators and sum W, many times sooner, if channels are evenly spaced.
+    """Compute the direct Fourier sums at pixels (y, x), and sum W, for evenly spaced channels.
+
+    This is many times as fast as `direct_invert`.
 
     With z a row's phasor from one channel to the next, the sum over channels is a polynomial in
     z. Channel number 16 a + b has z^b (z^16)^a, so most of the work is a product of matrices.
@@ -234,7 +242,7 @@ def direct_predict(
     x: ArrayLike,
     fluxes: ArrayLike,
 ) -> Array:
-    """The visibilities of `fluxes` at pixels (y, x), by the definition, in float64."""
+    """Compute the visibilities of `fluxes` at pixels (y, x) by direct summation, in float64."""
     positions = _in_wavelengths(uvw, frequencies)
     directions = _directions(size, pixel, y, x)
     values = np.empty(len(positions), np.complex128)
@@ -254,7 +262,7 @@ def closed_form_invert(
     weights: Array | None = None,
     kept_channels: Array | None = None,
 ) -> Array:
-    """The dirty image at pixels (y, x) of noiseless point `sources` (y, x, fluxes).
+    """Compute in closed form the dirty image at pixels (y, x) of point `sources` (y, x, fluxes).
 
     The cost does not depend on the number of channels, which must be evenly spaced and on the grid.
     `weights` is [row, M], and repeats every M channels. `kept_channels` is [channel], and is False
@@ -302,7 +310,9 @@ def _even_step(frequencies: Array) -> float:
 
 
 def _phasor_sums(sources: Array, pixels: Array, frequencies: Array, factors: Array) -> Array:
-    """sum factor exp(i (source - pixel) f) as [row, source, pixel], from phases per hertz.
+    """Sum factor * exp(i (source - pixel) f) over frequencies f, as [row, source, pixel].
+
+    `sources` and `pixels` are phases per hertz.
 
     The exponential of a difference is a product, which leaves no sine to take for each triple.
     """
@@ -311,7 +321,7 @@ def _phasor_sums(sources: Array, pixels: Array, frequencies: Array, factors: Arr
 
 
 def _unit_phasors(radians: Array) -> Array:
-    """exp(i radians) by the half-angle tangent, which NumPy vectorises, unlike the sine."""
+    """Compute exp(i radians) by the half-angle tangent, which NumPy vectorises, unlike the sine."""
     turns = radians / (2 * np.pi)
     tangent = np.tan(np.pi * (turns - np.rint(turns)))
     out, scale = np.empty(radians.shape, complex), 2 / (1 + tangent**2)
@@ -322,7 +332,9 @@ def _unit_phasors(radians: Array) -> Array:
 def _run_sums(
     sources: Array, pixels: Array, first: float, step: float, period: int, runs: Array
 ) -> Array:
-    """sum exp(i (source - pixel) f) over every `period`-th channel of [run, (start, stop)]."""
+    """Sum exp(i (source - pixel) f) over every `period`-th channel of ranges [run,
+    (start, stop)].
+    """
     stride = period * step
     edges = first - stride / 2 + step * runs.ravel()
     sums = _phasor_sums(sources, pixels, edges, np.tile([1j, -1j], len(runs)))
@@ -342,7 +354,7 @@ def _run_sums(
 
 
 def _directions(size: int, pixel: float, y: ArrayLike, x: ArrayLike) -> Array:
-    """(l, m, n - 1) as [3, pixel]."""
+    """Return the direction cosines (l, m, n - 1) of the pixels (y, x), as [3, pixel]."""
     y, x = (axis.ravel() for axis in np.broadcast_arrays(y, x))
     l, m = (size / 2 - x) * pixel, (y - size / 2) * pixel
     radius_squared = l**2 + m**2
@@ -350,7 +362,7 @@ def _directions(size: int, pixel: float, y: ArrayLike, x: ArrayLike) -> Array:
 
 
 def _in_wavelengths(uvw: Array, frequencies: Array) -> Array:
-    """Every sample's (u, v, w) as [row x channel, 3]."""
+    """Return every sample's (u, v, w) in wavelengths, as [row x channel, 3]."""
     per_metre = np.asarray(frequencies, np.float64) / SPEED_OF_LIGHT
     return np.stack([np.outer(axis, per_metre).ravel() for axis in uvw.T], axis=1)
 
@@ -361,7 +373,9 @@ def _on_grid(uvw: Array, frequencies: Array, pixel: float) -> Array:
 
 
 def _weigh(block: Block, pixel: float) -> tuple[Array, float]:
-    """W V, with channels in ascending frequency as ducc0 wants them, and sum W."""
+    """Return a block's weighted visibilities, in ascending frequency for ducc0, and their total
+    weight.
+    """
     uvw, frequencies, visibilities, weights = block
     weights = np.asarray(weights, np.float64) * _on_grid(uvw, frequencies, pixel)
     values = np.where(weights != 0, visibilities, 0).astype(np.complex128) * weights

@@ -1,4 +1,4 @@
-"""What the HTTP API says and hears: the one vocabulary that the service and its client share."""
+"""The bodies of the HTTP API's requests and responses, shared by the service and its client."""
 
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Any, Literal, Self
@@ -51,11 +51,11 @@ PixelType = Literal["float32", "float64"]
 
 
 class BusyError(errors.UnavailableError):
-    """The service has all the work of this kind that it can hold."""
+    """The service is already doing as many requests of this kind as it can."""
 
 
 class GarbledError(errors.UnavailableError):
-    """A body was cut short or changed on its way."""
+    """The body of a request or response was cut short or corrupted in transit."""
 
 
 class AbsentError(errors.NotFoundError):
@@ -78,7 +78,7 @@ ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {
 
 
 def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
-    """The first of pydantic's complaints, as one sentence."""
+    """Turn the first of pydantic's validation errors into a one-sentence `BadInputError`."""
     fault = faults[0]
     cause = fault.get("ctx", {}).get("error")
     if isinstance(cause, errors.BadInputError):
@@ -90,13 +90,19 @@ def explain(faults: Sequence[Mapping[str, Any]]) -> errors.BadInputError:
 
 
 class RequestBody(BaseModel):
-    """A limit on text also keeps out half surrogate pairs, which JSON has and UTF-8 has not."""
+    """The base of all request bodies, which refuses unknown fields, NaN and very long text.
+
+    The limit on text also keeps out half surrogate pairs, which JSON has and UTF-8 has not.
+    """
 
     model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, str_max_length=4096)
 
 
 class Answer(BaseModel):
-    """Unknown fields are ignored, so that an old client can talk to a newer service."""
+    """The base of all response bodies.
+
+    Unknown fields are ignored, so that an old client can talk to a newer service.
+    """
 
     model_config = ConfigDict(from_attributes=True, frozen=True)
 
@@ -257,7 +263,7 @@ _PLANNED = Option("How many in all, which must be a square. Default: planned.")
 
 
 class RunOptions(RequestBody):
-    """How any run is queued and laid out."""
+    """The options that every run has: its priority, checkpoints, accuracy and layout."""
 
     priority: Annotated[Priority, Option("Among your runs. Urgent is for admins.")] = "normal"
     checkpoint_seconds: Annotated[
@@ -386,7 +392,10 @@ NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup
 
 
 class LiveInfo(Answer):
-    """How a pass is going. None of it is durable, and a fault may set it back."""
+    """The live progress of a run's current pass.
+
+    None of it is durable, and a fault may set it back.
+    """
 
     streamed: float
     rate: float
@@ -397,7 +406,7 @@ class LiveInfo(Answer):
 
 
 class StepInfo(Answer):
-    """One pass of a run. They are done in order."""
+    """One step of a run, such as making the PSF or one residual. They are done in order."""
 
     name: str
     kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
@@ -411,7 +420,7 @@ class StepInfo(Answer):
 
 
 class CycleInfo(Answer):
-    """Its figures are those of its latest residual and solve, once they are known."""
+    """One cycle of self-calibration, with the figures of its latest residual and solve."""
 
     name: str = Field(examples=["dirty", "1", "2", "final"])
     steps: list[str]

@@ -1,4 +1,4 @@
-"""What the HTTP API says and hears about users and their tokens."""
+"""The bodies of the HTTP API's requests and responses about users and their tokens."""
 
 from typing import Any
 
@@ -8,7 +8,10 @@ from skyfacet.api.schemas import Answer, RequestBody
 
 
 class UserSettings(RequestBody):
-    """What is left out stays as it is. A quota of null is no limit."""
+    """A change to a user's rights and quotas.
+
+    Fields that are left out stay as they are. A quota of null is no limit.
+    """
 
     admin: bool = False
     share: float = Field(default=1.0, ge=0.01, le=100, description="Against other users'.")

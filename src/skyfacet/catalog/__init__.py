@@ -22,23 +22,28 @@ Change = tuple[dict[str, int], dict[str, bytes], list[str]]
 
 @dataclass(frozen=True)
 class Entry:
+    """A value in the catalog, with its version."""
+
     value: bytes
     version: int  # of the commit that last wrote the key; never used again
 
 
 class Catalog(Protocol):
-    """Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever."""
+    """A small, linearisable key-value map with compare-and-swap.
+
+    Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever.
+    """
 
     def get(self, key: str) -> Entry | None: ...
 
     def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
-        """Those of the keys that exist, as of one moment, for the price of one."""
+        """Read those of the keys that exist, in one atomic request."""
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        """Every key that starts with `prefix`, in order, as of one moment."""
+        """Read every key that starts with `prefix`, in order, as of one moment."""
 
     def versions(self, prefix: str) -> dict[str, int]:
-        """As `scan`, without the values."""
+        """Read the version of every key that starts with `prefix`, without the values."""
 
     def commit(
         self,
@@ -61,7 +66,7 @@ def check_keys(keys: Collection[str]) -> None:
 def check_commit(
     expect: Mapping[str, int], put: Mapping[str, bytes], delete: Collection[str]
 ) -> None:
-    """Hold every backend to etcd's limits, so that what works on a laptop works on a cluster."""
+    """Raise if a commit exceeds etcd's limits, so that every backend refuses the same commits."""
     if max(len(expect), len(put) + len(delete)) > MAX_KEYS:
         raise ValueError(f"A commit may expect {MAX_KEYS} keys, and change as many.")
     if not put.keys().isdisjoint(delete):
@@ -71,7 +76,7 @@ def check_commit(
 
 
 def get_all(catalog: Catalog, keys: Sequence[str]) -> dict[str, Entry]:
-    """In as many calls as it takes, and so not as of one moment."""
+    """Read any number of keys from the catalog, in several calls and so not atomically."""
     entries: dict[str, Entry] = {}
     for start in range(0, len(keys), MAX_KEYS):
         entries |= catalog.get_many(keys[start : start + MAX_KEYS])
@@ -79,11 +84,14 @@ def get_all(catalog: Catalog, keys: Sequence[str]) -> dict[str, Entry]:
 
 
 def delete_all(catalog: Catalog, keys: Sequence[str]) -> None:
-    """In order, and in as many commits as it takes."""
+    """Delete any number of keys from the catalog, in order, in as many commits as it takes."""
     for start in range(0, len(keys), MAX_KEYS):
         catalog.commit({}, {}, keys[start : start + MAX_KEYS])
 
 
 def key_range(prefix: str) -> tuple[bytes, bytes]:
-    """Bounds on the encoded keys that start with `prefix`. UTF-8 never has the byte 0xff."""
+    """Return the byte range that holds exactly the keys that start with `prefix`.
+
+    UTF-8 never has the byte 0xff.
+    """
     return prefix.encode(), prefix.encode() + b"\xff"

@@ -57,7 +57,9 @@ class EtcdCatalog:
         return _entry(found[0]) if found else None
 
     def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
-        """A transaction that only reads is linearisable too, and may be repeated."""
+        """Read several keys in one read-only transaction, which is linearisable and
+        safe to repeat.
+        """
         check_keys(keys)
         reads = {"success": [{"request_range": {"key": self._key(key)}} for key in keys]}
         reply = self._read_much("txn", reads)
@@ -104,11 +106,16 @@ class EtcdCatalog:
             start = key + b"\0"
 
     def _find_working_member(self) -> None:
-        """Let a cheap read, which may be repeated, be what meets a dead member or an election."""
+        """Make a cheap, repeatable read, so that it is what meets a dead etcd member or an
+        election.
+        """
         self.get("")
 
     def _read_much(self, method: str, request: Json) -> Json:
-        """Most are as quick as a get. One that is not may be large, or its member may be dead."""
+        """Make a read that may be large: first with a short timeout, and then with a long one.
+
+        Most reads are quick. One that is not may be large, or its etcd member may be dead.
+        """
         with suppress(UnavailableError):
             return self._members.once(partial(self._post, method, request, GET_SECONDS))
         self._find_working_member()

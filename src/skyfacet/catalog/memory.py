@@ -7,7 +7,7 @@ from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys
 
 
 class MemoryCatalog:
-    """A `Catalog` whose entries last as long as it does."""
+    """A catalog that is held in this process's memory, and is lost with it."""
 
     def __init__(self) -> None:
         self._entries: dict[str, Entry] = {}

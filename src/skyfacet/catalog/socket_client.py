@@ -54,7 +54,10 @@ Request = Get | Scan | Versions | Commit
 
 
 class SocketCatalog:
-    """A fork must open its own."""
+    """A client of a catalog that is served over a Unix socket.
+
+    A forked process must open its own.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -93,7 +96,10 @@ class SocketCatalog:
         return reply
 
     def _exchange(self, request: bytes) -> memoryview:
-        """A request is sent again only if it was not taken whole, so no commit is made twice."""
+        """Send a request over the socket, and return the reply.
+
+        A request is sent again only if it was not taken whole, so no commit is made twice.
+        """
         while peer := self._take_idle():
             with suppress(BrokenPipeError), self._using(peer):  # its server has ended
                 peer.sendall(request)
@@ -112,7 +118,10 @@ class SocketCatalog:
 
     @contextmanager
     def _using(self, peer: socket.socket) -> Iterator[socket.socket]:
-        """After any failure a reply may yet come, which the next caller must not take for its."""
+        """Use a connection, then return it to the pool, or close it after any failure.
+
+        A late reply may yet come on a failed connection, and the next caller must not receive it.
+        """
         try:
             yield peer
         except BaseException:
@@ -131,7 +140,7 @@ def framed(message: msgspec.Struct) -> bytes:
 
 @contextmanager
 def short_address(path: Path) -> Iterator[str]:
-    """A socket's address is limited to 107 bytes, and the folder's path may be longer."""
+    """Yield a short alias of a Unix socket's path, because an address may have only 107 bytes."""
     folder = os.open(path.parent, os.O_PATH)
     try:
         yield f"/proc/self/fd/{folder}/{path.name}"

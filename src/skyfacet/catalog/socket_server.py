@@ -34,7 +34,10 @@ _COMMITS_AT_ONCE = 256
 
 @contextmanager
 def serve_catalog(catalog: Catalog, path: Path) -> Iterator[str]:
-    """Serve from a background thread, to this user alone. Yields the URL that clients open."""
+    """Serve a catalog on a Unix socket that only this user can open, from a background thread.
+
+    Yields the URL that clients open.
+    """
     path = path.absolute()
     path.unlink(missing_ok=True)
     with (
@@ -65,7 +68,7 @@ class _Server:
             yield
 
     async def _talk(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Until the client goes, or the loop ends."""
+        """Answer one client's requests until it disconnects or the server stops."""
         endings = OSError, EOFError, msgspec.DecodeError, asyncio.CancelledError
         with closing(writer), suppress(*endings):
             while True:

@@ -90,7 +90,7 @@ class SqliteCatalog:
         raise self._writer.unavailable("a commit failed or is slow")
 
     def _write(self, batch: _Batch) -> None:
-        """Others may join the batch until it has the database."""
+        """Write a batch of commits in one transaction. More may join until it has the database."""
         try:
             with self._writer.held() as database, database:
                 database.execute("BEGIN IMMEDIATE")
@@ -108,7 +108,7 @@ class SqliteCatalog:
 
 
 class _Connection:
-    """A connection that threads take turns at."""
+    """An SQLite connection that threads share under a lock."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -145,7 +145,10 @@ class _Connection:
     reraise=True,
 )
 def _set_up(database: sqlite3.Connection) -> None:
-    """SQLite does not wait for the lock that a change to WAL needs."""
+    """Create the tables and switch to write-ahead logging.
+
+    SQLite does not wait for the lock that this switch needs.
+    """
     database.executescript(_SETUP)
 
 

@@ -22,7 +22,7 @@ _FARTHEST = 1e30  # metres: off any grid, but finite as a float32
 
 @dataclass(frozen=True)
 class Sampling:
-    """Where a chunk's samples lie, and where in the source they came from."""
+    """The coordinates of a chunk's samples (uvw in metres, frequencies in Hz), and their origin."""
 
     uvw: NDArray[np.float64]  # [row, 3], metres
     frequencies: NDArray[np.float64]  # [channel], Hz, in any order
@@ -38,7 +38,7 @@ class Sampling:
         return len(self.uvw), len(self.frequencies)
 
     def take(self, rows: NDArray[np.integer] | slice, channels: slice = _ALL) -> "Sampling":
-        """Select some rows, and a run of consecutive channels."""
+        """Return the coordinates of some rows, in a range of consecutive channels."""
         times, antennas, weighted = self.times, self.antennas, self.weighted_rows
         return Sampling(
             self.uvw[rows],
@@ -62,7 +62,7 @@ class Sampling:
             raise BadInputError("Every frequency must be a finite, positive number of hertz.")
 
     def check_labels(self) -> None:
-        """That the times and antennas, if there are any, can be stored."""
+        """Raise `BadInputError` unless the rows' times and antennas, if given, can be stored."""
         if self.times is None and self.antennas is None:
             return
         rows, times, antennas = len(self.uvw), np.asarray(self.times), np.asarray(self.antennas)
@@ -74,7 +74,10 @@ class Sampling:
             raise BadInputError(f"Number the antennas from 0 to at most {MAX_ANTENNAS - 1}.")
 
     def check_within(self, contents: Contents) -> None:
-        """Chunks are chosen by what their observation is said to hold, so that must be true."""
+        """Raise `BadInputError` unless these samples lie within their observation's `contents`.
+
+        Runs select chunks by the declared windows, times and antennas, so those must be true.
+        """
         window = contents.window(self.window)
         channels = slice(self.first_channel, self.first_channel + len(self.frequencies))
         if window is None or not np.array_equal(window.frequencies[channels], self.frequencies):
@@ -90,7 +93,10 @@ class Sampling:
 
 @dataclass(frozen=True)
 class Chunk:
-    """One Stokes parameter in some rows and channels. Flagged samples have weight 0."""
+    """The visibilities, weights and coordinates of some rows and channels of one Stokes parameter.
+
+    Flagged samples have weight 0.
+    """
 
     sampling: Sampling
     visibilities: NDArray[np.complex64]  # [row, channel], Jy
@@ -109,12 +115,12 @@ class Chunk:
 
     @property
     def tally(self) -> "Tally":
-        """What ingest accepted of it, and so what it counts as in the proof of exactly-once."""
+        """The counts that ingest accepted for this chunk, used to prove that it is added once."""
         return self.whole or Tally(1, self.visibilities.size, Fraction(self.weight_sum))
 
     @property
     def weighted_rows(self) -> NDArray[np.bool_]:
-        """[row]: whether it has any weight above 0."""
+        """A mask, as [row], of the rows that have any weight above 0."""
         return self.weights.max(axis=1, initial=0) > 0
 
     @cached_property
@@ -149,7 +155,10 @@ class Chunk:
 
 @dataclass(frozen=True)
 class Tally:
-    """What has been counted. Weights are exact, so the order of adding cannot change them."""
+    """An exact count of chunks, visibilities and weights.
+
+    Weights are exact, so the order of adding cannot change them.
+    """
 
     chunks: int = 0
     visibilities: int = 0  # rows x channels, flagged and off-grid samples included
@@ -212,7 +221,7 @@ def tally_of(summaries: NDArray[np.void]) -> Tally:
 
 
 def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
-    """+1 or -1 for each row, such that sign * uvw is compact and mostly has v >= 0.
+    """Return +1 or -1 for each row, such that sign * uvw is compact and mostly has v >= 0.
 
     The sky is real, so (-u, -v, -w, conj V) says the same as (u, v, w, V). Folding about the
     u axis would tear apart a chunk that straddles it; such a chunk is folded about the v axis.
@@ -243,7 +252,7 @@ def polar_coordinates(
 
 
 def footprints(uvw: NDArray[np.float64], bands: list[NDArray[np.float64]]) -> NDArray[np.void]:
-    """Find the FOOTPRINT of these rows in each of several sub-bands.
+    """Find the bounds in (u, v, w) of these rows, as a `FOOTPRINT` for each sub-band.
 
     Args:
         uvw: [row, 3], metres.
@@ -255,7 +264,10 @@ def footprints(uvw: NDArray[np.float64], bands: list[NDArray[np.float64]]) -> ND
 def folded_extent(
     uvw: NDArray[np.float64], wanted: NDArray[np.bool_] | slice = _ALL
 ) -> NDArray[np.void]:
-    """Find the EXTENT, as [1], of the wanted rows, folded together with all the others."""
+    """Find the bounds in metres of the wanted rows, as one `EXTENT`.
+
+    The rows are first mirrored by `fold_signs`, which is given all the rows of `uvw`.
+    """
     folded = np.multiply(uvw.T, fold_signs(uvw), order="C")[:, wanted]
     if folded.size:
         extent = _extents(folded, np.array([0, folded.shape[1]]))
@@ -266,7 +278,10 @@ def folded_extent(
 
 
 def group_extents(uvw: NDArray[np.float64], edges: NDArray[np.int64]) -> NDArray[np.void]:
-    """Find the `folded_extent` of many groups at once. Group g is uvw[edges[g] : edges[g + 1]]."""
+    """Find the bounds in metres (see `folded_extent`) of many groups of rows at once.
+
+    Group g is uvw[edges[g] : edges[g + 1]].
+    """
     extents = _extents(np.multiply(uvw.T, 1 - 2.0 * (uvw[:, 1] < 0), order="C"), edges)
     # Only for a group that reaches the v axis can the two ways of folding differ.
     for group in np.flatnonzero((extents["low"][:, 0] <= 0) & (extents["high"][:, 0] >= 0)):
@@ -275,7 +290,7 @@ def group_extents(uvw: NDArray[np.float64], edges: NDArray[np.int64]) -> NDArray
 
 
 def _extents(folded: NDArray[np.float64], edges: NDArray[np.int64]) -> NDArray[np.void]:
-    """`folded` is [(u, v, w), row]."""
+    """Find the bounds of each group of rows, given mirrored coordinates as [(u, v, w), row]."""
     folded, starts = folded.clip(-_FARTHEST, _FARTHEST), edges[:-1]
     _, direction, slope = polar_coordinates(*folded)
     out = np.empty(len(starts), EXTENT)
@@ -291,7 +306,7 @@ def _extents(folded: NDArray[np.float64], edges: NDArray[np.int64]) -> NDArray[n
 def spread_over_bands(
     extents: NDArray[np.void], bands: list[NDArray[np.float64]]
 ) -> NDArray[np.void]:
-    """Turn each group's EXTENT into its FOOTPRINT in each sub-band, as [group, band]."""
+    """Scale each group's bounds from metres to wavelengths, as a `FOOTPRINT` [group, band]."""
     out = np.empty((len(extents), len(bands)), FOOTPRINT)
     least, most = np.array([(band.min(), band.max()) for band in bands]).T / SPEED_OF_LIGHT
     for name, extreme, outwards in (("low", np.minimum, -np.inf), ("high", np.maximum, np.inf)):

@@ -14,6 +14,8 @@ MAX_DUMPS = 2**17
 
 @dataclass(frozen=True)
 class Window:
+    """A spectral window: its number, and the frequency and width of each channel in Hz."""
+
     number: int  # as in the source: a Measurement Set's SPECTRAL_WINDOW_ID
     frequencies: tuple[float, ...]  # [channel], Hz, in any order
     widths: tuple[float, ...]
@@ -31,13 +33,16 @@ class Window:
 
     @property
     def channels(self) -> Iterable[tuple[float, float]]:
-        """Each one's frequency and width."""
+        """The frequency and width of each channel, in Hz."""
         return zip(self.frequencies, self.widths, strict=True)
 
 
 @dataclass(frozen=True)
 class Contents:
-    """Times are in seconds since MJD 0, as in a Measurement Set."""
+    """The spectral windows, times, antennas and field of an observation.
+
+    Times are in seconds since MJD 0, as in a Measurement Set.
+    """
 
     windows: tuple[Window, ...]
     times: tuple[float, float]  # of the first row and the last
@@ -64,7 +69,7 @@ class Contents:
 
 
 def band(channels: Iterable[tuple[float, float]]) -> tuple[float, float]:
-    """The middle and the width of the band that covers these, each given in the same way."""
+    """Return the centre and width of the band that covers channels given as (centre, width)."""
     edges = [middle + side * width / 2 for middle, width in channels for side in (-1, 1)]
     low, high = min(edges), max(edges)
     return (low + high) / 2, high - low

@@ -1,4 +1,4 @@
-"""A selection applied to one observation's chunks, and to what is known of them unread."""
+"""Applying a user's selection of times and channels to chunks, and to their summaries."""
 
 from dataclasses import replace
 from functools import cache
@@ -13,7 +13,10 @@ from skyfacet.data.selection import Selection
 
 
 class _Share(NamedTuple):
-    """What is left of a chunk's band. Ratios are of the new figure to the old."""
+    """The part of a chunk's sub-band that a selection keeps.
+
+    Ratios are of the new figure to the old.
+    """
 
     channels: int = 0
     lowest: float = 1.0  # ratio of frequencies
@@ -23,9 +26,10 @@ class _Share(NamedTuple):
 
 
 class Cut:
-    """Channels are cut from a chunk's ends. Other samples that are not wanted get weight 0.
+    """A selection of times and channels, as it applies to the chunks of one observation.
 
-    Rows are never removed, because a chunk's footprint holds only for the fold of all its rows.
+    Unwanted channels are cut from a chunk's ends, and other unwanted samples get weight 0. Rows are
+    never removed, because a chunk's footprint holds only for all its rows together.
     """
 
     def __init__(self, selection: Selection, contents: Contents) -> None:
@@ -35,12 +39,12 @@ class Cut:
         self._share = cache(self._find_share)
 
     def touches(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
-        """Which of these chunks have to be read."""
+        """Return a mask of the chunks that hold selected samples, given their summaries."""
         shares, bands = self._shares(summaries)
         return self._in_time(summaries) & (shares[0] > 0)[bands]
 
     def footprints(self, summaries: NDArray[np.void]) -> NDArray[np.void]:
-        """Of what `chunk` leaves of each that is touched."""
+        """Return the footprints, after selection, of the chunks that hold selected samples."""
         shares, bands = self._shares(summaries)
         touched = self._in_time(summaries) & (shares[0] > 0)[bands]
         out, bands = summaries["footprint"].compress(touched), bands[touched]
@@ -56,7 +60,7 @@ class Cut:
         return out
 
     def sampling(self, sampling: Sampling) -> Sampling:
-        """Give the sampling of what `chunk` leaves, with its rows at other times unweighted."""
+        """Return a chunk's coordinates after selection, with rows at other times unweighted."""
         in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows
         if not in_time.all():
             weighted = in_time if weighted is None else in_time & weighted
@@ -64,7 +68,10 @@ class Cut:
         return replace(narrowed, weighted_rows=weighted)
 
     def chunk(self, chunk: Chunk) -> Chunk:
-        """It still counts as the whole chunk, since that is what ingest accepted."""
+        """Return the chunk with only its selected samples weighted.
+
+        Its tally stays that of the whole chunk, since that is what ingest accepted.
+        """
         sampling, weights = chunk.sampling, chunk.weights
         wanted, in_time = self._wanted(sampling), self._rows_in_time(sampling)
         if wanted.all() and in_time.all():
@@ -92,7 +99,10 @@ class Cut:
         return np.maximum(earliest, self._first) <= np.minimum(latest, self._last)
 
     def _shares(self, summaries: NDArray[np.void]) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
-        """[field of `_Share`, band] for the few distinct bands, and which each chunk has."""
+        """Find what the selection keeps of each distinct sub-band.
+
+        Returns the figures as [field of `_Share`, sub-band], and each chunk's sub-band.
+        """
         windows = self._numbers.searchsorted(summaries["window"])
         columns = windows, summaries["first_channel"], summaries["footprint"]["channels"]
         shape = [int(each.max()) + 1 for each in columns]
@@ -116,7 +126,7 @@ class Cut:
 
 
 def _ends(wanted: NDArray[np.bool_]) -> slice:
-    """From the first that is wanted to the last."""
+    """Return the slice from the first true entry of a mask to the last."""
     places = np.flatnonzero(wanted)
     return slice(int(places[0]), int(places[-1]) + 1)
 

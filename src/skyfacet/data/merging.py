@@ -21,7 +21,7 @@ class SourceFile:
 
 @dataclass(frozen=True)
 class Description:
-    """What some files hold between them."""
+    """The pointing and contents of a set of files that belong to one observation."""
 
     pointing: Pointing
     contents: Contents

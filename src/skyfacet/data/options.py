@@ -16,7 +16,7 @@ from skyfacet.data.quantities import Dimension
 
 @dataclass(frozen=True)
 class Option:
-    """Marks a field or a parameter as something that users may set."""
+    """An annotation that marks a field or parameter as an option that users may set."""
 
     help: str
     unit: Dimension | None = None  # if so, users may write a quantity, such as 2mJy

@@ -54,7 +54,7 @@ _ROWS_IN_CACHE = 2**14
 
 
 def dump_blocks(rows_per_dump: ArrayLike, channels: int) -> list[range]:
-    """Choose the runs of consecutive dumps whose rows are sorted together.
+    """Choose the ranges of consecutive dumps (time steps) whose rows are sorted together.
 
     Args:
         rows_per_dump: [dump], in time order.
@@ -100,14 +100,20 @@ def channel_blocks(frequencies: NDArray[np.float64]) -> list[slice]:
 
 
 def max_group_rows(block_rows: int, frequencies: NDArray[np.float64]) -> int:
-    """Bound the rows of a group. A small observation has smaller chunks, to share them out."""
+    """Return the most rows that one chunk may have.
+
+    A small observation has smaller chunks, to share them out.
+    """
     size = min(max(block_rows * len(frequencies) // 512, 2**17), LARGEST_CHUNK)
     return min(max(1, size // _widest_band(frequencies)), MAX_CHUNK_ROWS)
 
 
 @dataclass(frozen=True)
 class RowGroups:
-    """A block's rows, dealt into groups. Iterating gives each group's rows, in ascending order."""
+    """The rows of a block of dumps, divided into groups that are compact in the uv plane.
+
+    Iterating gives each group's rows, in ascending order.
+    """
 
     order: NDArray[np.uint32]  # [row]: indices into the block, group after group
     edges: NDArray[np.int64]  # [group + 1]: group g is order[edges[g] : edges[g + 1]]
@@ -122,7 +128,7 @@ class RowGroups:
         return (self[group] for group in range(len(self)))
 
     def labels(self) -> NDArray[np.uint32]:
-        """The group of each row, as [row]."""
+        """Return the number of each row's group, as [row]."""
         labels = np.empty_like(self.order)
         labels[self.order] = np.arange(len(self), dtype=np.uint32).repeat(np.diff(self.edges))
         return labels
@@ -131,7 +137,7 @@ class RowGroups:
 def group_rows(
     uvw: NDArray[np.float64], frequencies: NDArray[np.float64], limit: "RowLimit | None" = None
 ) -> RowGroups:
-    """Deal one block's rows into groups that are compact in (u, v, w).
+    """Divide the rows of one block of dumps into groups that are compact in (u, v, w).
 
     The answer is the same on every machine. Neighbouring groups lie near each other.
 
@@ -221,7 +227,7 @@ def cell_around(first_key: int, last_key: int) -> tuple[tuple[float, float], tup
 
 @dataclass(frozen=True)
 class RowLimit:
-    """How many rows a group of one block may have."""
+    """The limit on the number of rows in one group, which depends on the group's width."""
 
     max_rows: int
     channels: int  # in the widest sub-band
@@ -252,12 +258,15 @@ def _widest_band(frequencies: NDArray[np.float64]) -> int:
 
 
 def _radius_of(octaves: ArrayLike) -> NDArray[np.float64]:
-    """Where each octave begins, in metres."""
+    """Return the baseline length in metres at which each octave of radius begins."""
     return np.ldexp(1.0, np.add(octaves, _SHORTEST_OCTAVE))
 
 
 def _cell_widths(cells: NDArray[np.int64], depth: int) -> NDArray[np.float64]:
-    """The square root of the mean area, in the uv plane, of a cell that is halved `depth` times."""
+    """Return the typical width in metres of a polar uv cell that is halved `depth` times.
+
+    This is the square root of its mean area.
+    """
     halvings = depth - _KEY_BITS[:depth].count("s")
     return _radius_of(cells >> _OCTAVE_SHIFT) * math.sqrt(1.5 * _DIRECTIONS / 2**halvings)
 
@@ -271,7 +280,10 @@ def _rows_before(keys: NDArray[np.uint32], bounds: NDArray[np.int64]) -> NDArray
 def _sorted_pairs(
     major: NDArray[np.uint32], minor: NDArray[np.uint32]
 ) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
-    """Sort as single words, which is several times as fast as a stable argsort."""
+    """Sort pairs of 32-bit integers by `major` and then by `minor`.
+
+    Sorting them as single 64-bit words is several times as fast as a stable argsort.
+    """
     pairs = np.empty(len(major), "<u8")
     halves = pairs.view("<u4")
     halves[0::2], halves[1::2] = minor, major
@@ -280,13 +292,13 @@ def _sorted_pairs(
 
 
 def _key_part(name: str, shares: NDArray[np.float64]) -> NDArray[np.int64]:
-    """The bits of a key for one coordinate, given as a share of its range."""
+    """Return the bits that one coordinate adds to a sort key, given it as a fraction of 1."""
     table = _SPREAD[name]
     return table[(shares * len(table)).clip(0, len(table) - 1).astype(np.int64)]
 
 
 def _spread_bits(name: str) -> NDArray[np.int64]:
-    """A table from each value of one coordinate to its bits in their places in a key."""
+    """Build the table that maps each value of one coordinate to its bits in a sort key."""
     places = [place for place, each in enumerate(reversed(_KEY_BITS)) if each == name]
     values = np.arange(2 ** len(places))
     return np.sum([(values >> bit & 1) << place for bit, place in enumerate(places)], axis=0)

@@ -28,6 +28,8 @@ PART = np.dtype(
 
 @dataclass(frozen=True)
 class ChunkPart:
+    """A piece of an oversized chunk: a range of channels, in the rows within a box in uvw."""
+
     chunk: int
     leading: bool  # true of one part of each chunk, which counts the chunk and its weight
     rows: tuple[int, int]  # start and stop, within the chunk
@@ -77,10 +79,13 @@ def chunk_index(member: ChunkOrPart) -> int:
 
 
 def counts_as_chunk(member: ChunkOrPart) -> bool:
-    """Whether a tally counts a chunk for this member."""
+    """Return whether this is a whole chunk, or the one part that is counted for its chunk."""
     return not isinstance(member, ChunkPart) or member.leading
 
 
 def upper_half(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Negate the rows of [row, 3] whose v is negative. A row and its negative say the same."""
+    """Mirror into v >= 0 the rows of uvw [row, 3] whose v is negative.
+
+    A row and its negative say the same.
+    """
     return np.where(uvw[:, 1:2] < 0, -uvw, uvw)

@@ -27,7 +27,10 @@ _DEGREE = math.pi / 180
 
 @dataclass(frozen=True, eq=False)
 class Dimension:
-    """Calling it reads a quantity, and gives a number of `unit`."""
+    """A kind of physical quantity, such as an angle, with the units that it may be written in.
+
+    Calling it parses a quantity, and returns a number of `unit`.
+    """
 
     name: str
     examples: str
@@ -42,7 +45,7 @@ class Dimension:
         return value
 
     def read(self, written: Written) -> float | None:
-        """None if it is not of this dimension."""
+        """Parse a quantity as a number of `unit`, or return None if it has another dimension."""
         if isinstance(written, str) or not hasattr(written, "unit"):
             match = _QUANTITY.fullmatch(str(written))
             if match and match[2] in self.spellings:
@@ -57,7 +60,10 @@ class Dimension:
         return None
 
     def text(self, value: float, spelling: str, digits: int = 15) -> str:
-        """By default with digits enough that the phase at the corner of a large image is kept."""
+        """Format a value in the unit `spelling`.
+
+        By default it has enough digits to keep the phase at the corner of a large image.
+        """
         return f"{value / self.spellings[spelling]:.{digits}g}{spelling}"
 
 

@@ -25,20 +25,26 @@ _MIXER = np.uint64(0x9E3779B97F4A7C15)  # 2^64 divided by the golden ratio, and 
 
 @dataclass(frozen=True)
 class SubBands:
-    """Where the channels of each spectral window are cut. Sub-bands are numbered through all."""
+    """The channels at which each spectral window is cut into sub-bands.
+
+    Sub-bands are numbered through all.
+    """
 
     starts: NDArray[np.int64]  # [sub-band], ascending: `place` of its first channel
     final: bool  # if not, the frequencies were unknown, and a sub-band may have to be cut again
 
     @classmethod
     def starting_at(cls, starts: Mapping[int, Iterable[int]], final: bool) -> "SubBands":
-        """Take the first channel of each sub-band, by window. Each window's first must be 0."""
+        """Build the sub-bands from the first channel of each, given by spectral window.
+
+        Each window's first must be 0.
+        """
         places = [cls.place(window, start) for window in starts for start in starts[window]]
         return cls(np.sort(places), final)
 
     @staticmethod
     def place(window: Any, channel: Any) -> Any:
-        """Combine numbers or arrays of 64 bits into one that sorts by window, then by channel."""
+        """Pack a window and a channel into one integer that sorts by window, then by channel."""
         return (window << _WINDOW_SHIFT) + channel
 
     def joined(self) -> "SubBands":
@@ -100,14 +106,17 @@ def cut_into_groups(
 
 
 def bucket_key(band: Any, sort_key: Any) -> Any:
-    """Combine sub-bands and `ordering.sort_keys`, of 64 bits. A bucket is a range of these."""
+    """Pack a sub-band and a row's `ordering.sort_keys` into one 64-bit key.
+
+    A bucket is a range of these.
+    """
     return (band << 32) + sort_key
 
 
 def cut_into_buckets(
     merged: Chunk, bands: SubBands, bucket_starts: NDArray[np.int64]
 ) -> Iterator[tuple[int, NDArray[np.int64], slice]]:
-    """Deal a merged chunk's samples to buckets.
+    """Distribute a merged chunk's samples among buckets, which are regions of the uv plane.
 
     Args:
         bucket_starts: [bucket], ascending from 0: the least `bucket_key` of each.
@@ -147,7 +156,7 @@ def sample_digest(chunk: Chunk) -> int:
 
 
 def _side_by_side(chunks: Sequence[Chunk]) -> Iterator[list[Chunk]]:
-    """Give runs of chunks that have the same rows, each starting at the channel after the last."""
+    """Yield lists of chunks that have the same rows and consecutive ranges of channels."""
     alike = defaultdict[tuple[int, bytes], list[Chunk]](list)
     for chunk in chunks:
         sampling, digest = chunk.sampling, xxhash.xxh3_128()
@@ -166,7 +175,7 @@ def _side_by_side(chunks: Sequence[Chunk]) -> Iterator[list[Chunk]]:
 
 
 def _stacked(runs: list[list[Chunk]]) -> Chunk:
-    """Copy runs of the same channels into one chunk, and empty each run once it is copied."""
+    """Stack the rows of several lists of chunks into one chunk, emptying each list as it goes."""
     sampling = _stacked_sampling(runs)
     row_weights = all(map(_has_one_weight_a_row, runs))
     visibilities = np.empty(sampling.shape, np.complex64)
@@ -203,7 +212,7 @@ def _bits(array: NDArray[np.float64]) -> NDArray[np.uint64]:
 
 
 def _hashed(columns: Sequence[NDArray[np.uint64]], seed: int) -> NDArray[np.uint64]:
-    """Mix columns of equal length into one odd number for each row."""
+    """Hash columns of equal length into one odd 64-bit number for each row."""
     mixed = np.full(len(columns[0]), seed + 1, np.uint64)
     for column in columns:
         mixed = (mixed + column) * _MIXER

@@ -1,4 +1,4 @@
-"""Which of an observation's samples a run sees."""
+"""The selection of spectral windows, channels and times that a run reads."""
 
 import math
 from collections.abc import Iterable, Sequence
@@ -14,7 +14,9 @@ ALL_TIMES = -math.inf, math.inf
 
 @dataclass(frozen=True)
 class Selection:
-    """A sample must meet every condition that is given. Each observation is judged by itself.
+    """A selection of spectral windows, channels and times.
+
+    A sample must meet every condition that is given. Each observation is judged by itself.
 
     Ranges of numbers count from 0 and leave out their end, as in WSClean and Python.
     Ranges of hertz and seconds include both ends.
@@ -37,11 +39,11 @@ class Selection:
                 raise BadInputError(f"Give two finite {name}, the lesser first.")
 
     def __bool__(self) -> bool:
-        """Whether there is any condition."""
+        """Return whether the selection has any condition, and so may leave data out."""
         return self != EVERYTHING
 
     def wanted(self, window: int, first: int, frequencies: Sequence[float]) -> list[bool]:
-        """For each of a run of channels, which starts at channel `first` of the window."""
+        """Return whether each channel is selected, for channels from `first` of the window on."""
         start, stop = self.channels or (0, math.inf)
         low, high = self.frequencies or (0, math.inf)
         chosen = self.windows is None or window in self.windows
@@ -51,7 +53,7 @@ class Selection:
         ]
 
     def channels_of(self, contents: Contents) -> list[tuple[float, float]]:
-        """The frequency and width of each channel that is selected."""
+        """Return the frequency and width, in Hz, of each channel that is selected."""
         return [
             channel
             for window in contents.windows
@@ -62,7 +64,7 @@ class Selection:
         ]
 
     def times_of(self, contents: Contents) -> tuple[float, float]:
-        """The earliest and latest time that is selected. If none is, they are in reverse."""
+        """Return the earliest and latest selected times. If none is, they are in reverse."""
         first, last = self.times or ALL_TIMES
         if not self.dumps:
             return first, last
@@ -72,7 +74,10 @@ class Selection:
         return max(first, dumps[0]), min(last, dumps[-1])
 
     def split(self, contents: Iterable[Contents], count: int) -> list[Self]:
-        """Sub-bands of near-equal numbers of distinct channels, cut where WSClean cuts them."""
+        """Split the selection into `count` sub-bands of nearly equal numbers of channels.
+
+        The cuts fall where WSClean puts them.
+        """
         channels = sorted({middle for each in contents for middle, _ in self.channels_of(each)})
         if count > len(channels):
             raise BadInputError(

@@ -49,7 +49,7 @@ class ImageGeometry:
             raise field_too_wide(self.size)
 
     def require_pixels_of(self, model: "ImageGeometry") -> None:
-        """A mask, or a model that is subtracted, shares the image's facets."""
+        """Raise `BadInputError` unless a model or mask has this image's size and pixel scale."""
         if model.size != self.size or abs(model.pixel / self.pixel - 1) > _SAME_SCALE:
             scale = math.degrees(model.pixel) * 3600
             raise BadInputError(
@@ -59,13 +59,13 @@ class ImageGeometry:
 
     @property
     def depth(self) -> float:
-        """max |n - 1|, reached at a corner."""
+        """The largest |n - 1| in the image, reached at a corner, which scales the w term."""
         radius_squared = (self.size * self.pixel) ** 2 / 2
         return radius_squared / (1 + math.sqrt(1 - radius_squared))
 
 
 def field_too_wide(size: int) -> BadInputError:
-    """The refusal of an image of `size` pixels whose corners or padding pass the horizon."""
+    """Return the error for an image of `size` pixels whose corners or padding pass the horizon."""
     arcseconds = SAFE_FIELD_DEGREES * 3600 / size
     return BadInputError(
         "The corners of this field reach the horizon: keep size times scale below "
@@ -75,7 +75,10 @@ def field_too_wide(size: int) -> BadInputError:
 
 @dataclass(frozen=True)
 class Pointing:
-    """What an image's header needs to know of its observation."""
+    """The phase centre, band, start time, telescope and Stokes parameter of an observation.
+
+    These are what an image's header needs.
+    """
 
     right_ascension: float  # radians, J2000
     declination: float
@@ -99,7 +102,7 @@ class Pointing:
 
 
 def stokes_in(text: str) -> tuple[Stokes, ...]:
-    """The parameters that are named by text such as I, QU or iquv, in their usual order."""
+    """Parse text such as I, QU or iquv into Stokes parameters, in their usual order."""
     letters = text.upper().replace(",", "")
     found = tuple(each for each in STOKES if each in letters)
     if not found or len(found) != len(letters):
@@ -108,19 +111,22 @@ def stokes_in(text: str) -> tuple[Stokes, ...]:
 
 
 def stokes_name(name: str, stokes: Stokes) -> str:
-    """What the observation is called that holds this parameter of the data ingested as `name`."""
+    """Return the name of the observation that holds one Stokes parameter of the data `name`."""
     return name if stokes == "I" else f"{name}.{stokes}"
 
 
 def stokes_family(name: str) -> list[str]:
-    """The names NAME, NAME.Q, NAME.U and NAME.V, from any one of them."""
+    """Return the observation names NAME, NAME.Q, NAME.U and NAME.V, given any one of them."""
     stem, _, ending = name.rpartition(".")
     return [stokes_name(stem if stem and ending in STOKES[1:] else name, each) for each in STOKES]
 
 
 @dataclass(frozen=True)
 class Beam:
-    """An elliptical Gaussian, by its full widths at half maximum. All in radians."""
+    """An elliptical Gaussian beam: its full widths at half maximum, and its position angle.
+
+    All in radians.
+    """
 
     major: float
     minor: float
@@ -128,7 +134,7 @@ class Beam:
 
 
 def separation(one: Sequence[float], other: Sequence[float]) -> float:
-    """Between two directions, each as (right ascension, declination), in radians."""
+    """Return the angle between two directions (right ascension, declination), in radians."""
     east, north = (math.sin((a - b) / 2) ** 2 for a, b in zip(one, other, strict=True))
     haversine = north + math.cos(one[1]) * math.cos(other[1]) * east
     return 2 * math.asin(math.sqrt(min(abs(haversine), 1)))

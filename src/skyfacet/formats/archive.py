@@ -22,7 +22,7 @@ ALL_CHANNELS = slice(None)
 
 
 class Field(NamedTuple):
-    """What a file says of the field that was chosen."""
+    """The name, phase centre, telescope and antennas of the field that is read from a file."""
 
     name: str
     direction: tuple[float, float]  # of the phase centre
@@ -33,14 +33,17 @@ class Field(NamedTuple):
 
 
 class ScatteredReads(NamedTuple):
-    """The bytes that one row takes in a file that can be read in any order."""
+    """The cost in bytes of reading one row of a file that can be read in any order."""
 
     row_bytes: int
     contiguous_bytes: int  # the longest stretch of them on the disk
 
 
 class Archive(ABC):
-    """One field and one data column of a file, as numbered rows. Each row has one of the setups.
+    """A reader of one field and one data column of a visibility file, in any format.
+
+    Its rows are numbered, and each has a `Setup`: a spectral window and its correlations. Each row
+    has one of the setups.
 
     It is small and holds nothing open, so it can be sent to other processes.
     """
@@ -58,22 +61,22 @@ class Archive(ABC):
 
     @abstractmethod
     def segments(self, setup: int) -> list[range]:
-        """Runs that cover the setup's rows, each so short that its coordinates fit in memory."""
+        """Split the file into ranges of rows, each so short that its coordinates fit in memory."""
 
     @abstractmethod
     def rows(self, setup: int, span: range) -> Rows:
-        """Those within the span that have this setup, and belong to the field."""
+        """Return the rows within `span` that have this spectral setup and belong to the field."""
 
     @abstractmethod
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]: ...
 
     @abstractmethod
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
-        """Each row's time, in seconds since MJD 0."""
+        """Return each row's time, in seconds since MJD 0."""
 
     @abstractmethod
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
-        """Each row's `LABEL`."""
+        """Return each row's time, antennas and whether it is excluded, as `LABEL` records."""
 
     @abstractmethod
     def samples(
@@ -84,42 +87,51 @@ class Archive(ABC):
         stokes: Sequence[Stokes],
         channels: slice,
     ) -> list[Samples]:
-        """The samples of each parameter. The `excluded` rows get no weight."""
+        """Read the visibilities and weights of some rows and channels, for each Stokes parameter.
+
+        The `excluded` rows get no weight.
+        """
 
     def read(
         self, setup: int, rows: Rows, stokes: Sequence[Stokes], channels: slice = ALL_CHANNELS
     ) -> tuple[NDArray[np.void], list[Samples]]:
-        """Both the `labels` and the `samples`."""
+        """Read the rows' times and antennas (`labels`), and their visibilities and weights."""
         labels = self.labels(setup, rows)
         return labels, self.samples(setup, rows, labels["excluded"], stokes, channels)
 
     def identity(self) -> str | None:
-        """A digest by which the file is known again when a prediction is written to it."""
+        """Return a digest that identifies the file when a prediction is later written to it."""
         return None
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
-        """How `samples` fares with rows that lie far apart, or None if it is too slow for that."""
+        """Return the cost of reading rows that lie far apart, or None if that is too slow."""
         return None
 
     def prefetch(self, setup: int, span: range) -> None:  # noqa: B027
         """Have the operating system read these rows into its cache, in the order of the disk."""
 
     def channels_read_together(self, setup: int) -> int:
-        """How many of a row's channels must be read from the disk to get any one of them."""
+        """Return how many of a row's channels must be read from the disk to get any one of them."""
         return self.setups[setup].cell_shape[0]
 
     def check_cells(self, setup: int, rows: Rows) -> None:  # noqa: B027 (need not be overridden)
-        """Refuse rows that do not have their setup's shape, as far as that is quick to tell."""
+        """Raise if any of these rows has the wrong numbers of channels or correlations.
+
+        Only what is quick to check is checked.
+        """
 
     def check_unchanged(self) -> None:  # noqa: B027
-        """Raise `written_to` if the file has been. Not needed where every read checks that."""
+        """Raise `ConflictError` if the file has been written to since it was opened.
+
+        Not needed where every read checks that.
+        """
 
     def least_read(self, setup: int) -> int:
-        """Samples that cost no more to read than fewer would."""
+        """Return the size in samples of the smallest read, below which a read gets no cheaper."""
         return 1
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
-        """The rows in pieces, perhaps without some that are known to have no usable sample."""
+        """Yield the rows in batches, perhaps without some that are known to be wholly flagged."""
         yield rows
 
     def written_to(self) -> ConflictError:
@@ -130,7 +142,7 @@ class Archive(ABC):
 
 
 def choose_field(path: Path | str, names: Mapping[int, str], wanted: int | str | None) -> int:
-    """Among the fields that have rows, the one with this number or name, or the only one."""
+    """Return the number of the field that `wanted` names, or of the only field that has rows."""
     matches = [field for field in names if wanted is None or str(wanted) == str(field)]
     matches = matches or [field for field, name in names.items() if name == wanted]
     if len(matches) == 1:
@@ -141,6 +153,6 @@ def choose_field(path: Path | str, names: Mapping[int, str], wanted: int | str |
 
 
 def split(whole: range, count: int) -> list[range]:
-    """Near-equal runs, at most `count` of them, and none empty."""
+    """Split a range into at most `count` nearly equal ranges, none of them empty."""
     total, count = len(whole), min(count, len(whole))
     return [whole[total * i // count : total * (i + 1) // count] for i in range(count)]

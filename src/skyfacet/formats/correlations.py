@@ -23,7 +23,10 @@ _SUMS: dict[Stokes, list[tuple[str, str, int, complex]]] = {
 
 
 class Hands(NamedTuple):
-    """A Stokes parameter is factor * (first + sign * second) / 2, with the lesser weight."""
+    """The two correlations that form a Stokes parameter, as factor * (first + sign * second) / 2.
+
+    The result takes the lesser of their weights.
+    """
 
     first: int
     second: int
@@ -38,7 +41,11 @@ class Hands(NamedTuple):
         excluded: NDArray[np.bool_],
         out: Samples,
     ) -> None:
-        """From [row, channel, correlation], where weights may have one channel, and [row]."""
+        """Compute the Stokes parameter's visibilities and weights, into `out`.
+
+        `data`, `weights` and `flags` are [row, channel, correlation], where the weights may have
+        one channel. `excluded` is [row].
+        """
         first, second, (stokes, weight) = self.first, self.second, out
         parts = stokes.view(np.float32)
         with np.errstate(invalid="ignore", over="ignore"):
@@ -60,7 +67,7 @@ class Hands(NamedTuple):
 
 @dataclass(frozen=True)
 class Setup:
-    """The channels and correlations that some rows share."""
+    """A spectral window and its correlations, as a Measurement Set's data description has them."""
 
     window: Window
     correlations: tuple[str, ...]

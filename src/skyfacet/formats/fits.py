@@ -33,7 +33,7 @@ _JANSKYS = {"": 1.0, "m": 1e-3, "u": 1e-6, "k": 1e3}
 
 
 def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
-    """The FITS keywords that place an image on the sky, in frequency and in time."""
+    """Return the FITS keywords that place an image on the sky, in frequency and in time."""
     scale, centre = math.degrees(geometry.pixel), geometry.size / 2 + 1
     axes = [
         ("RA---SIN", centre, math.degrees(pointing.right_ascension), -scale, "deg"),
@@ -67,7 +67,7 @@ def label_keywords(label: Label) -> dict[str, str | float]:
 
 
 def _history(name: str, value: Any) -> Iterator[str]:
-    """A line for each setting that has a value, such as `settings.weighting.robust = 0.5`."""
+    """Yield a FITS HISTORY line for each setting, such as `settings.weighting.robust = 0.5`."""
     if isinstance(value, dict):
         for key, inner in value.items():
             yield from _history(f"{name}.{key}" if name else key, inner)
@@ -94,7 +94,10 @@ def write_image(
     dtype: str = "float32",
     label: Label = UNLABELLED,
 ) -> None:
-    """Write pieces that cover the image once, in any order. The file appears only when whole."""
+    """Write a FITS image from pieces that cover it once, in any order.
+
+    The file appears only when whole.
+    """
     size, stored = geometry.size, np.dtype(dtype).newbyteorder(">")
     head = image_header(geometry, pointing, dtype, label).tostring().encode("ascii")
     records = math.ceil(size**2 * stored.itemsize / _RECORD_BYTES)
@@ -140,7 +143,10 @@ class FitsModel:
             )
 
     def read(self, y: slice, x: slice) -> NDArray[np.floating]:
-        """The pixels [y, x]. Each call opens the file afresh, so threads may share a model."""
+        """Read the region [y, x] of the model, in Jy/pixel.
+
+        Each call opens the file afresh, so threads may share a model.
+        """
         with self._open() as hdu:
             plane = (0,) * (len(hdu.shape) - 2)
             pixels = np.asarray(hdu.section[(*plane, y, x)], self.dtype)
@@ -194,7 +200,10 @@ class FitsModel:
         return math.radians(north)
 
     def _unit(self, header: fits.Header) -> float:
-        """The janskys that a pixel's value of 1 stands for. Without BUNIT, it is 1."""
+        """Return the janskys that a pixel value of 1 stands for, from the header's BUNIT.
+
+        Without BUNIT, it is 1.
+        """
         unit = str(header.get("BUNIT") or "Jy").strip() or "Jy"
         if match := _FLUX_UNIT.fullmatch(unit):
             return _JANSKYS[match[1]]
@@ -204,7 +213,10 @@ class FitsModel:
         )
 
     def _check_frame(self, header: fits.Header) -> None:
-        """Observations are in J2000. The defaults are those of paper II of the WCS standard."""
+        """Raise unless the FITS header's coordinates are in J2000 or ICRS, as observations are.
+
+        The defaults are those of paper II of the WCS standard.
+        """
         equinox = float(str(header.get("EQUINOX", header.get("EPOCH", 2000))).lstrip("JB"))
         default = "FK4" if equinox < 1984 else "FK5"
         frame = str(header.get("RADESYS", header.get("RADECSYS")) or default).strip().upper()
@@ -230,7 +242,7 @@ class FitsModel:
 
 
 def _code(pointing: Pointing) -> float:
-    """On the STOKES axis."""
+    """Return the FITS code of the Stokes parameter, on the STOKES axis."""
     return STOKES.index(pointing.stokes) + 1.0
 
 

@@ -19,7 +19,10 @@ _SLANT_KEY = re.compile(r"PV2_\d+|PROJP\d")
 
 @dataclass(frozen=True)
 class Axes:
-    """world = values + matrix @ (pixel - pixels), with the first two axes in degrees."""
+    """The linear coordinates of a FITS image: world = values + matrix @ (pixel - pixels).
+
+    The first two axes are in degrees.
+    """
 
     types: list[str]
     pixels: NDArray[np.float64]  # counted from 1
@@ -30,7 +33,9 @@ class Axes:
 
     @classmethod
     def read(cls, header: Header) -> Self:
-        """Raises `TypeError` or `ValueError` for a keyword that makes no sense."""
+        """Read the axes from a FITS header, raising `TypeError` or `ValueError` for a
+        bad keyword.
+        """
         numbers = range(1, max(header["NAXIS"], header.get("WCSAXES", 0), _last_axis(header)) + 1)
 
         def each(name: str, default: float) -> NDArray[np.float64]:
@@ -52,12 +57,12 @@ class Axes:
 
     @property
     def first_pixel(self) -> NDArray[np.float64]:
-        """Its world coordinates, along the axes that are linear."""
+        """The world coordinates of the image's first pixel, along the axes that are linear."""
         return self.values + self.matrix @ (1 - self.pixels)
 
 
 def _last_axis(header: Header) -> int:
-    """A header may describe axes of length 1 that the array lacks."""
+    """Return the highest axis that a FITS header describes, which the array itself may lack."""
     return max((int(key[5:]) for key in header if re.fullmatch(r"CTYPE\d", key)), default=0)
 
 
@@ -67,7 +72,10 @@ def _in_degrees(unit: str | None) -> float:
 
 
 def _matrix(header: Header, steps: NDArray[np.float64]) -> NDArray[np.float64]:
-    """From PC and CDELT if there is any PC, or else from CD, or else from CROTA2 and CDELT."""
+    """Build the matrix from pixels to world coordinates that a FITS header gives.
+
+    It comes from PC and CDELT if there is any PC, or else from CD, or else from CROTA2 and CDELT.
+    """
     given: dict[str, dict[tuple[int, ...], float]] = {"PC": {}, "CD": {}}
     for match in filter(None, map(_MATRIX_KEY.fullmatch, header)):
         place = tuple(int(digit) - 1 for digit in match.groups()[1:] if digit)

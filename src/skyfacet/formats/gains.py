@@ -19,7 +19,7 @@ _MAX_COLUMNS = 2000  # of the picture
 def gain_dataset(
     intervals: Intervals, solutions: NDArray[np.void], attributes: dict[str, Any]
 ) -> xarray.Dataset:
-    """From each `SOLUTION`, in the order of the intervals."""
+    """Build an xarray dataset of gains from `SOLUTION` records in the order of the intervals."""
     table = solutions.reshape(len(intervals.bands), len(intervals.times), -1).swapaxes(0, 1)
     times, bands = np.array(intervals.times), np.array(intervals.bands)
     meanings = {
@@ -46,7 +46,7 @@ def gain_dataset(
 
 
 def write_gains(path: str | Path, gains: xarray.Dataset) -> None:
-    """Write an H5parm if the path ends in .h5, and otherwise a Zarr group."""
+    """Write gains as an H5parm if the path ends in .h5, and otherwise as a Zarr group."""
     if gains_format(path) == "h5parm":
         _write_h5parm(path, gains)
         return
@@ -57,7 +57,9 @@ def write_gains(path: str | Path, gains: xarray.Dataset) -> None:
 
 
 def _write_h5parm(path: str | Path, gains: xarray.Dataset) -> None:
-    """LOFAR's format, which DP3, WSClean and losoto read. A flagged gain has weight 0.
+    """Write gains as an H5parm, LOFAR's format, which DP3, WSClean and losoto read.
+
+    A flagged gain has weight 0.
 
     An observation does not keep its antennas' positions, so those are 0.
     """
@@ -92,7 +94,7 @@ def _write_h5parm(path: str | Path, gains: xarray.Dataset) -> None:
 
 
 def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:
-    """Phase and amplitude for each antenna and interval, band after band."""
+    """Plot the gains' phase and amplitude for each antenna and interval, and save the picture."""
     from matplotlib import colormaps
     from matplotlib.figure import Figure
 

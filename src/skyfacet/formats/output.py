@@ -1,4 +1,4 @@
-"""Results that appear whole or not at all."""
+"""Writing output files atomically, so that each appears whole or not at all."""
 
 import os
 import re
@@ -20,7 +20,7 @@ Piece = tuple[int, int, NDArray]
 
 @dataclass(frozen=True)
 class Label:
-    """What a result says of itself, besides where it lies on the sky."""
+    """The metadata that an output image carries: its beam, provenance and unit."""
 
     beam: Beam | None = None
     provenance: dict[str, Any] = field(default_factory=dict)  # as JSON
@@ -38,7 +38,7 @@ _KNOWN_ENDING = re.compile(
 
 
 def format_of(path: str | Path, what: str, formats: dict[str, str]) -> str:
-    """The format that a file's name asks for, so that no format is written under another's name.
+    """Return the format that a file name's ending asks for, or raise if it cannot be written.
 
     Args:
         path: The file. An ending that names no format, as in `sky.briggs0`, is part of its stem.
@@ -54,25 +54,28 @@ def format_of(path: str | Path, what: str, formats: dict[str, str]) -> str:
 
 
 def image_format(path: str | Path) -> str:
-    """Either "fits" or "zarr"."""
+    """Return the format in which an image is written to this path: "fits" or "zarr"."""
     formats = {".fits": "fits", ".fit": "fits", ".fts": "fits", ".zarr": "zarr"}
     return format_of(path, "An image", formats)
 
 
 def gains_format(path: str | Path) -> str:
-    """Either "zarr" or "h5parm"."""
+    """Return the format in which gains are written to this path: "zarr" or "h5parm"."""
     formats = {".zarr": "zarr", ".h5": "h5parm", ".h5parm": "h5parm", ".hdf5": "h5parm"}
     return format_of(path, "Gains", formats)
 
 
 def plot_format(path: str | Path) -> str:
-    """The name that matplotlib has for it."""
+    """Return the format in which a plot is written to this path, as matplotlib names it."""
     formats = {".png": "png", ".pdf": "pdf", ".svg": "svg", ".jpg": "jpeg", ".jpeg": "jpeg"}
     return format_of(path, "A plot", formats)
 
 
 def check_destination(path: str | Path, replace: bool) -> None:
-    """Refuse a path that cannot be written. Only a plain file is ever replaced."""
+    """Raise `BadInputError` if an output cannot be written to this path.
+
+    Only a plain file is ever replaced.
+    """
     path = Path(path)
     if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
         raise BadInputError(f"Cannot write {path}: choose a folder that exists and is writable.")
@@ -96,7 +99,7 @@ def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
 
 @contextmanager
 def writing(path: str | Path) -> Iterator[None]:
-    """Put the file system's complaints in a user's words."""
+    """Turn an `OSError` while writing `path` into a `BadInputError` that a user can act on."""
     try:
         yield
     except OSError as error:
@@ -115,7 +118,7 @@ def make_durable(paths: Iterable[Path]) -> None:
 
 
 def covering(size: int, pieces: Iterable[Piece]) -> Iterator[Piece]:
-    """Drop the padding of pieces, and fail at the end if they did not add up to the image."""
+    """Yield an image's pieces without their padding, and raise at the end unless they fill it."""
     count = 0
     for y, x, padded in pieces:
         if not (0 <= y < size and 0 <= x < size):

@@ -8,7 +8,7 @@ from skyfacet.formats.sorting import Recording
 def open_recording(
     path: str | Path, column: str = "DATA", field: int | str | None = None, stokes: str = "I"
 ) -> Recording:
-    """A Measurement Set, or an MSv4 in Zarr: a processing set or one of its partitions.
+    """Open a Measurement Set or an MSv4 in Zarr, to be read as chunks.
 
     `field` is a number or a name, and is needed if there are several. `stokes` is such as "IQUV".
     """

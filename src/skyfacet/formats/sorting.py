@@ -66,7 +66,7 @@ _Part = tuple[NDArray[np.void], ScratchFile]
 
 @dataclass(frozen=True)
 class Block:
-    """Whole dumps of one setup, whose rows are sorted together."""
+    """A block of whole dumps of one spectral setup, whose rows are sorted into chunks together."""
 
     indices: range  # of its chunks
     visibilities: int
@@ -76,7 +76,9 @@ class Block:
 
 
 class Recording:
-    """An archive, checked and cut into blocks. Every Stokes parameter is cut in the same way.
+    """A file of visibilities, checked and cut into blocks of dumps, ready to be read as chunks.
+
+    Every Stokes parameter is cut in the same way.
 
     It holds nothing open, so it can be sent to other processes, each to read its own blocks.
     """
@@ -99,7 +101,7 @@ class Recording:
         self.fingerprint = f"ms-{survey.digest.hexdigest()}"
 
     def __getstate__(self) -> dict[str, Any]:
-        """Leave the rows behind, or a sender of many files would hold a block of each."""
+        """Pickle without the cached rows, or a sender of many files would hold a block of each."""
         return vars(self) | {"_first_heads": None}
 
     @property
@@ -108,7 +110,7 @@ class Recording:
 
     @property
     def visibilities(self) -> int:
-        """Of each parameter."""
+        """The number of visibilities in each Stokes parameter."""
         return sum(block.visibilities for block in self._blocks)
 
     @property
@@ -118,7 +120,9 @@ class Recording:
         return Description(self.pointing, self.contents, (file,))
 
     def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
-        """Get one lot of chunks after another ready to be read. Every call gives the same chunks.
+        """Prepare the file's chunks for reading, and yield them a batch at a time.
+
+        Every call gives the same chunks.
 
         Args:
             spread: does the heavy work, perhaps in other processes.
@@ -155,7 +159,10 @@ class Recording:
 
 
 class _BlockReader:
-    """Makes the bundles of one block. Groups and bands are given as ranges of their numbers."""
+    """A reader that turns one block of dumps into bundles of chunks.
+
+    Groups and bands are given as ranges of their numbers.
+    """
 
     def __init__(
         self,
@@ -173,7 +180,7 @@ class _BlockReader:
         self._rows_before = np.cumsum(np.bincount(heads["group"] + 1))  # [group + 1]
 
     def bundles(self, chunks: range, blocks_in_cache: int) -> Iterator[Bundles]:
-        """Cover these chunks, which are counted from the block's first."""
+        """Yield the bundles that hold these chunks, which are counted from the block's first."""
         count = len(self._bands)
         groups, span = range(chunks[0] // count, chunks[-1] // count + 1), self._block.span
         reads = self._archive.scattered_reads(self._block.setup)
@@ -186,7 +193,10 @@ class _BlockReader:
             yield from (self._staged(*each) for each in self._passes(groups))
 
     def _gathered(self, groups: range, prefetch: bool) -> Bundles:
-        """The labels are read here, in order, because their columns are slow to gather from."""
+        """Make bundles that read their scattered rows straight from the file.
+
+        Times and antennas are read here, in order, because their columns are slow to gather from.
+        """
         rows, read = (
             self._heads["row"],
             partial(_labels, self._archive, self._block.setup, prefetch),
@@ -205,7 +215,7 @@ class _BlockReader:
         return out
 
     def _passes(self, groups: range) -> Iterator[tuple[range, range]]:
-        """Cut the groups and bands into lots that fit in scratch space.
+        """Cut the groups of rows and the sub-bands into batches that fit in scratch space.
 
         Whole rows of some groups are best where a row's channels lie together on the disk. Where
         they do not, a tile holds a few channels of very many rows, and a pass over some groups
@@ -250,7 +260,7 @@ class _BlockReader:
         }
 
     def _runs(self, groups: range, max_rows: int) -> list[range]:
-        """Cut groups into runs of at most so many rows, unless one group alone has more."""
+        """Cut groups into ranges of at most `max_rows` rows, unless one group alone has more."""
         runs, start = [], groups.start
         while start < groups.stop:
             limit = self._rows_before[start] + max_rows
@@ -273,7 +283,8 @@ class _BlockReader:
 
 
 def _block_spans(archive: Archive, setup: int, survey: Survey) -> Iterator[range]:
-    """Find the runs of the file's rows that are sorted together, and show the survey their times.
+    """Yield the ranges of the file's rows that are sorted together, and note their times in
+    `survey`.
 
     A dump is a run of the setup's rows that have the same time.
     """
@@ -301,7 +312,10 @@ def _rows_within(archive: Archive, setup: int, span: range) -> Rows:
 
 
 def _grouped(archive: Archive, setup: int, rows: Rows) -> tuple[NDArray[np.void], Rows]:
-    """The heads of the rows that have a finite uvw; and the other rows, which are on no grid."""
+    """Read the rows' uvw and assign each to a group.
+
+    Returns `HEAD` records of the rows whose uvw are finite, and the numbers of the other rows.
+    """
     uvw, lost = archive.uvw(setup, rows), rows[:0]
     if not np.isfinite(uvw).all():
         finite = np.isfinite(uvw).all(axis=1)

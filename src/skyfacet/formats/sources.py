@@ -26,7 +26,10 @@ _DECIMALS = 12  # of a second: baselines across the Earth need all that double p
 def source_table(
     sources: NDArray[np.void], geometry: ImageGeometry, pointing: Pointing, beam: Beam
 ) -> QTable:
-    """Brightest first. A source is resolved if its components spread over more than the beam."""
+    """Build an astropy table of the sources, brightest first.
+
+    A source is resolved if its components spread over more than the beam.
+    """
     sources = sources[np.argsort(-np.abs(sources["flux"]), kind="stable")]
     ra, dec = _celestial(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
     width = sources["width"] * geometry.pixel
@@ -81,7 +84,10 @@ def _celestial(geometry: ImageGeometry, pointing: Pointing) -> WCS:
 
 
 def _sexagesimal(degrees: float, seconds_per_degree: int, separator: str) -> str:
-    """Hours or degrees, minutes and seconds. The arithmetic is exact, so no digit is lost."""
+    """Format an angle as hours or degrees, minutes and seconds.
+
+    The arithmetic is exact, so no digit is lost.
+    """
     numerator, denominator = abs(degrees).as_integer_ratio()
     ticks = numerator * seconds_per_degree * 10**_DECIMALS // denominator
     seconds, fraction = divmod(ticks, 10**_DECIMALS)

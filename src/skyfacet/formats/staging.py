@@ -30,7 +30,7 @@ _PIECE_SAMPLES = 2**17  # stays in the cache between being gathered and being wr
 
 
 class ScratchFile:
-    """It has no name, so no crash can leave it behind, and it lasts as long as this object.
+    """An unnamed temporary file that lasts as long as this object, so no crash leaves it behind.
 
     A pickled copy reaches it through the descriptor of the process that made it.
     """
@@ -62,7 +62,10 @@ def _identity(file: BinaryIO) -> tuple[int, int]:
 
 
 class Section(NamedTuple):
-    """One Stokes parameter in a file: heads, labels, visibilities and weights, in turn."""
+    """The part of a scratch file that holds one Stokes parameter of some rows.
+
+    It has their heads, labels, visibilities and weights, in turn.
+    """
 
     offset: int
     rows: int
@@ -72,7 +75,7 @@ class Section(NamedTuple):
 def set_down(
     scratch: ScratchFile, heads: NDArray[np.void], labels: NDArray[np.void], samples: list[Samples]
 ) -> list[Section]:
-    """Write these rows in the order of their groups."""
+    """Write rows to a scratch file in the order of their groups, and return where they are."""
     order, sections = np.argsort(heads["group"], kind="stable"), []
     with scratch.open() as file:
         for visibilities, weights in samples:
@@ -85,7 +88,7 @@ def set_down(
 
 
 class Stretch(NamedTuple):
-    """Some of the rows that were set down in one section."""
+    """A range of consecutive rows within one section of a scratch file."""
 
     scratch: ScratchFile
     section: Section
@@ -104,7 +107,10 @@ class Stretch(NamedTuple):
 
 
 class Loaded(NamedTuple):
-    """Rows of some groups. Those of any one group ascend."""
+    """Rows of visibilities that have been read into memory, ascending within each group.
+
+    Those of any one group ascend.
+    """
 
     heads: NDArray[np.void]
     labels: NDArray[np.void]
@@ -133,7 +139,10 @@ def load_stretches(stretches: Sequence[Stretch], channels: int) -> Loaded:
 
 @dataclass(frozen=True)
 class Bundle:
-    """Neighbouring groups of rows in adjacent bands. Any process on this machine may read them."""
+    """Some neighbouring chunks that are read together: adjacent groups of rows and sub-bands.
+
+    Any process on this machine may read them.
+    """
 
     indices: Sequence[int]  # of its chunks: one for each group and band
     groups: range
@@ -157,7 +166,10 @@ class Bundle:
 
 
 def _narrow(weights: NDArray[np.float32]) -> NDArray[np.float32]:
-    """[row, 1] if that loses nothing. A few rows are usually enough to tell that it would."""
+    """Reduce weights from [row, channel] to [row, 1] if they are the same in every channel.
+
+    A few rows are usually enough to tell that it would.
+    """
     first = weights[:, :1]
     alike = (weights[::16] == first[::16]).all() and (weights == first).all()
     return np.ascontiguousarray(first) if alike else weights

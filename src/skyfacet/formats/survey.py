@@ -1,4 +1,4 @@
-"""What is learnt of a file before any of it is sent: what it holds, and that it can be imaged."""
+"""Checking a file before ingest: what it holds, and whether it can be imaged."""
 
 import math
 from collections.abc import Sequence
@@ -20,7 +20,7 @@ _LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
 class Survey:
-    """Is shown every row, a block at a time, and reads the samples of very few."""
+    """A check of a file before ingest, which sees every row but reads the samples of very few."""
 
     def __init__(self, archive: Archive, stokes: Sequence[Stokes]) -> None:
         self._archive, self._stokes = archive, stokes
@@ -31,7 +31,10 @@ class Survey:
         self._dumps, self._too_many_dumps = np.empty(0), False
 
     def add(self, setup: int, rows: Rows, lost: Rows) -> None:
-        """The `lost` rows are those of `rows` that have no uvw."""
+        """Check a block of rows, and add them to the file's fingerprint.
+
+        The `lost` rows are those of `rows` that have no finite uvw.
+        """
         archive = self._archive
         archive.check_cells(setup, rows)
         if any(self._has_weight(setup, lost, each) for each in self._stokes):
@@ -49,7 +52,10 @@ class Survey:
             self._dumps, self._too_many_dumps = self._dumps[[0, -1]], True
 
     def conclude(self) -> tuple[Pointing, Contents]:
-        """The pointing is that of the first Stokes parameter."""
+        """Finish the checks, and return the file's pointing and contents.
+
+        The pointing is that of the first Stokes parameter.
+        """
         archive, field = self._archive, self._archive.field()
         if self._unseen:
             raise BadInputError(
@@ -79,7 +85,7 @@ class Survey:
         return pointing, contents
 
     def _has_weight(self, setup: int, rows: Rows, stokes: Stokes) -> bool:
-        """Whether any of these rows has a usable sample; it stops at the first that it finds."""
+        """Return whether any of these rows has a usable sample, stopping at the first."""
         archive = self._archive
         samples = max(_SEARCH_SAMPLES, archive.least_read(setup))
         step = math.ceil(samples / archive.setups[setup].cell_shape[0])

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 def blank_dataset(
     geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str, label: Label = UNLABELLED
 ) -> "xarray.Dataset":
-    """The group's coordinates and attributes, around an image of zeros that takes no memory."""
+    """Return an xarray dataset with an image's coordinates, and zeros that take no memory."""
     import xarray  # slow, and writing does not need it
 
     store = MemoryStore()
@@ -38,7 +38,7 @@ def write_image(
     tile: int = 2048,
     label: Label = UNLABELLED,
 ) -> None:
-    """Write pieces that cover the image once, fastest if they are its tiles.
+    """Write a Zarr image from pieces that cover it once, fastest if they are its tiles.
 
     The group appears only when whole, because a missing chunk would read as zeros.
     """
@@ -56,7 +56,7 @@ def _create_group(
     dtype: str,
     label: Label,
 ) -> zarr.Array:
-    """Write all but the image's pixels, and return the array that takes them."""
+    """Create an image's Zarr group and coordinates, and return the empty array for its pixels."""
     size = geometry.size
     group = zarr.create_group(store, zarr_format=3, attributes=label.provenance)
     bare: dict[str, Any] = {"serializer": BytesCodec(endian="little"), "compressors": None}

@@ -1,1 +1,4 @@
-"""What astronomers do around the transform: arrays in, arrays out. See docs/imaging.md."""
+"""Imaging weights, deconvolution and calibration, as plain functions on arrays.
+
+See docs/imaging.md.
+"""

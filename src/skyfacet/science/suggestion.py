@@ -17,7 +17,7 @@ _FIRST_NULL = 1.22  # the radius of an evenly lit dish's main lobe, in wavelengt
 
 @dataclass(frozen=True)
 class Extent:
-    """What an observation's layout and channels allow."""
+    """The figures of an observation that limit an image's resolution and field of view."""
 
     reach: float  # the greatest |u| or |v| of an unflagged sample, in wavelengths
     wavelength: float  # the longest, in metres
@@ -27,6 +27,8 @@ class Extent:
 
 @dataclass(frozen=True)
 class Suggestion:
+    """A suggested size and scale for an image, with the reasons for them."""
+
     image: ImageGeometry
     reasons: tuple[str, ...]
 
@@ -41,7 +43,10 @@ class Suggestion:
 def suggest(
     extents: Sequence[Extent], size: int | None = None, pixel: float | None = None
 ) -> Suggestion:
-    """For observations that are imaged together. A size or a pixel that is given is kept."""
+    """Suggest an image's size and pixel scale, for observations that are imaged together.
+
+    A size or a pixel that is given is kept.
+    """
     reach = max(each.reach for each in extents)
     if not reach:
         raise BadInputError("No unflagged baseline has any length: give --size and --scale.")
@@ -63,7 +68,7 @@ def suggest(
 
 
 def _field(extents: Sequence[Extent], reach: float) -> tuple[float, str]:
-    """The width beyond which an image would gain little, and why."""
+    """Return the widest field that is worth imaging, in radians, and a sentence that says why."""
     if all(each.dish for each in extents):
         widest = max(extents, key=lambda each: each.wavelength / each.dish)
         lobe = 2 * _FIRST_NULL * widest.wavelength / widest.dish
@@ -77,14 +82,14 @@ def _field(extents: Sequence[Extent], reach: float) -> tuple[float, str]:
 
 
 def _round_size(wanted: float, most: float) -> int:
-    """The first of 256, 384, 512, 768, ... that covers what is wanted, or the last that may be."""
+    """Round an image's size up to one of 256, 384, 512, 768, ..., but not beyond `most`."""
     sizes = [SIZES[0] * factor // 2 << power for power in range(9) for factor in (2, 3)]
     allowed = [size for size in sizes if size <= most] or sizes[:1]
     return next((size for size in allowed if size >= wanted), allowed[-1])
 
 
 def _rounded_down(radians: float) -> float:
-    """To two digits of arcseconds, exactly as they would be typed."""
+    """Round an angle down to two significant digits of arcseconds, as a user would type it."""
     arcseconds = radians / angle("1asec")
     power = math.floor(math.log10(arcseconds)) - 1
     return angle(f"{math.floor(arcseconds / 10**power)}e{power}asec")

@@ -34,8 +34,11 @@ Floats = NDArray[np.float64]
 
 
 class NoiseSums(NamedTuple):
-    """Sums that add from one chunk to the next. Only their ratios are used, so it does no harm if
-    a fault makes a pass leave some chunks out of them, or count some twice."""
+    """Sums over chunks from which the thermal noise of an image is estimated.
+
+    Only their ratios are used, so it does no harm if a fault makes a pass leave some chunks out of
+    them, or count some twice.
+    """
 
     scales: float = 0.0  # each difference's estimate of s, times its importance
     importance: float = 0.0

@@ -52,7 +52,10 @@ class StoredImage:
 
 @dataclass(frozen=True)
 class StoredDensity:
-    """A `WeightGrid`'s tiles in order, as bare little-endian float32. None is a tile of zeros."""
+    """A stored grid of summed weights, as the tiles of a `WeightGrid` in little-endian float32.
+
+    None is a tile of zeros.
+    """
 
     shards_per_axis: int
     mean: float  # sum D^2 / sum D
@@ -61,7 +64,7 @@ class StoredDensity:
 
 @dataclass(frozen=True)
 class StoredGains:
-    """Tiles of whole intervals in order, each a bare [interval, antenna] array of `solved_type`."""
+    """A stored table of gains, in tiles that are each an [interval, antenna] array of solutions."""
 
     solving: Solving
     summary: GainSummary
@@ -70,7 +73,9 @@ class StoredGains:
 
 
 class ChunkRange(NamedTuple):
-    """Where a predicted chunk lies, as a bare little-endian complex64 [row, channel] array."""
+    """The byte range of a stored object that holds a predicted chunk, as complex64
+    [row, channel].
+    """
 
     object: int  # its place in the `refs` of its `ChunkIndex`
     start: int  # bytes
@@ -109,7 +114,7 @@ class Manifest:
 
 
 def refs_in(value: object) -> Iterator[Ref]:
-    """Yield every object that a record, a manifest or an operation's description names."""
+    """Yield every reference to a stored object that is nested anywhere in `value`."""
     if isinstance(value, Ref):
         yield value
     elif isinstance(value, dict) and value.keys() == {"key", "size", "checksum"}:

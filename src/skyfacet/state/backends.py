@@ -62,7 +62,9 @@ def _open_ceph(url: str, local_writes: bool) -> Store:
 
 
 def open_catalog(url: str) -> Catalog:
-    """sqlite:///path, etcd://host:port[,host:port...][/namespace], or unix:///path of a socket.
+    """Open a catalog by its URL.
+
+    It is sqlite:///path, etcd://host:port[,host:port...][/namespace], or unix:///path of a socket.
 
     An etcd that takes TLS is named with ?ca=PEM, and one that takes mutual TLS with
     ?ca=PEM&cert=PEM&key=PEM.
@@ -90,7 +92,7 @@ def open_catalog(url: str) -> Catalog:
 
 
 def _tls(query: str) -> ssl.SSLContext | None:
-    """The TLS settings that the query of a catalog's URL asks for, if it has one."""
+    """Build the TLS settings that the query of a catalog's URL asks for, or None if it has none."""
     if not query:
         return None
     files = {name: _readable(path) for name, path in parse_qsl(query)}

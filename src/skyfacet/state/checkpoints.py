@@ -1,4 +1,4 @@
-"""Ledgers, which say what is inside a facet, and checkpoints, which keep the two together."""
+"""Checkpoints of facets, each stored with the ledger of the work units that it includes."""
 
 import secrets
 import struct
@@ -26,7 +26,7 @@ COPIES = 2
 
 @dataclass(eq=False)
 class Ledger:
-    """The units that a facet holds, and what they add up to."""
+    """The set of work units that have been added to a facet, and the total of their tallies."""
 
     units: NDArray[np.bool_]  # [unit]
     tally: Tally = field(default_factory=Tally)
@@ -57,7 +57,9 @@ class _Header:
 def write_checkpoint(
     store: Store, run_id: str, facet: int, ledger: Ledger, pixels: NDArray[np.float64]
 ) -> tuple[Ref, ...]:
-    """Copies of one object, so that no crash can part a facet from its ledger.
+    """Store copies of a facet's checkpoint, and return their references.
+
+    The pixels and the ledger share one object, so that no crash can separate them.
 
     It holds the length of a JSON header, the header, and little-endian float64 [y, x].
     """
@@ -71,7 +73,10 @@ def write_checkpoint(
 
 
 def require_a_sound_copy(store: Store, copies: tuple[Ref, ...]) -> None:
-    """A spell of bad writes spoils both copies, and naming them would cost the last good one."""
+    """Read a new checkpoint back, and raise if every copy is damaged.
+
+    A spell of bad writes spoils all copies, and committing them would replace the last good one.
+    """
     for copy in copies:
         with suppress(DamagedError):
             parts = (min(_PART, copy.size - start) for start in range(0, copy.size, _PART))
@@ -83,7 +88,10 @@ def require_a_sound_copy(store: Store, copies: tuple[Ref, ...]) -> None:
 
 
 def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:
-    """The ledger and a view of the pixels, which may be read-only. Raises `DamagedError`."""
+    """Read a checkpoint, and return its ledger and its pixels, which may be read-only.
+
+    Raises `DamagedError`.
+    """
     data = read(store, ref)
     start = _LENGTH.size + _LENGTH.unpack_from(data)[0]
     header = decode(_Header, data[_LENGTH.size : start])

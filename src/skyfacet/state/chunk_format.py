@@ -51,7 +51,7 @@ class _Header(NamedTuple):
 
     @property
     def section_sizes(self) -> tuple[int, int, int]:
-        """The bytes of the coordinates, the weights and the visibilities, with their padding."""
+        """The sizes in bytes of a chunk's coordinates, weights and visibilities, with padding."""
         per_row = 32 + 12 * self.labelled
         coordinates = _HEADER.size + 8 * self.channels + per_row * self.rows + (self.rows + 7) // 8
         return (
@@ -175,7 +175,7 @@ def _bytes_of(array: NDArray[Any], dtype: str) -> memoryview:
 
 
 class _Arrays:
-    """Arrays that lie end to end."""
+    """A cursor that reads consecutive arrays out of one buffer."""
 
     def __init__(self, data: Bytes, offset: int) -> None:
         self._data, self._offset = data, offset

@@ -41,7 +41,7 @@ class Section(IntEnum):
 
 
 def folder(observation_id: str) -> str:
-    """Where all of an observation's objects are."""
+    """Return the prefix of the keys of all of an observation's objects in the store."""
     return f"observations/{observation_id}/"
 
 
@@ -62,7 +62,7 @@ def locate(chunks: Mapping[int, Bytes]) -> NDArray[np.void]:
 
 @dataclass(frozen=True, slots=True)
 class StoredChunk:
-    """A `LOCATION` within one observation, from which the chunk can be read."""
+    """The place and checksums of one chunk in the store, from which it can be read."""
 
     key: str  # of the object that holds it
     offset: int

@@ -73,7 +73,11 @@ def rows_of(encoded: Iterable[bytes]) -> NDArray[np.void]:
 
 
 def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.void]) -> Ref:
-    """Store the rows of page `number`. The result's size and checksum are of its summaries."""
+    """Store one page of a chunk table, and return its reference.
+
+    The reference's size and checksum cover only the page's summaries. The result's size and
+    checksum are of its summaries.
+    """
     summaries = rows["summary"].tobytes()
     checked = np.empty(len(rows), _CHECKED_LOCATION)
     checked["location"] = rows["location"]
@@ -86,24 +90,30 @@ def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.
 
 
 def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
-    """Store the list of pages, in order. Every page but the last has `PAGE_ROWS` rows."""
+    """Store the list of a chunk table's pages, and return its reference.
+
+    Every page but the last has `PAGE_ROWS` rows.
+    """
     data = records.encode((FORMAT_VERSION, pages))
     return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
 
 
 def read_location(store: Store, page: Ref, index: int) -> np.void:
-    """Read the `LOCATION` of chunk `index`, which is in this page."""
+    """Read where chunk `index` is stored, from the page of the chunk table that lists it."""
     return _checked(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
 
 
 def locations_in_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
-    """Read and check the `LOCATION` of every chunk in page `number`."""
+    """Read and check where every chunk in page `number` of a chunk table is stored."""
     rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
     return np.array([_checked(row, page, index) for index, row in rows])
 
 
 def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
-    """Give the keys of the objects that a page names, unless it is damaged, and then its own."""
+    """Return the keys of the objects that a page of a chunk table lists, and lastly its own.
+
+    If the page is damaged, only its own key is returned.
+    """
     keys = []
     with suppress(DamagedError):
         keys = object_keys(observation_id, locations_in_page(store, page, number))
@@ -111,7 +121,7 @@ def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> l
 
 
 class ChunkTable:
-    """A stored table. Safe to share between threads."""
+    """A reader of an observation's stored table of chunks. Safe to share between threads."""
 
     def __init__(self, store: Store, ref: Ref) -> None:
         version, self._pages = records.decode(tuple[int, list[Ref]], read(store, ref))
@@ -126,7 +136,7 @@ class ChunkTable:
         )
 
     def location(self, index: int) -> np.void:
-        """Give the `LOCATION` of a chunk."""
+        """Return where a chunk is stored, as a `LOCATION` record."""
         if not 0 <= index < self._length:
             raise IndexError(f"There is no chunk {index} among {self._length}.")
         number, row = divmod(int(index), PAGE_ROWS)
@@ -141,7 +151,9 @@ class ChunkTable:
         return list(self._pages)
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
-        """Give every chunk's `SUMMARY`, a page at a time."""
+        """Yield every chunk's footprint, times and weight as `SUMMARY` records, a page
+        at a time.
+        """
         return (np.frombuffer(read(self._store, page), SUMMARY) for page in self._pages)
 
 
@@ -159,5 +171,5 @@ def _checked(row: np.void, page: Ref, index: int) -> np.void:
 
 
 def _location_checksum(index: int, location: np.void) -> int:
-    """The index is part of it, so that a row from the wrong place is noticed too."""
+    """Hash a chunk's location with its index, so that a row from the wrong place is noticed."""
     return xxhash.xxh3_64_intdigest(location.tobytes(), seed=index)

@@ -51,7 +51,7 @@ MAX_WARNINGS = 100
 
 
 class DeposedError(Exception):
-    """Another coordinator leads now."""
+    """This coordinator may commit no more, because another has been elected."""
 
 
 class RunEndedError(Exception):
@@ -59,7 +59,7 @@ class RunEndedError(Exception):
 
 
 class StepEndedError(Exception):
-    """The run has gone on to a later step."""
+    """A commit came too late, because the run has gone on to a later step."""
 
 
 def check_fence(catalog: Catalog, fence: int) -> None:
@@ -73,7 +73,10 @@ def publish_standing(catalog: Catalog, fence: int, standing: Standing) -> None:
 
 
 class FencedRun:
-    """One coordinator's right to change one run during one step. Make one commit at a time."""
+    """A coordinator's handle for committing to one step of a run, valid only while it leads.
+
+    Make one commit at a time.
+    """
 
     def __init__(self, runs: Runs, run: Run, fence: int) -> None:
         self.run = run
@@ -84,7 +87,9 @@ class FencedRun:
         self._off_grid: int | None = None
 
     def start(self) -> bool:
-        """Take the run over. From here on, `run` holds all that earlier epochs committed.
+        """Mark the run as running under this coordinator, and return False if it is paused.
+
+        From here on, `run` holds all that earlier epochs committed.
 
         A paused run is not started, and one that starts is no longer said to wait. So a run that
         is shown as paused and at rest does nothing more until it is resumed.
@@ -99,7 +104,7 @@ class FencedRun:
         return not self.run.paused
 
     def name_checkpoint(self, facet: int, checkpoint: Checkpoint, facet_count: int) -> list[Ref]:
-        """Make this the facet's checkpoint, if it is worth more than the one that it has.
+        """Commit a facet's checkpoint, if it holds more work than the one that is recorded.
 
         Returns the objects that are not named now and never will be, for `delete`.
         """
@@ -119,7 +124,7 @@ class FencedRun:
         delete_many(self._runs.store, (ref.key for ref in superseded))
 
     def discard_copy(self, facet: int, damaged: Ref, facet_count: int) -> None:
-        """Stop naming a copy of a checkpoint that cannot be read, and tell the user."""
+        """Remove a damaged copy of a checkpoint from the run's record, and warn the user."""
 
         def change(run: Run) -> Run:
             checkpoints = dict(run.checkpoints)
@@ -135,7 +140,9 @@ class FencedRun:
         self._commit(change)
 
     def name_receipts(self, receipts: Mapping[int, Receipt], share: float) -> None:
-        """Make these units' chunks readable. `share` of the pass then has receipts.
+        """Commit these units' receipts, which makes their predicted chunks readable.
+
+        `share` of the pass then has receipts.
 
         A unit keeps its first receipt, so a chunk never changes once it could be read.
         """
@@ -144,7 +151,7 @@ class FencedRun:
         self._commit(lambda run: _advanced(run, run.worth(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
-        """Store the proof that the step is done, if it is proof, and read it back."""
+        """Check that a step's manifest counts every chunk once, then store it and read it back."""
         if problems := miscounts(self.run.step, manifest):
             raise ConflictError(problems[0])
         ref = write_document(self.store, self.run.id, "manifest", encode(manifest))
@@ -152,7 +159,10 @@ class FencedRun:
         return ref
 
     def finished_step(self, manifest: Ref, statistics: dict[str, float]) -> Step:
-        """Return the step under way as it is to be recorded. This commits nothing."""
+        """Return the record of the current step, with its manifest and statistics filled in.
+
+        This commits nothing.
+        """
         found = decode(Manifest, read(self.store, manifest))
         self._off_grid, planes = found.counted[0].off_grid, found.image.planes if found.image else 1
         return replace(
@@ -198,7 +208,10 @@ class FencedRun:
         self._commit(lambda run: replace(ended(run, "failed"), error=reason))
 
     def publish(self, live: Live) -> None:
-        """Say how the pass is going, unless it has ended. May overlap the other commits."""
+        """Publish the pass's live progress, unless the run has ended.
+
+        May overlap the other commits.
+        """
         catalog, queued, tried = self._runs.catalog, f"queue/{self.run.id}", None
         while (entry := catalog.get(queued)) and entry != tried:  # its owner may amend the ticket
             expect, tried = {"leader": self._fence, queued: entry.version}, entry
@@ -211,7 +224,7 @@ class FencedRun:
         new: Mapping[str, bytes] | None = None,
         ends_wait: bool = False,
     ) -> None:
-        """Apply `change` to the record, and create those keys of `new` that do not exist."""
+        """Commit `change` to the run's record, and create those keys of `new` that do not exist."""
         catalog, new = self._runs.catalog, dict(new or {})
         while True:
             try:

@@ -27,7 +27,7 @@ from skyfacet.store import Store, delete_many
 
 
 class Deletion:
-    """Every step may be repeated, by any process."""
+    """The deletion of runs, observations and models. Any process may repeat any step of it."""
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = catalog
@@ -45,7 +45,10 @@ class Deletion:
         self._delete(folder(id), f"runs/{id}", f"run {id}", attempt)
 
     def delete_observation(self, name: str, id: str, by: User) -> None:
-        """The id keeps a late repeat away from a new observation of the same name."""
+        """Delete a sealed observation that no run needs.
+
+        The id keeps a late repeat of the request away from a new observation of the same name.
+        """
         place, key = chunk_objects.folder(id), f"observations/{name}"
 
         def attempt() -> Change:
@@ -67,11 +70,13 @@ class Deletion:
         self._delete(f"{key}/", key, f"the model {id}", lambda: models.removal(id, by))
 
     def trash(self) -> list[str]:
-        """The folders of deleted things that may still hold objects."""
+        """List the folders of deleted runs, observations and models that may still hold objects."""
         return [key.removeprefix("trash/") for key in self._catalog.scan("trash/")]
 
     def empty(self, place: str) -> None:
-        """Delete all that a deleted thing's record names, and then any orphans in its folder."""
+        """Delete the stored objects of a deleted run, observation or model, and any orphans beside
+        them.
+        """
         if entry := self._catalog.get(f"trash/{place}"):
             with suppress(UnreadableError):
                 self._delete_named(place, entry.value)
@@ -83,7 +88,7 @@ class Deletion:
         self._catalog.commit({}, {}, [f"trash/{place}"])
 
     def sweep_run(self, id: str) -> None:
-        """Delete all that an ended run has written and does not name, wherever that is."""
+        """Delete the objects that an ended run wrote but its record does not refer to."""
         self._discard_unfinished_copy(self._runs.get(id))
         self._runs.sweep(id)
 
@@ -97,7 +102,9 @@ class Deletion:
             self.empty_if_deleted(chunk_objects.folder(id))  # gridders may have written since
 
     def empty_if_deleted(self, place: str) -> None:
-        """For whoever has written there unasked, perhaps just after the folder was emptied."""
+        """Empty a folder again if it has been deleted, to remove what a late writer has
+        put there.
+        """
         if self._catalog.get(f"deleted/{place}"):
             self.empty(place)
 
@@ -112,7 +119,10 @@ class Deletion:
             delete_many(self._store, (tile.key for tile in tiles))
 
     def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
-        """`attempt` checks the thing, and gives the change that hides its record at `key`."""
+        """Move a record to the trash in one commit, unless a queued run needs what it describes.
+
+        `attempt` checks the record at `key`, and returns the change that hides it.
+        """
         while self._catalog.get(f"deleted/{place}") is None:
             used = self._catalog.get(use_key(place))
             try:

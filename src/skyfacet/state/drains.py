@@ -15,7 +15,7 @@ DRAINS = "drains/"
 
 
 def ask_drain(catalog: Catalog, node: str) -> None:
-    """Asking again changes nothing."""
+    """Record that a node is to be drained of work. Asking again changes nothing."""
     catalog.commit({DRAINS + node: ABSENT}, {DRAINS + node: encode(Drain())})
 
 
@@ -24,7 +24,7 @@ def end_drain(catalog: Catalog, node: str) -> None:
 
 
 def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
-    """By node, each with its version."""
+    """Return each draining node's record and its version in the catalog, by the node's name."""
     entries = catalog.scan(DRAINS)
     return {
         key.removeprefix(DRAINS): (drain, entries[key].version)
@@ -33,11 +33,15 @@ def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
 
 
 def advance_drain(catalog: Catalog, node: str, drain: Drain, version: int, fence: int) -> bool:
-    """For the coordinator. It fails if the drain was ended meanwhile, or the caller deposed."""
+    """Record the progress of a node's drain, as the coordinator.
+
+    Returns False if the drain was ended meanwhile, or another coordinator has been elected. It
+    fails if the drain was ended meanwhile, or the caller deposed.
+    """
     key = DRAINS + node
     return catalog.commit({key: version, LEADER: fence}, {key: encode(drain)}) is not None
 
 
 def heirs(live: Iterable[Node], drained: Collection[str]) -> list[Node]:
-    """The nodes to which a drained leader could hand over."""
+    """List the nodes that could take over from a leader that is being drained."""
     return [n for n in live if n.may_lead and n.reaches_store and n.name not in drained]

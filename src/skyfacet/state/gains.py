@@ -21,7 +21,9 @@ TILE_BYTES = 2**20
 
 
 def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, StoredGains]:
-    """One of a run's tables, by default the one that its image applies, and its name."""
+    """Return the name and contents of a run's table of gains, by default the one its
+    image applies.
+    """
     tables = [step.name for step in run.finished_with("gains")]
     if (name := product or run.agenda.aliases.get("gains")) is None or not tables:
         raise NotFoundError(f"Run {run.id} has no gains: name one that has solved for them.")
@@ -41,7 +43,11 @@ def _row_bytes(solving: Solving) -> int:
 
 
 def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:
-    """[interval, antenna]. Normalising and centring wait until now: they take every shard's fit."""
+    """Read one tile of a stored table of gains, as [interval, antenna].
+
+    Gains are normalised and centred here, because that takes the fit of every shard. Normalising
+    and centring wait until now: they take every shard's fit.
+    """
     solved = np.frombuffer(read(store, stored.tiles[index]), solved_type(stored.solving.centred))
     solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)
     if stored.solving.centred:
@@ -55,7 +61,7 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
 
 
 def open_gains(store: Store, stored: StoredGains) -> GainTable:
-    """Tiles are read when they are wanted, and the last few are kept."""
+    """Open a stored table of gains, whose tiles are read on demand and cached."""
     intervals, row_bytes = stored.solving.intervals, _row_bytes(stored.solving)
     starts = [0, *accumulate(tile.size // row_bytes for tile in stored.tiles)]
 

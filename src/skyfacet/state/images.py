@@ -17,7 +17,7 @@ Region = tuple[slice, slice]
 
 
 class Tile(NamedTuple):
-    """One that has been read from the store, and so checked."""
+    """A tile of an image that has been read from the store and has passed its checksum."""
 
     ref: Ref
     pixels: NDArray[np.floating[Any]]  # [y, x], with the padding
@@ -44,7 +44,7 @@ def read_tile(store: Store, ref: Ref, tile: int, dtype: str) -> Tile:
 
 
 def read_region(store: Store, image: StoredImage, y: slice, x: slice) -> NDArray[np.floating[Any]]:
-    """What `pixels[y, x]` would give, reading one tile at a time."""
+    """Read the region [y, x] of a stored image, one tile at a time."""
 
     def piece(_: int, ref: Ref, part: Region) -> NDArray[np.floating[Any]]:
         return read_tile(store, ref, image.tile, image.dtype).pixels[part]
@@ -57,7 +57,11 @@ def assemble(
     wanted: Region,
     piece: Callable[[int, Ref, Region], NDArray[np.floating[Any]]],
 ) -> NDArray[np.floating[Any]]:
-    """A region of the image. `piece` is given a tile's index and name, and a part of it to get."""
+    """Assemble a region of an image from its tiles.
+
+    `piece` is given a tile's index, its reference and a region of it, and returns those pixels.
+    `piece` is given a tile's index and name, and a part of it to get.
+    """
     size, tile = image.geometry.size, image.tile
     rows, columns = (range(size)[side] for side in wanted)
     if rows.step != 1 or columns.step != 1:
@@ -74,7 +78,10 @@ def assemble(
 
 
 def overlaps(wanted: range, tile: int) -> Iterator[Overlap]:
-    """Along one axis: each tile that is wanted, which part of it, and where that part goes."""
+    """Yield each tile that a range of pixels overlaps along one axis.
+
+    With its index come the slice of the tile, and the slice of the result that this fills.
+    """
     done = 0
     while rest := wanted[done:]:
         index, offset = divmod(rest.start, tile)

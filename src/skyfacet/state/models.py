@@ -31,6 +31,8 @@ _UNCLAIMED = Claim(CLUSTER.name)  # models from before there were users
 
 
 class Models:
+    """The model images that users have uploaded, in the catalog and the store."""
+
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = catalog
         self._store = store
@@ -38,7 +40,10 @@ class Models:
     def accept(
         self, model: str, tile: int, dtype: PixelType, data: Bytes, by: User = CLUSTER
     ) -> None:
-        """Check one tile and keep it durably. Sending it again changes nothing."""
+        """Check one tile of an uploaded model, and store it durably.
+
+        Sending it again changes nothing.
+        """
         ref = _tile_ref(model, tile, dtype, checksum(data))
         if memoryview(data).nbytes != ref.size:
             raise BadInputError(f"Send {tile} x {tile} {dtype} pixels, which is {ref.size} bytes.")
@@ -58,7 +63,7 @@ class Models:
         checksums: Sequence[str | None],
         by: User = CLUSTER,
     ) -> StoredImage:
-        """Make the model exist, from tiles that were accepted; None stands for a tile of zeros."""
+        """Finish a model's upload by committing the list of its tiles. None is a tile of zeros."""
         wanted = math.ceil(geometry.size / tile) ** 2
         if len(checksums) != wanted:
             raise BadInputError(f"List all {wanted} tiles of the model, with null for empty ones.")
@@ -91,23 +96,28 @@ class Models:
         return found
 
     def claims(self) -> dict[str, Claim]:
-        """Whose each id is, including those of unfinished uploads and of deleted models."""
+        """Return who owns each model id, including those of unfinished uploads and
+        deleted models.
+        """
         claims = readable(self._catalog.scan("claims/"), partial(decode, Claim))
         return {key.removeprefix("claims/"): claim for key, claim in claims.items()}
 
     def is_claimed(self, model: str, by: User) -> bool:
-        """Whether the id is in use already. Raises `ForbiddenError` if it is another user's."""
+        """Return whether a model id is in use already.
+
+        Raises `ForbiddenError` if it is another user's.
+        """
         if entry := self._catalog.get(f"claims/{model}"):
             by.require(decode(Claim, entry.value).owner, f"The model {model}")
         return entry is not None
 
     def uploaded_bytes(self, model: str) -> int:
-        """The size of all the tiles under this id, whether or not a commit has named them."""
+        """Return the bytes of all the tiles uploaded under a model id, whether committed or not."""
         names = (key.rpartition("/")[2].split("-") for key in self._store.keys(f"models/{model}/"))
         return sum(int(tile) ** 2 * np.dtype(dtype).itemsize for tile, dtype, _ in names)
 
     def removal(self, model: str, by: User) -> Change:
-        """The change that hides a model, and keeps its id from being used again."""
+        """Return the catalog change that deletes a model and keeps its id from being used again."""
         entry = self._catalog.get(f"models/{model}")
         if entry is None or entry.value == _GIVEN_UP:
             raise NotFoundError(f"There is no model {model}.")
@@ -115,7 +125,10 @@ class Models:
         return {}, {f"models/{model}": _GIVEN_UP}, []
 
     def _claim(self, model: str, by: User) -> None:
-        """Raise, unless the id is this user's or free. A run's id names a model too."""
+        """Reserve a model id for this user, or raise if another user or a run has it.
+
+        A run's id names a model too.
+        """
         key = f"claims/{model}"
         if (entry := self._catalog.get(key)) is None:
             free = dict.fromkeys([key, *_run_keys(model), f"models/{model}"], ABSENT)
@@ -129,12 +142,17 @@ class Models:
             raise ConflictError(f"{model} is the id of a run: send the model under a new id.")
 
     def uploads(self) -> dict[str, int]:
-        """The models that may have tiles to spare, each with the version of its last upload."""
+        """Return the models that may have uncommitted tiles, each with its last
+        upload's version.
+        """
         entries = self._catalog.scan("uploads/")
         return {key.removeprefix("uploads/"): entry.version for key, entry in entries.items()}
 
     def collect_idle(self, seen: Mapping[str, int]) -> dict[str, int]:
-        """Collect the uploads that are as `seen` a long while ago. Returns what to pass next."""
+        """Clean up the uploads that have not changed since an earlier call returned `seen`.
+
+        Returns what to pass next.
+        """
         for model, version in self.uploads().items() & seen.items():
             try:
                 self.collect(model, version)
@@ -143,7 +161,7 @@ class Models:
         return self.uploads()
 
     def collect(self, model: str, version: int) -> None:
-        """Give the upload up, unless it has gone on, and delete the tiles that nothing names."""
+        """Abandon a model's upload unless it has continued, and delete its uncommitted tiles."""
         key, upload = f"models/{model}", f"uploads/{model}"
         self._catalog.commit({key: ABSENT, upload: version}, {key: _GIVEN_UP})
         if self._catalog.get(key) is None:
@@ -163,6 +181,9 @@ def _claim_in(entry: Entry | None) -> Claim:
 
 
 def _tile_ref(model: str, tile: int, dtype: PixelType, digest: str) -> Ref:
-    """The key says how the bytes were checked, so a commit cannot give them another type."""
+    """Build the reference to a model's tile.
+
+    The key includes the size and dtype that were checked, so a commit cannot claim others.
+    """
     size = tile * tile * np.dtype(dtype).itemsize
     return Ref(f"models/{model}/{tile}-{dtype}-{digest}", size, digest)

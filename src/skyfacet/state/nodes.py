@@ -28,7 +28,7 @@ def withdraw(catalog: Catalog, name: str) -> None:
 
 
 def all_nodes(catalog: Catalog) -> list[Node]:
-    """Every node that has reported and has not left in good order, by name."""
+    """List the nodes that have reported and have not shut down cleanly, in order of name."""
     return list(readable(catalog.scan(NODES), partial(decode, Node)).values())
 
 
@@ -38,7 +38,7 @@ def lease_beat(catalog: Catalog) -> int:
 
 
 def leader_of(catalog: Catalog) -> Leader | None:
-    """Return the record of who leads, or None if there is none that can be read."""
+    """Return the record of the current leader, or None if there is none that can be read."""
     return readable(catalog.get_many([LEADER]), partial(decode, Leader)).get(LEADER)
 
 
@@ -48,23 +48,25 @@ def live_nodes(catalog: Catalog) -> list[Node]:
 
 
 def all_rosters(catalog: Catalog) -> dict[str, Roster]:
-    """Return each node's roster, by the node's name."""
+    """Return the roster of workers that each node should be running, by the node's name."""
     rosters = readable(catalog.scan(ROSTERS), partial(decode, Roster))
     return {key.removeprefix(ROSTERS): roster for key, roster in rosters.items()}
 
 
 def write_rosters(catalog: Catalog, fence: int, rosters: Mapping[str, Roster]) -> bool:
-    """Replace these nodes' rosters. Return False if the caller has been deposed."""
+    """Replace these nodes' rosters of workers. Return False if the caller has been deposed."""
     put = {ROSTERS + node: encode(roster) for node, roster in rosters.items()}
     return catalog.commit({LEADER: fence}, put) is not None
 
 
 def worker_name(node: str, role: str, fence: int, serial: int) -> str:
-    """Return the name of the worker that the coordinator with this fence starts as its `serial`."""
+    """Return a worker's unique name, from its node, role, coordinator and serial number."""
     return f"{node}/{role}/{fence}.{serial}"
 
 
 def is_dismissed(worker: str, roster: Roster) -> bool:
-    """Return whether the named worker is older than the roster, and yet is not on it."""
+    """Return whether a worker should be killed: it is older than its node's roster, and
+    not on it.
+    """
     fence, serial = map(int, worker.rpartition("/")[2].split("."))
     return (fence, serial) <= (roster.fence, roster.serial) and worker not in roster.workers

@@ -73,7 +73,7 @@ class _NoLongerOpenError(Exception):
 
 @dataclass(frozen=True)
 class _Page:
-    """What has been accepted so far of one page of the chunk table."""
+    """The chunks that have been accepted so far in one page of an observation's chunk table."""
 
     number: int
     indices: Sequence[int]
@@ -83,7 +83,10 @@ class _Page:
 
 
 class Observations:
-    """Holds no state, so any number of processes may serve one observation at once."""
+    """The observations in the catalog and the store: ingesting, sealing and abandoning them.
+
+    It holds no state, so any number of processes may serve one observation at once.
+    """
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = catalog
@@ -148,11 +151,11 @@ class Observations:
                 return found
 
     def deliveries(self, observation: Observation) -> Deliveries:
-        """What its senders have declared so far."""
+        """Return the files that an observation's senders have declared so far."""
         return self._senders.deliveries(observation)
 
     def require_own_family(self, name: str, owner: str) -> None:
-        """Keep NAME.Q, NAME.U and NAME.V for the owner of NAME, and the other way round.
+        """Raise if another user owns a different Stokes parameter (NAME.Q, ...) of the same name.
 
         Two users may still pass this at the same moment, so clients compare the owners as well.
         """
@@ -182,7 +185,7 @@ class Observations:
         self._create(replace(wanted, made_by=run, chunk_bytes=copy_bytes(source)))
 
     def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
-        """A sealed observation whose chunks are generated whenever they are wanted."""
+        """Create a sealed, simulated observation whose chunks are generated on demand."""
         recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
         simulation = simulation_of(recipe)
         return self._create(
@@ -217,7 +220,9 @@ class Observations:
         observation_id: str | None = None,
         by: User = CLUSTER,
     ) -> None:
-        """Keep encoded chunks for good. Sending one again is harmless, and mends a damaged copy.
+        """Check encoded chunks and store them durably.
+
+        Sending one again is harmless, and mends a damaged copy.
 
         `data` holds one chunk for each of `indices`, end to end. They are stored as one object.
         A sender that gives the id from `open` cannot stray into a later observation of that name.
@@ -255,11 +260,13 @@ class Observations:
         return stored.checksum
 
     def received(self, name: str) -> list[int]:
-        """The indices of the chunks accepted so far, in order."""
+        """List the indices of the chunks that an observation has accepted so far, in order."""
         return [index for run in self.received_ranges(name) for index in run]
 
     def received_ranges(self, name: str) -> list[range]:
-        """The same, as runs of consecutive indices that are as long as possible."""
+        """List the indices of the chunks accepted so far, as ranges that are as long as
+        possible.
+        """
         observation, version = self.versioned(name)
         if observation.streamed:  # and may have billions, which cost its owner nothing
             raise ConflictError(f"{name} is generated as it streams, so it has received no chunks.")
@@ -293,7 +300,7 @@ class Observations:
             yield from self.stored_chunks(name)
 
     def stored_bytes(self, observation: Observation) -> int:
-        """The size of its contents, and of the chunks that have been accepted so far."""
+        """Return the bytes that an observation's metadata and accepted chunks take in the store."""
         size = observation.chunk_bytes
         if observation.state == "open" and not observation.made_by:
             with suppress(_NoLongerOpenError, ConflictError, NotFoundError):
@@ -373,7 +380,10 @@ class Observations:
         self._senders.delete(observation)
 
     def delete_objects(self, observation: Observation) -> None:
-        """Delete what an observation in the trash names, each index after what it lists."""
+        """Delete the stored objects of an observation in the trash.
+
+        Each index is deleted after what it lists, so that an interrupted deletion can be repeated.
+        """
         id = observation.id
         for mark in self._catalog.scan(_marks_prefix(id)):
             number = _last_number(mark)
@@ -395,7 +405,10 @@ class Observations:
         self._senders.delete(observation)
 
     def _delete_with_last_after(self, keys: list[str]) -> None:
-        """The last may be the page that lists the others, which a second try would need."""
+        """Delete objects, and the last one only once all the others are gone.
+
+        The last may be the page that lists the others, which a second try would need.
+        """
         delete_many(self._store, keys[:-1])
         delete_many(self._store, keys[-1:])
 
@@ -417,7 +430,10 @@ class Observations:
     def versioned(
         self, name: str, observation_id: str | None = None, by: User = CLUSTER
     ) -> tuple[Observation, int]:
-        """Raises unless it has this id, and that user may change it."""
+        """Return an observation's record and its version in the catalog.
+
+        Raises unless it has the id `observation_id`, and the user `by` may change it.
+        """
         entry = self._catalog.get(_key(name))
         if entry is None:
             raise NotFoundError(f"There is no observation named {name}: ingest or simulate it.")
@@ -443,13 +459,13 @@ class Observations:
         return summaries
 
     def _unnamed(self, observation_id: str, indices: Sequence[int]) -> list[int]:
-        """Those of the indices that have no row, in the catalog or in a stored page."""
+        """Return those of the chunk indices that have not been accepted yet."""
         keys = {index: _keys_naming(observation_id, index) for index in indices}
         present = self._catalog.get_many({key for pair in keys.values() for key in pair})
         return [index for index in indices if present.keys().isdisjoint(keys[index])]
 
     def _name(self, observation: Observation, version: int, rows: dict[int, np.void]) -> set[int]:
-        """Commit these rows, by index, and give the indices of those that nobody had before."""
+        """Commit these rows of the chunk table, and return the indices that were new."""
 
         def commit(indices: Collection[int]) -> bool:
             expect, put = {_key(observation.name): version}, dict[str, bytes]()
@@ -462,12 +478,12 @@ class Observations:
         return set(rows) if commit(rows) else {index for index in rows if commit([index])}
 
     def _is_gone(self, observation: Observation) -> bool:
-        """Whether the observation has been abandoned or deleted."""
+        """Return whether the observation has been abandoned or deleted."""
         entry = self._catalog.get(_key(observation.name))
         return entry is None or decode(Observation, entry.value).id != observation.id
 
     def _delete_unless_named(self, observation: Observation, key: str, indices: list[int]) -> None:
-        """Delete an object after a commit has failed for each of its chunks.
+        """Delete an object of chunks whose commits all failed, unless the chunk table refers to it.
 
         Each has another row by now, or the observation is closed. So if no row names the object
         already, as the same request's may do when it is repeated, none can ever come to.
@@ -531,7 +547,10 @@ class Observations:
             self._store.delete(ref.key)
 
     def _pages(self, observation: Observation, version: int) -> Iterator[_Page]:
-        """Give what has been accepted so far, in order. A row never changes while it is open."""
+        """Yield the pages of an open observation's chunk table, as far as they have been accepted.
+
+        A row never changes while it is open.
+        """
         marks = self._catalog.scan(_marks_prefix(observation.id))
         stored = self._catalog.scan(_stored_prefix(observation.id))
         self._require_open(observation, version)
@@ -559,7 +578,10 @@ class Observations:
             raise _NoLongerOpenError
 
     def _try_to_close(self, observation: Observation, version: int, chunk_count: int) -> None:
-        """The rows are read twice, so that a refusal leaves no part-filled page in the store."""
+        """Try once to seal an observation, by storing its chunk table and committing it.
+
+        The rows are read twice, so that a refusal leaves no part-filled page in the store.
+        """
         name, latest_key = observation.name, _latest_key(observation.id)
         latest = self._catalog.get(latest_key)
         expect = {_key(name): version, latest_key: latest.version if latest else ABSENT}
@@ -593,7 +615,7 @@ class Observations:
 
 
 def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]:
-    """What accepting a chunk puts in the catalog."""
+    """Return the catalog entries that record the acceptance of one chunk."""
     return {
         _row_key(observation_id, index): row,
         _mark_key(observation_id, index): b"",
@@ -618,7 +640,7 @@ def _full_page(number: int, entry: Entry) -> _Page:
 
 
 def _joined(pages: Iterable[Sequence[int]]) -> list[range]:
-    """Join ascending indices into runs. A full page is one run already."""
+    """Join ascending chunk indices into ranges. A full page is one run already."""
     runs = list[range]()
     for page in pages:
         for run in [page] if isinstance(page, range) else (range(i, i + 1) for i in page):
@@ -628,7 +650,7 @@ def _joined(pages: Iterable[Sequence[int]]) -> list[range]:
 
 
 def _tally_exactly(name: str, pages: Iterator[_Page], chunk_count: int) -> Tally:
-    """Raise, unless the pages hold just the chunks 0 to `chunk_count` - 1."""
+    """Total the pages' tallies, and raise unless they hold just chunks 0 to `chunk_count` - 1."""
     if chunk_count < 1:
         raise BadInputError("An observation needs at least one chunk.")
     tally, unbroken, last = Tally(), 0, -1
@@ -679,7 +701,7 @@ def _stored_key(observation_id: str, page: int) -> str:
 
 
 def _keys_naming(observation_id: str, index: int) -> tuple[str, str]:
-    """A chunk of an open observation has been accepted if either of these exists."""
+    """Return the two catalog keys, either of which shows that a chunk has been accepted."""
     page = index // chunk_table.PAGE_ROWS
     return _row_key(observation_id, index), _stored_key(observation_id, page)
 

@@ -40,7 +40,11 @@ def indexed_objects(store: Store, indices: Iterable[Ref], skip_damaged: bool) ->
 
 
 class PredictedChunks:
-    """Where a plan puts each chunk. One that is cut into parts is absent until all are written."""
+    """An index of which work units hold each predicted chunk.
+
+    A chunk that is cut into parts is absent until all are written. One that is cut into parts is
+    absent until all are written.
+    """
 
     def __init__(self, plan: Plan) -> None:
         self._edges = plan.edges
@@ -96,7 +100,9 @@ class PredictedChunks:
         return out.data.cast("B")
 
     def _members(self, index: int) -> list[tuple[int, ChunkPart | None]]:
-        """Give each of a chunk's places in the plan, with the part that is there, if it is cut."""
+        """List a chunk's places in the plan, each with the part that is there, or None if it is
+        whole.
+        """
         own = slice(*self._parts["chunk"].searchsorted([index, index + 1]))
         parts = map(ChunkPart.from_row, self._parts[own])
         places = self._part_places[own].tolist()

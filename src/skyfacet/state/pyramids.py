@@ -47,7 +47,7 @@ _ZEROS = Ref("", 0, "")  # stands for a tile that is not stored
 
 
 class NotReadyError(Exception):
-    """Some of the work has been done, and asking again will do more."""
+    """The viewer's tile is still being computed, and asking again will continue the work."""
 
     def __init__(self, share: float) -> None:
         super().__init__(share)
@@ -65,7 +65,7 @@ _Index = dict[int, dict[int, _Band]]  # by level, then by the row of viewer's ti
 
 @dataclass(frozen=True)
 class _Place:
-    """Where a stored tile lies. The last ones overhang the image."""
+    """The position and size of a stored tile within its image. The last ones overhang the image."""
 
     top: int
     left: int
@@ -85,7 +85,7 @@ class _Place:
 
 @dataclass(frozen=True)
 class _Part:
-    """One stored tile's share of a pyramid."""
+    """One stored tile's share of the zoom levels that the image viewer shows."""
 
     ref: Ref
     place: _Place
@@ -101,18 +101,21 @@ class _Part:
         return f"{self.key}-index"
 
     def pixels(self, band: memoryview) -> NDArray[np.floating]:
-        """Rows of the stored tile, without the padding to their right."""
+        """View bytes of a stored tile as rows of pixels, without the padding to their right."""
         values = np.frombuffer(band, np.dtype(self.dtype).newbyteorder("<"))
         return values.reshape(-1, self.place.side)[:, : len(self.place.columns(0))]
 
 
 def coarsest_level(size: int) -> int:
-    """The first level at which the image fits in one tile."""
+    """Return the first zoom level at which an image of `size` pixels fits in one viewer tile."""
     return ((size - 1) // SIDE).bit_length()
 
 
 class Pyramids:
-    """Safe to share between threads. Its memory depends on the width of a stored tile alone."""
+    """A source of the viewer's tiles at every zoom level, which builds them on demand.
+
+    It is safe to share between threads. Its memory depends on the width of a stored tile alone.
+    """
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -123,7 +126,7 @@ class Pyramids:
     def tile(
         self, image: StoredImage, level: int, row: int, column: int, keep: Keep, seconds: float
     ) -> Cells:
-        """[SIDE, SIDE] cells as [y, x], with NaN beyond the image.
+        """Return one tile of the viewer, as [y, x] of `SIDE` cells, with NaN beyond the image.
 
         Raises `NotReadyError` rather than begin to reduce another stored tile after `seconds`.
         """
@@ -136,7 +139,10 @@ class Pyramids:
         cells = np.full((side, side), np.nan, np.float32)
 
         def add(part: _Part) -> bool:
-            """Whether the part was there, and sound."""
+            """Merge one stored tile's cells into the result.
+
+            Return False if they are missing or damaged.
+            """
             y, x = (
                 _common(rows, part.place.rows(source)),
                 _common(columns, part.place.columns(source)),
@@ -157,7 +163,10 @@ class Pyramids:
         return cells * _SIGNS[keep]
 
     def _make(self, missing: list[_Part], add: Callable[[_Part], bool], seconds: float) -> int:
-        """Build parts and add them while time lasts. Returns how many are left."""
+        """Build the missing zoom levels of stored tiles until time runs out.
+
+        Returns how many are left.
+        """
         deadline = time.monotonic() + seconds
         random.shuffle(missing)  # so that processes which build at once seldom do the same work
         while missing and (wait := deadline - time.monotonic()) > 0:
@@ -194,7 +203,7 @@ class Pyramids:
 
 
 def _parts(image: StoredImage, level: int, rows: range, columns: range, keep: Keep) -> list[_Part]:
-    """Those under these cells."""
+    """List the stored tiles that lie under these cells of a zoom level."""
     size, tile = image.geometry.size, image.tile
     down, across = (
         range((cells.start << level) // tile, (min(cells.stop << level, size) - 1) // tile + 1)
@@ -233,7 +242,10 @@ def _build(store: Store, part: _Part) -> None:
 
 
 def _first_stored_level(store: Store, part: _Part, listed: dict[int, _Band]) -> Cells:
-    """Stream the stored tile once, check it, and list its own bands on the way."""
+    """Reduce a stored tile to the finest zoom level that is kept, in one checked read.
+
+    The checksums of its bands of rows are added to `listed` on the way.
+    """
     place = part.place
     row_bytes = part.ref.size // place.side
     bands = list(_bands(range(place.top, place.top + place.side)))
@@ -255,7 +267,11 @@ def _first_stored_level(store: Store, part: _Part, listed: dict[int, _Band]) -> 
 
 
 def _halved(cells: NDArray[np.floating], top: int, left: int) -> Cells:
-    """The next level of cells that begin at [top, left]. A cell with no partner stands alone."""
+    """Compute the next zoom level, as the maximum of each 2 by 2 cells.
+
+    The cells begin at [top, left] of their level, and one with no partner stands alone. A cell with
+    no partner stands alone.
+    """
     height, width = cells.shape
     margins = (top % 2, (top + height) % 2), (left % 2, (left + width) % 2)
     if np.any(margins):
@@ -265,7 +281,7 @@ def _halved(cells: NDArray[np.floating], top: int, left: int) -> Cells:
 
 
 def _bands(rows: range) -> Iterator[range]:
-    """Cut rows wherever the viewer's tiles meet."""
+    """Cut a range of rows wherever the viewer's tiles meet."""
     cuts = range((rows.start // SIDE + 1) * SIDE, rows.stop, SIDE)
     return (range(*ends) for ends in pairwise([rows.start, *cuts, rows.stop]))
 

@@ -55,6 +55,8 @@ VISIBILITY_BYTES = 8
 
 @dataclass(frozen=True)
 class Leader:
+    """The catalog's record of which node leads the cluster, and in which epoch."""
+
     epoch: int
     node: str
     engine: str  # host:port of this epoch's Ray head
@@ -65,6 +67,8 @@ class Leader:
 
 @dataclass(frozen=True)
 class Lease:
+    """The leader's lease, which it rewrites regularly to show that it is alive."""
+
     beat: int = 0  # goes up by one about every second, whoever leads: the cluster's own clock
     released: bool = False  # the leader has stood down, so nobody need wait for it
     standbys: tuple[str, ...] = ()  # the nodes that are to replicate the head's state
@@ -82,6 +86,8 @@ class Roster:
 
 @dataclass(frozen=True)
 class Node:
+    """A node's report of itself: its address, cores, memory and health."""
+
     name: str
     host: str
     pid: int  # of the supervisor
@@ -112,13 +118,15 @@ class Node:
 
 @dataclass(frozen=True)
 class Drain:
+    """The progress of taking a node out of work."""
+
     vacated: bool = False  # the node holds no unit and no facet, and no coordinator will use it
     stand_down: int | None = None  # the fence of a coordinator there that has saved every run
 
 
 @dataclass(frozen=True)
 class Recipe:
-    """All that is needed to generate a simulated observation again."""
+    """The preset, seed and options from which a simulated observation can be generated again."""
 
     preset: str
     seed: int
@@ -127,6 +135,8 @@ class Recipe:
 
 @dataclass(frozen=True)
 class Observation:
+    """The catalog's record of an observation: its owner, state, pointing and accepted totals."""
+
     name: str
     id: str
     owner: str
@@ -148,7 +158,7 @@ class Observation:
 
 @dataclass(frozen=True)
 class StoredPage:
-    """A page of an observation's chunk table, and the sum of its chunks."""
+    """A stored page of an observation's chunk table, with the totals of its chunks."""
 
     ref: Ref
     tally: Tally
@@ -157,13 +167,15 @@ class StoredPage:
 
 @dataclass(frozen=True)
 class Claim:
+    """The record of who owns a model's id."""
+
     owner: str
     created: float | None = None
 
 
 @dataclass(frozen=True)
 class Checkpoint:
-    """A folded facet with its ledger, as one object."""
+    """The record of a facet's checkpoint: its stored copies, and how much work it holds."""
 
     copies: tuple[Ref, ...]  # all alike; those found damaged are left out
     units: int  # in its ledger
@@ -192,7 +204,10 @@ class Step:
 
 
 class Forecast(NamedTuple):
-    """A step that a run may come to. It is for display, and nothing is decided by it."""
+    """A step that a run is expected to take later, shown to users but never acted on.
+
+    It is for display, and nothing is decided by it.
+    """
 
     name: str
     kind: str
@@ -203,7 +218,7 @@ class Forecast(NamedTuple):
 
 @dataclass(frozen=True)
 class Agenda:
-    """What a run's workflow has decided, given the steps that have finished."""
+    """The steps that a run's workflow has chosen so far, and a forecast of the rest."""
 
     steps: tuple[Step, ...]  # those that have finished, and then the one under way, if any
     done: int = 0  # how many have finished
@@ -218,7 +233,7 @@ class Agenda:
 
 @dataclass(frozen=True)
 class Provenance:
-    """What a run was made from and with, for its results to carry."""
+    """The software version, settings and inputs of a run, which its output files carry."""
 
     version: str = ""  # of the software that accepted it
     settings: dict[str, Any] = field(default_factory=dict)  # the request, as JSON
@@ -227,6 +242,8 @@ class Provenance:
 
 @dataclass(frozen=True)
 class Run:
+    """The catalog's record of a run: its request, state, steps and checkpoints."""
+
     id: str
     owner: str
     kind: RunKind
@@ -260,23 +277,23 @@ class Run:
 
     @property
     def step(self) -> Step:
-        """The one under way, or the last."""
+        """The step that is under way, or the last step if the run has ended."""
         return self.agenda.steps[-1]
 
     @property
     def all_steps(self) -> list[Step | Forecast]:
-        """The steps so far, and then those that it may come to."""
+        """The run's steps so far, followed by those that are forecast."""
         return [*self.steps, *self.agenda.forecast]
 
     @property
     def sound_steps(self) -> list[Step]:
-        """Those that have finished, and have not been discarded."""
+        """The steps that have finished, and have not been discarded for diverging."""
         finished = self.steps[: self.steps_done]
         return [each for each in finished if each.name not in self.agenda.discarded]
 
     @property
     def step_progress(self) -> float:
-        """The part of `step` that `progress` stands for."""
+        """The fraction of the current step that has been saved durably."""
         if self.step.manifest:
             return 1.0
         return max(self.progress - self.worth(0), 0) / (self.step.share or 1)
@@ -287,7 +304,10 @@ class Run:
 
     @property
     def products(self) -> list[str]:
-        """The images that can be read. Each plane but an image's first is named NAME:PLANE."""
+        """The names of the run's images that can be read.
+
+        Each plane but an image's first is named NAME:PLANE.
+        """
         kept = (
             each for each in self.finished_with("image") if each.name not in self.agenda.expired
         )
@@ -298,13 +318,16 @@ class Run:
         return [each for each in self.steps[: self.steps_done] if artifact in each.makes]
 
     def product_meant_by(self, name: str) -> str:
-        """Return the step that a name stands for now. A predict or a solve has only one."""
+        """Resolve a product's name, which may be an alias, to the name of a step.
+
+        A predict or a solve has only one.
+        """
         if self.kind in ("predict", "solve"):
             return self.step.name
         return self.agenda.aliases.get(name, name)
 
     def worth(self, part: float) -> float:
-        """Return the progress of the steps before `step`, and of this part of it."""
+        """Return the whole run's progress, from 0 to 1, when `part` of the current step is done."""
         return sum(step.share for step in self.steps[:-1]) + part * self.step.share
 
     def result_of(self, step: str | None) -> Ref | None:
@@ -314,7 +337,7 @@ class Run:
 
 @dataclass(frozen=True)
 class Ticket:
-    """A run's place in the queue: what is asked of all runs at once, so that one scan tells it."""
+    """A run's entry in the queue, with all that scheduling needs, so one scan covers every run."""
 
     owner: str = ""
     priority: Priority = "normal"
@@ -326,12 +349,18 @@ class Ticket:
 
 @dataclass(frozen=True)
 class Standing:
+    """The state of the queue: each user's recent use of the cluster, and the waiting
+    runs in order.
+    """
+
     use: dict[str, float] = field(default_factory=dict)  # by owner: core-seconds, which fade
     waiting: tuple[str, ...] = ()  # runs, in the order that they would start
 
 
 @dataclass(frozen=True)
 class Live:
+    """The live progress of a run's current pass, which is not durable."""
+
     streamed: float  # share of the run that is done or in workers' memory; a fault may lower it
     rate: float  # visibilities/s over the last few seconds
     gridded: int  # visibilities so far in this epoch, replays included
@@ -342,7 +371,10 @@ class Live:
     sample_streamed: bytes = b""  # a bit for each chunk of `Plan.sample`
 
     def of(self, run: Run) -> "Live":
-        """As users are told it. Only the record says whether a run is paused, so the two agree."""
+        """Return this progress as users see it, saying so if the run is paused and at rest.
+
+        Only the record says whether a run is paused, so the two agree.
+        """
         at_rest = run.paused and not self.placement
         return replace(self, waiting_for="its owner to resume it") if at_rest else self
 

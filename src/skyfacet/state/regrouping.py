@@ -66,7 +66,7 @@ def _from_load(load: int) -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Samples:
-    """A count of some samples, and the sum of their `sample_digest`s."""
+    """The tally and checksum of a set of samples, used to prove that regrouping lost none."""
 
     tally: Tally = field(default_factory=Tally)
     digest: int = 0
@@ -77,7 +77,10 @@ class Samples:
 
 @dataclass(frozen=True)
 class Regrouped:
-    """The receipt of one unit. All that it names is durable."""
+    """The receipt of one unit of regrouping: what it read and wrote.
+
+    All of that is durable. All that it names is durable.
+    """
 
     index: Ref  # a `_RANGE` for each bucket after scattering; otherwise rows of the chunk table
     read: Samples  # of the accepted chunks; nothing for a bucket
@@ -86,7 +89,7 @@ class Regrouped:
 
 @dataclass(frozen=True)
 class Regrouper:
-    """Does the units of one regrouping, one at a time."""
+    """A worker's executor of the units of one regrouping, which does them one at a time."""
 
     store: Store
     plan: RegroupPlan
@@ -97,13 +100,15 @@ class Regrouper:
     check: Callable[[], None] = lambda: None  # raises if the unit is no longer wanted
 
     def sort_load(self, load: int) -> Regrouped:
-        """Sort a load by itself into chunks of the result."""
+        """Sort one load (as many chunks as fit in memory) straight into the regrouped
+        observation.
+        """
         chunks, samples = self._read_load(load)
         index, written = self._write_groups(load, [chunks])
         return Regrouped(index, samples, written)
 
     def scatter_load(self, load: int) -> Regrouped:
-        """Store a load's samples again, in the order of their buckets."""
+        """Read one load of chunks, and store its samples again in order of uv bucket."""
         chunks, samples = self._read_load(load)
         starts, bands = self.plan.buckets_of_load(load), self.plan.bands.joined()
         cuts = defaultdict[int, list[Callable[[], Chunk]]](list)
@@ -130,7 +135,9 @@ class Regrouper:
         return Regrouped(self._write_index("scattered", load, ranges), samples, Samples())
 
     def gather_bucket(self, bucket: int, indices: Sequence[Ref]) -> Regrouped:
-        """Sort a bucket into chunks of the result. One that is too full is sorted in batches.
+        """Read one uv bucket's samples from every load, and sort them into the final chunks.
+
+        One that is too full is sorted in batches.
 
         Args:
             indices: from the receipts of the loads that `plan.loads_of_bucket` gives, in order.
@@ -204,7 +211,7 @@ class Regrouper:
 
 
 def require_same_samples(accepted: Tally, read: Samples, written: Samples) -> None:
-    """Raise, unless all that was accepted was read once, and exactly that was written."""
+    """Raise unless regrouping read every accepted sample once, and wrote exactly those."""
     if read.tally != accepted:
         raise DamagedError(f"Regrouping read {read.tally}, but ingest accepted {accepted}.")
     if (written.tally.visibilities, written.digest) != (accepted.visibilities, read.digest):
@@ -227,7 +234,10 @@ def table_pages(store: Store, indices: Iterable[Ref]) -> Iterator[NDArray[np.voi
 
 
 class _Writes:
-    """Puts objects behind the work that makes them. On leaving, all are durable, or it raises."""
+    """A context that writes objects in the background.
+
+    On leaving, all are durable, or it raises.
+    """
 
     def __init__(self, store: Store, threads: Executor) -> None:
         self._store, self._threads = store, threads

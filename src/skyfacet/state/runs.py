@@ -57,7 +57,7 @@ _UNREADABLE = "The record of this run could not be read."
 
 
 def folder(run_id: str) -> str:
-    """Where the store keeps everything that a run writes."""
+    """Return the prefix of the keys of everything that a run writes to the store."""
     return f"runs/{run_id}/"
 
 
@@ -73,7 +73,10 @@ def folders_of(*needs: Observation | Ref) -> set[str]:
 
 
 def use_key(place: str) -> str:
-    """Rewritten by each run that needs the folder. There are only 16, to fit in any commit."""
+    """Return the catalog key that a new run rewrites to show that it needs this folder.
+
+    There are only 16, to fit in any commit.
+    """
     return f"used/{checksum(place.encode())[0]}"
 
 
@@ -105,7 +108,7 @@ def ended(run: Run, state: RunState) -> Run:
 
 
 def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
-    """Return the keys to put and to delete, in one commit, to make `run` the record.
+    """Return the catalog keys to put and to delete, in one commit, to save `run`'s record.
 
     Its earlier steps are not among them, because each has been put under its own key.
     """
@@ -117,7 +120,7 @@ def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
 
 
 def miscounts(step: Step, manifest: Manifest) -> list[str]:
-    """Say how a manifest fails to show that every accepted chunk was counted exactly once."""
+    """List the ways in which a manifest fails to show that every chunk was counted exactly once."""
     by_facet = "visibilities" not in step.makes
 
     def counts(tally: Tally) -> str:
@@ -142,7 +145,9 @@ class Submission:
     max_facets: int
 
     def require_room_to_grow(self) -> None:
-        """A record that outgrew a commit could be neither ended nor cancelled.
+        """Raise if the run's record could grow too large for one commit to the catalog.
+
+        Such a run could be neither ended nor cancelled.
 
         No step can be larger than the workflow that it comes from.
         """
@@ -171,7 +176,7 @@ def _existing(id: str, entry: Entry | None) -> Entry:
 
 
 def _live(entry: Entry | None) -> Live | None:
-    """An unreadable report counts as none, because the next one replaces it."""
+    """Decode a run's live progress, or return None if it is absent or unreadable."""
     with suppress(UnreadableError):
         return decode(Live, entry.value) if entry else None
     return None
@@ -194,7 +199,7 @@ class _Owned:
 
 
 def _placeholder(id: str, entry: Entry, ticket: Entry | None) -> Run:
-    """Stand in for a run's unreadable record, with just enough to cancel or delete the run."""
+    """Build a stand-in for a run's unreadable record, with just enough to cancel or delete it."""
     owner = _decode_or(_Owned(_decode_or(Ticket(), ticket).owner), entry).owner
     observation = Observation("unknown", "unknown", owner, Pointing(0.0, 0.0, 1.0, 1.0), "")
     unknown = Ref(f"{folder(id)}unknown", 0, "")
@@ -215,6 +220,10 @@ def _decode_steps(entries: Mapping[str, Entry], id: str, count: int) -> tuple[St
 
 
 class Runs:
+    """The runs in the catalog: submitting, changing and cancelling them, and reading
+    their results.
+    """
+
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self.catalog = catalog
         self.store = store
@@ -250,7 +259,10 @@ class Runs:
         return run
 
     def _vacancy(self, id: str, needs: set[str]) -> dict[str, int]:
-        """What to expect, so that the id is free and nothing needed has gone: see `deletion`."""
+        """Return the versions that a submission's commit must expect: see `deletion`.
+
+        They ensure that the run's id is free, and that none of its inputs has been deleted.
+        """
         taken = [f"deleted/{folder(id)}", f"claims/{id}"]
         gone = [f"deleted/{place}" for place in needs]
         found = get_all(self.catalog, ["deletions", *taken, *gone])  # `deletions` must be first
@@ -263,7 +275,7 @@ class Runs:
         return absent | {"deletions": deletions.version if deletions else ABSENT}
 
     def amend(self, id: str, **wishes: Any) -> Run:
-        """Set `paused` or `priority`, in the record and the ticket. The run keeps its place."""
+        """Pause or resume a run, or change its priority. The run keeps its place."""
         while True:
             run, version = self.versioned(id)
             if run.state not in ACTIVE:
@@ -275,7 +287,7 @@ class Runs:
                     return run
 
     def cancel(self, id: str) -> Run:
-        """End a run. This changes the record's version, so no commit under way can follow it."""
+        """Cancel a run. This changes the record's version, so no commit under way can follow it."""
         while True:
             run, version = self.salvaged(id)
             if run.state == "cancelled":
@@ -293,7 +305,7 @@ class Runs:
         return self.versioned(id)[0]
 
     def complete(self, id: str) -> Run:
-        """The run, for another to build on. An unfinished one's latest result is not its last."""
+        """Return a run whose results another run wants to use, or raise if it is not complete."""
         run = self.get(id)
         if run.state != "complete":
             raise _no_result(run)
@@ -312,11 +324,17 @@ class Runs:
         return replace(run, agenda=replace(run.agenda, steps=(*read(run.id, count), run.step)))
 
     def _read_earlier_steps(self, id: str, count: int) -> tuple[Step, ...]:
-        """They can be cached, because they never change and an id is never used again."""
+        """Read a run's finished steps from the catalog.
+
+        They can be cached, because they never change and an id is never used again.
+        """
         return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, count)
 
     def salvaged(self, id: str) -> tuple[Run, int]:
-        """As `versioned`, with a placeholder if the record is unreadable. Only for ending a run."""
+        """Return a run and its version, with a placeholder if its record is unreadable.
+
+        Only for ending a run.
+        """
         found = self.catalog.get_many([f"runs/{id}", f"queue/{id}"])
         entry = _existing(id, found.get(f"runs/{id}"))
         try:
@@ -325,29 +343,31 @@ class Runs:
             return _placeholder(id, entry, found.get(f"queue/{id}")), entry.version
 
     def glance(self, id: str) -> tuple[Run, Live | None, Standing]:
-        """All that a run's status needs, in one read of the catalog."""
+        """Return a run, its live progress and the state of the queue, in one read of
+        the catalog.
+        """
         keys = f"runs/{id}", f"live/{id}", "standing"
         run, live, standing = map(self.catalog.get_many(keys).get, keys)
         return self.decode(_existing(id, run).value), _live(live), _standing(standing)
 
     def all(self) -> list[Run]:
-        """Oldest first."""
+        """List every run, oldest first."""
         records, steps = self.catalog.scan("runs/"), self.catalog.scan("steps/")
         runs = readable(records, lambda data: self.decode(data, steps)).values()
         return sorted(runs, key=lambda run: run.submitted)
 
     def waiting(self) -> list[str]:
-        """The ids of queued and running runs, in the order that they were accepted."""
+        """List the ids of queued and running runs, in the order that they were accepted."""
         return list(self.tickets())
 
     def tickets(self) -> dict[str, Ticket]:
-        """Those of the same runs, in the same order."""
+        """Return the queue entries of queued and running runs, by id, in order of acceptance."""
         entries = self.catalog.scan("queue/").items()
         tickets = [(key.removeprefix("queue/"), _ticket(entry)) for key, entry in entries]
         return dict(sorted(tickets, key=lambda each: each[1].accepted))
 
     def recent(self) -> list[Run]:
-        """The queue and the last runs to end, oldest first, however many went before."""
+        """List the active runs and the last few to end, oldest first, without reading all runs."""
         # The queue first, so that a run which ends meanwhile is not missed.
         queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
         runs = {run.id: run for run in readable(queued, self._decode_queued).values()}
@@ -359,12 +379,12 @@ class Runs:
         return sorted(runs.values(), key=lambda run: run.submitted)
 
     def _copies(self) -> list[str]:
-        """The keys of those that have lately ended, in that order."""
+        """List the catalog keys of the runs that ended recently, in the order that they ended."""
         versions = self.catalog.versions("recent/")
         return sorted(versions, key=versions.__getitem__)
 
     def _ended(self, copies: list[str]) -> list[Run]:
-        """Each is fetched once: an ended run never changes, and its id is never used again."""
+        """Fetch the records of recently ended runs, caching them because they never change."""
         known = self._lately_ended
         new = get_all(self.catalog, [key for key in copies if key not in known])
         known = known | readable(new, self.decode)
@@ -408,19 +428,21 @@ class Runs:
         raise NotFoundError(f"Run {run.id} made no visibilities: export it with -o or --gains.")
 
     def receipts(self, run: Run, step: Step | None = None) -> Iterator[tuple[int, Receipt]]:
-        """Yield each unit of a step, by default the latest, that has been written for good."""
+        """Yield the number and receipt of each committed unit of a step, by default the latest."""
         prefix = f"predicted/{run.id}/{(step or run.step).name}/"
         for key, entry in self.catalog.scan(prefix).items():
             yield int(key.removeprefix(prefix)), decode(Receipt, entry.value)
 
     def predicted(self, run: Run) -> list[int]:
-        """The chunks that can be read."""
+        """List the indices of the predicted chunks that can be read so far."""
         step = self.predicting_step(run)
         units = [unit for unit, _ in self.receipts(run, step)]
         return self._predicted_chunks(step.plan).complete(units) if units else []
 
     def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
-        """A whole, checksummed chunk as complex64 [row, channel], or None while it is absent."""
+        """Read a predicted chunk as complex64 [row, channel], or return None if it is not written
+        yet.
+        """
         step = self.predicting_step(run)
         chunks = self._predicted_chunks(step.plan)
         if not 0 <= index < len(chunks):
@@ -483,11 +505,15 @@ class Runs:
             yield from refs_in(self._manifest(run, step.name))
 
     def unswept(self) -> list[str]:
-        """The runs that have ended and may have left objects that nothing names."""
+        """List the ended runs that may have left unreferenced objects in the store."""
         return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]
 
     def sweep(self, id: str) -> None:
-        """Delete what an ended run does not name. That can no longer change, so anyone may."""
+        """Delete the objects of an ended run that its record does not refer to.
+
+        The record can no longer change, so any process may do this. That can no longer change, so
+        anyone may.
+        """
         run = self.get(id)
         if run.state in ACTIVE:
             raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
@@ -502,7 +528,7 @@ class Runs:
         self.catalog.commit({}, {}, [f"sweep/{id}"])
 
     def delete_objects(self, record: bytes) -> None:
-        """Delete all that can be reached from the record of a run in the trash."""
+        """Delete every stored object that the record of a deleted run leads to."""
         run = self.decode(record)
         # Indices go after their chunks, so that a try which is cut short can be continued.
         indices = [index for step in run.steps for index in self._indices(run, step)]

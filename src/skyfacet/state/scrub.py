@@ -73,7 +73,7 @@ def _problems(check: Callable[[], Iterator[str]]) -> list[str]:
 
 
 class _Checks:
-    """Each check reads its record afresh, and yields a sentence for each problem."""
+    """The checks of a scrub, each of which reads its record afresh and yields any problems."""
 
     def __init__(self, catalog: Catalog, store: Store, read_all: bool) -> None:
         self._store, self._read_all = store, read_all

@@ -39,7 +39,7 @@ class _Declaration:
 
 @dataclass(frozen=True)
 class Delivery:
-    """What one sender is to send."""
+    """The files that one sender has declared, and the chunk indices that it was given."""
 
     sender: int
     fingerprint: str
@@ -50,7 +50,9 @@ class Delivery:
 
 @dataclass(frozen=True)
 class Deliveries:
-    """What the senders have declared so far, in the order of their chunks."""
+    """The files that all of an observation's senders have declared, in the order of
+    their chunks.
+    """
 
     each: tuple[Delivery, ...] = ()
     whole: Description | None = None
@@ -70,7 +72,7 @@ class Deliveries:
 
 
 class _Log:
-    """As much of one observation's log as this process has read."""
+    """This process's cached copy of one observation's log of declarations by senders."""
 
     def __init__(self) -> None:
         self.deliveries = Deliveries()
@@ -78,7 +80,10 @@ class _Log:
 
 
 class Senders:
-    """Safe to share between threads."""
+    """The log of the files that each sender adds to an observation.
+
+    Safe to share between threads.
+    """
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = catalog
@@ -86,7 +91,9 @@ class Senders:
         self._log = lru_cache(_CACHED_LOGS)(lambda observation_id: _Log())
 
     def deliveries(self, observation: Observation, up_to_chunk: int = MAX_CHUNKS) -> Deliveries:
-        """Read what has been declared, at least as far as the sender who has this chunk."""
+        """Read the senders' declarations, at least as far as the one that includes
+        `up_to_chunk`.
+        """
         log = self._log(observation.id)
         if up_to_chunk < (known := log.deliveries).chunks:
             return known
@@ -163,7 +170,7 @@ class Senders:
         return sum(each.description.size for each in self._declarations(observation).values())
 
     def delete(self, observation: Observation) -> None:
-        """Delete the log of an observation that is no longer in the catalog."""
+        """Delete the senders' declarations for an observation that is no longer in the catalog."""
         declarations = self._declarations(observation)
         for each in declarations.values():
             self._store.delete(each.description.key)

@@ -51,7 +51,10 @@ class OpenChunk(ABC):
 
 
 class ChunkSource(ABC):
-    """Chunks 0 to n - 1, checksummed or generated. Safe to share between threads."""
+    """A reader of an observation's chunks by index, whether they are stored or generated.
+
+    Safe to share between threads.
+    """
 
     @abstractmethod
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
@@ -90,7 +93,7 @@ class ChunkSource(ABC):
 
 
 class _PartReader:
-    """Cuts parts from one whole chunk at a time, which it keeps for the parts that follow.
+    """A reader that cuts parts out of an oversized chunk, and caches that chunk for the next part.
 
     A chunk may be a thousand times as large as its parts, so no more than one is ever held.
     """
@@ -124,19 +127,24 @@ class _OpenPart(OpenChunk):
 
 
 class WholeSource(ChunkSource):
-    """All of one observation."""
+    """A reader of all the chunks of one observation, with no selection applied."""
 
     @property
     @abstractmethod
     def contents(self) -> Contents:
-        """Raises `ConflictError` if the observation does not say."""
+        """The observation's windows, times and antennas. Raises `ConflictError` if it has none."""
 
     @abstractmethod
     def summaries(self) -> Iterator[NDArray[np.void]]:
-        """At least the fields of `SUMMARY` for every chunk, some thousands at a time."""
+        """Yield every chunk's footprint, times and weight (its `SUMMARY`), some thousands at a
+        time.
+        """
 
     def encoded(self, index: int) -> list[Bytes]:
-        """Return a chunk's encoded parts. If it was sent to us, they are the very bytes sent."""
+        """Return a chunk encoded as a list of buffers.
+
+        If it was sent to us, they are the very bytes sent.
+        """
         return encode_chunk(self.chunk(index))
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
@@ -158,7 +166,7 @@ def simulation_of(recipe: Recipe) -> "Simulation":
 
 
 def require_cheap_to_add(recipe: Recipe) -> None:
-    """Refuse at once a streamed simulation whose weights would take hours to add up."""
+    """Raise if a streamed simulation is so large that adding up its weights would take hours."""
     from skyfacet.simulate.presets import configure
 
     preset = configure(recipe.preset, recipe.options)

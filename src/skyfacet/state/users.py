@@ -49,7 +49,10 @@ class User:
         return any(hmac.compare_digest(each.digest, digest) for each in self.tokens)
 
     def owner(self, named: str) -> str:
-        """Whose a new thing is. Only the cluster's own token may act under another name."""
+        """Return who owns something that this user creates.
+
+        Only the cluster's own token may act under another name.
+        """
         return named if self is CLUSTER else self.name
 
     def require(self, owner: str, what: str) -> None:
@@ -67,12 +70,14 @@ CLUSTER = User("cluster", admin=True, max_runs=None)
 
 
 def name_in(token: str) -> str | None:
-    """The user whose token this claims to be."""
+    """Return the name of the user that a token claims to belong to, without verifying it."""
     name = token.rpartition("~")[0]
     return name if _NAME.fullmatch(name) else None
 
 
 class Users:
+    """The users and their tokens in the catalog."""
+
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
 
@@ -87,7 +92,7 @@ class Users:
         return list(readable(self._catalog.scan("users/"), partial(decode, User)).values())
 
     def add(self, user: User) -> User:
-        """Adding the same user again is harmless until they have a token."""
+        """Create a user. Adding the same user again is harmless until they have a token."""
         key = _key(user.name)
         if user.name != CLUSTER.name:
             self._catalog.commit({key: ABSENT}, {key: encode(user)})
@@ -103,11 +108,14 @@ class Users:
                 return user
 
     def remove(self, name: str) -> None:
-        """What they own stays, for an admin to keep or delete."""
+        """Remove a user and their tokens. What they own stays, for an admin to keep or delete."""
         self._catalog.commit({}, {}, [_key(name)])
 
     def issue(self, name: str, label: str) -> tuple[Token, str]:
-        """A new token's record, and its text. With 256 random bits it needs no slow hash."""
+        """Create a token for a user, and return its record and its secret text.
+
+        With 256 random bits it needs no slow hash.
+        """
         text = f"{name}~{secrets.token_urlsafe(32)}"
         token = Token(secrets.token_hex(4), _digest(text), label, time.time())
 

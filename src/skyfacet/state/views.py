@@ -30,7 +30,7 @@ _BLOCK_BITS = 4096
 
 
 def open_source(store: Store, observation: Observation) -> ChunkSource:
-    """The chunks of any sealed observation, or of a view whose picks are stored."""
+    """Open a reader of the chunks of a sealed observation, or of a stored view of several."""
     members, picks = observation.members, observation.table
     if not members:
         return whole_source(store, observation)
@@ -40,10 +40,15 @@ def open_source(store: Store, observation: Observation) -> ChunkSource:
 
 
 class View(ChunkSource):
+    """A reader of the chunks that a run selects from one or more observations."""
+
     def __init__(
         self, observation: Observation, sources: Sequence[WholeSource], picks: Callable[[], bytes]
     ) -> None:
-        """`picks` gives a bit for each chunk of each member in turn, compressed: 1 if chosen."""
+        """Take the observations' readers, and a function that loads which chunks are selected.
+
+        `picks` returns a compressed bit for each chunk of each member in turn: 1 if it is chosen.
+        """
         self.observation = observation
         self._sources, self._read_picks = sources, picks
         self._starts = [0, *accumulate(member.accepted.chunks for member in observation.members)]
@@ -52,7 +57,10 @@ class View(ChunkSource):
     def choose(
         cls, members: Sequence[Observation], sources: Sequence[WholeSource], selection: Selection
     ) -> "View":
-        """Reads the members' chunk tables, and stores nothing. The view may be empty."""
+        """Build the view of the chunks that hold selected samples, from the observations' tables.
+
+        Nothing is stored. The view may be empty.
+        """
         picks, accepted, pointings = list[NDArray[np.bool_]](), Tally(), list[Pointing]()
         for member, source in zip(members, sources, strict=True):
             before = accepted
@@ -83,7 +91,7 @@ class View(ChunkSource):
         return cls(observation, sources, lambda: bits)
 
     def thinned(self, bands: Collection[Span], most: int) -> "View":
-        """With as little as 1 / `most` of its chunks, but each of its rows in each of the bands."""
+        """Return a view of as little as 1 / `most` of the chunks, with every row in every band."""
         blocks = [list[NDArray[np.float64]]() for _ in self._sources]
         for member, summaries in self._pages():
             blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
@@ -102,7 +110,9 @@ class View(ChunkSource):
 
     @property
     def picks(self) -> bytes:
-        """Once this is stored as its record's `table`, any process can open the view."""
+        """The compressed bitmap of the selected chunks, from which any process can open
+        the view.
+        """
         return self._read_picks()
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
@@ -116,7 +126,7 @@ class View(ChunkSource):
         return _OpenCutChunk(whole, cut, cut.sampling(whole.sampling)) if cut else whole
 
     def _pages(self) -> Iterator[tuple[int, NDArray[np.void]]]:
-        """The summaries of the chunks that are picked, some at a time, each with its member."""
+        """Yield the selected chunks' summaries in batches, each with its observation's number."""
         picks, start = self._unpacked(), 0
         for member, source in enumerate(self._sources):
             for summaries in source.summaries():
@@ -157,7 +167,10 @@ class _OpenCutChunk(OpenChunk):
 
 
 class _Ones:
-    """The places of the ones among some bits. A list of them would take 64 times the memory."""
+    """An index of the positions of the 1 bits in a bitmap.
+
+    A list of them would take 64 times the memory.
+    """
 
     def __init__(self, bits: bytes) -> None:
         padded = bits + bytes(-len(bits) % (_BLOCK_BITS // 8))
@@ -185,7 +198,7 @@ def _first_frequencies(summaries: NDArray[np.void], contents: Contents) -> NDArr
 
 
 def _narrowed(pointing: Pointing, source: WholeSource, selection: Selection) -> Pointing:
-    """With the band and the start of what is selected."""
+    """Return the pointing with its band and start time narrowed to the selection."""
     if not selection:
         return pointing
     contents = source.contents

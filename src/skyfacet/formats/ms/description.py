@@ -1,4 +1,4 @@
-"""What the subtables say: spectral windows, correlations, fields and antennas."""
+"""Reading a Measurement Set's subtables: spectral windows, correlations, fields and antennas."""
 
 from collections.abc import Iterable
 
@@ -34,7 +34,9 @@ def read_setup(main: Table, description: int) -> Setup:
 
 
 def identity(main: Table) -> str:
-    """Digest what a set's samples are of: its size, and the place and channels of a few rows."""
+    """Hash a Measurement Set's size, and the coordinates and channels of a few rows, to identify
+    it.
+    """
     rows = np.unique(np.linspace(0, main.nrows() - 1, _IDENTIFYING_ROWS).astype(np.int64))
     view, digest = select(main, rows), xxhash.xxh3_128(seed=main.nrows())
     for name in ("TIME", "UVW", "ANTENNA1", "ANTENNA2"):
@@ -66,7 +68,7 @@ def _diameters(main: Table) -> tuple[float, ...]:
 
 
 def _antennas(main: Table) -> tuple[str, ...]:
-    """Their names; or their numbers, in a set that was made without describing them."""
+    """Return the antennas' names, or their numbers if the Measurement Set does not name them."""
     if "ANTENNA" in main.keywordnames():
         with open_subtable(main, "ANTENNA") as antennas:
             if antennas.nrows():

@@ -42,7 +42,7 @@ Predicted = tuple[Sampling, NDArray[np.complex64]]
 
 
 class _Places(NamedTuple):
-    """What the set says of some rows."""
+    """The uvw, field and data description of some rows of a Measurement Set."""
 
     uvw: NDArray[np.float64]
     fields: NDArray[np.int32]
@@ -55,13 +55,13 @@ class _Places(NamedTuple):
 
 
 def identify(path: str | Path) -> str:
-    """Give the identity that a set had when it was ingested, to find its chunks again."""
+    """Return the digest by which a Measurement Set is matched to the chunks ingested from it."""
     with open_for_swap(Path(path)) as main:
         return identity(main)
 
 
 def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> None:
-    """Refuse, ahead of a run, a set that cannot be written or does not hold these samples."""
+    """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples."""
     with open_for_swap(Path(path)) as main:
         target = _Target(main)
         for sampling in samplings:
@@ -69,7 +69,7 @@ def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> 
 
 
 def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None:
-    """Write every predicted chunk of an observation, given in any order.
+    """Write predicted chunks, given in any order, to a Measurement Set's MODEL_DATA column.
 
     Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
@@ -88,7 +88,7 @@ def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None
 
 
 class _Slabs:
-    """A distribution sort through scratch files, from chunks to runs of whole rows."""
+    """Scratch files through which predicted chunks are sorted back into ranges of whole rows."""
 
     def __init__(self, main: Table, folder: Path, channels: int) -> None:
         self.spans = segments(main, min(_SLAB_ROWS, max(1, SLAB_SAMPLES // channels)))
@@ -129,7 +129,10 @@ class _Slabs:
 
 
 class _Target:
-    """The Measurement Set that takes the model. The samples' rows say which field is meant."""
+    """The Measurement Set that predicted visibilities are written to.
+
+    The samples' rows say which field is meant.
+    """
 
     def __init__(self, main: Table) -> None:
         if main.partnames() != [main.name()]:
@@ -194,7 +197,10 @@ class _Target:
             view.putcol(draft, cells)
 
     def _pieces(self, descriptions: NDArray[np.int32]) -> Iterator[tuple[Setup, Rows]]:
-        """Rows of one shape, nearly in order: casacore is slow to shape cells out of order."""
+        """Yield batches of rows that have one shape, nearly in the file's order.
+
+        Casacore is slow to shape cells out of order.
+        """
         step = min(4096, math.ceil(_PIECE_SAMPLES / self.most_channels))
         for start in range(0, len(descriptions), step):
             near = descriptions[start : start + step]

@@ -52,7 +52,7 @@ class MeasurementSet(Recording):
 
 
 class _MainTable(Archive):
-    """Setups are keyed by DATA_DESC_ID."""
+    """The reader of a Measurement Set's main table, whose setups are keyed by DATA_DESC_ID."""
 
     probe_runs = 64
 
@@ -92,7 +92,9 @@ class _MainTable(Archive):
         return tiles.tile_channels if tiles else super().channels_read_together(setup)
 
     def _quick_columns(self, setup: int) -> dict[str, TiledColumn]:
-        """The columns that are better read past casacore."""
+        """Return the tiled columns that are quicker to read straight from disk than through
+        casacore.
+        """
         shape = self.setups[setup].cell_shape
         return {
             name: column
@@ -178,7 +180,7 @@ def _check_columns(main: Table, column: str) -> None:
 
 
 def _count_rows(main: Table) -> Counter[tuple[int, int]]:
-    """How many rows each (field, data description) has."""
+    """Count the rows of each pair of field and data description."""
     counts: Counter[tuple[int, int]] = Counter()
     for segment in segments(main):
         fields = read_column(main, "FIELD_ID", segment)

@@ -35,7 +35,9 @@ def write_simulation(
     channels: slice = _ALL,
     cross_hands: bool = True,
 ) -> None:
-    """Write an unpolarised sky in linear correlations. The set appears only when whole.
+    """Write a simulated, unpolarised observation as a Measurement Set in linear correlations.
+
+    The set appears only when whole.
 
     Args:
         simulation: the observation.
@@ -124,7 +126,7 @@ def _put_samples(
 def _describe(
     main: Table, simulation: Simulation, channels: slice, correlations: dict[int, tuple[int, int]]
 ) -> None:
-    """Fill the subtables."""
+    """Fill a new Measurement Set's subtables with the simulation's antennas, field and channels."""
     pointing, frequencies = simulation.pointing, simulation.frequencies[channels]
     antennas = len(simulation.antenna_positions)
     times = [main.getcell("TIME", row) for row in (0, main.nrows() - 1)]

@@ -16,7 +16,7 @@ _PIECE_SAMPLES = 2**16
 
 
 class Cells:
-    """Reads some channels of some rows, from any of a table's array columns."""
+    """A reader of some channels of some rows, from any of a table's array columns."""
 
     def __init__(
         self,
@@ -26,7 +26,7 @@ class Cells:
         channels: slice,
         tiled: Mapping[str, TiledColumn],
     ) -> None:
-        """The columns in `tiled` are read straight from their files, and the rest by casacore."""
+        """Choose the rows and channels. Columns in `tiled` are read from disk without casacore."""
         self.setup = setup
         self.channels = range(setup.cell_shape[0])[channels]
         self._main, self._rows, self._tiled = main, rows, tiled
@@ -36,13 +36,13 @@ class Cells:
         return select(self._main, self._rows)
 
     def filled(self, column: str) -> NDArray[np.bool_]:
-        """Which rows have a value in an optional column."""
+        """Return a mask of the rows that have a value in an optional column."""
         if column in self._tiled:
             return np.ones(len(self._rows), bool)
         return filled(self.view, column)
 
     def read(self, column: str, piece: slice, dtype: DTypeLike) -> NDArray:
-        """Read a run of the rows, as [row, channel, correlation]."""
+        """Read a slice of the rows of one column, as [row, channel, correlation]."""
         if column in self._tiled:
             return self._tiled[column].read(self._rows[piece], self.channels)
         channels, count = self.channels, piece.stop - piece.start
@@ -59,7 +59,10 @@ class Cells:
 def read_stokes(
     cells: Cells, column: str, stokes: Sequence[Stokes], excluded: NDArray[np.bool_]
 ) -> list[Samples]:
-    """Reduce a data column to each Stokes parameter. The `excluded` rows get no weight."""
+    """Read a data column, and form the visibilities and weights of each Stokes parameter.
+
+    The `excluded` rows get no weight.
+    """
     all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
     has_spectrum = cells.filled("WEIGHT_SPECTRUM")
@@ -85,7 +88,7 @@ def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
 
 
 def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
-    """Short runs of rows, each of one kind."""
+    """Yield slices of at most `most_rows` rows, within each of which `kinds` is constant."""
     start = 0
     for stop in [*(np.flatnonzero(np.diff(kinds)) + 1).tolist(), len(kinds)]:
         for first in range(start, stop, most_rows):

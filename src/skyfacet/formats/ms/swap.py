@@ -16,7 +16,7 @@ _UNDO = "skyfacet.undo"
 
 
 def open_for_swap(path: Path) -> AbstractContextManager[Table]:
-    """Open for writing, after undoing a removal that was cut short."""
+    """Open a Measurement Set for writing, first undoing any interrupted removal of a column."""
     undo = path / _UNDO
     with suppress(OSError):
         if filecmp.cmp(undo / "table.dat", path / "table.dat", shallow=False):
@@ -28,7 +28,9 @@ def open_for_swap(path: Path) -> AbstractContextManager[Table]:
 
 @contextmanager
 def swapping(main: Table, column: str) -> Iterator[tuple[str, Path]]:
-    """Yield a name under which to add and fill the new column, and a scratch folder."""
+    """Replace a column atomically: yield a temporary name to fill it under, and a
+    scratch folder.
+    """
     scratch, draft, old = Path(main.name(), _SCRATCH), _temporary_name(), _temporary_name()
     with writing(main.name()):
         _tidy(main)  # after a killed export; we hold the lock, so none is running
@@ -67,8 +69,11 @@ def _tidy(main: Table) -> None:
 
 
 def _remove(main: Table, column: str) -> None:
-    """Casacore deletes a column's files before it stops naming them, and in between the table
-    cannot be opened. Spare links to the files make that moment short, and possible to undo."""
+    """Remove a column from a table, in a way that can be undone after a crash.
+
+    Casacore deletes a column's files before it stops naming them, and in between the table cannot
+    be opened. Spare links to the files make that moment short, and possible to undo.
+    """
     folder = Path(main.name())
     undo = folder / _UNDO
     _commit(main)

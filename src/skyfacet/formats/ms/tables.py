@@ -20,7 +20,11 @@ _SUBTABLES = {"DATA_DESCRIPTION", "FIELD", "POLARIZATION", "SPECTRAL_WINDOW"}
 
 @contextmanager
 def open_main(path: Path, write: bool = False) -> Iterator[Table]:
-    """The main table, locked against writers. Casacore's errors in the body become ours."""
+    """Open a Measurement Set's main table, locked against other writers.
+
+    Casacore's errors within the `with` block are raised as Skyfacet's. Casacore's errors in the
+    body become ours.
+    """
     if not path.exists():
         raise BadInputError(f"There is no Measurement Set at {path}: check the path.")
     not_one = BadInputError(f"{path} is not a Measurement Set: give the folder that ends in .ms.")
@@ -46,7 +50,10 @@ def open_main(path: Path, write: bool = False) -> Iterator[Table]:
 
 
 def _open_locked(path: Path, write: bool) -> Table:
-    """Only a permanent lock is refused rather than waited for, and survives selecting rows."""
+    """Open a table with a permanent lock, or raise at once if another process holds it.
+
+    Only a permanent lock is refused rather than waited for, and survives selecting rows.
+    """
     try:
         return Table(str(path), readonly=not write, lockoptions="permanent", ack=False)
     except RuntimeError as error:
@@ -58,24 +65,27 @@ def _open_locked(path: Path, write: bool) -> Table:
 
 
 def open_subtable(main: Table, name: str, write: bool = False) -> closing[Table]:
-    """Reading takes no lock, and so never waits: the main table's lock stands for all."""
+    """Open a subtable of a Measurement Set.
+
+    Reading takes no lock, and so never waits: the main table's lock stands for all.
+    """
     path = main.getkeyword(name).removeprefix("Table: ")
     return closing(Table(path, readonly=not write, lockoptions="autonoread", ack=False))
 
 
 def select(table: Table, rows: Rows) -> Table:
-    """A view of some rows, in the order given."""
+    """Return a view of some rows of a casacore table, in the order given."""
     assert len(rows), "casacore takes an empty list to mean all rows"
     return table.selectrows(rows)
 
 
 def segments(table: Table, most_rows: int = _SEGMENT_ROWS) -> list[range]:
-    """Near-equal runs of rows, by default so few that their scalar columns fit in memory."""
+    """Split a table into nearly equal ranges of rows, whose scalar columns fit in memory."""
     return split(range(table.nrows()), math.ceil(table.nrows() / most_rows))
 
 
 def file_stamps(table: Table) -> list[tuple[int, int]]:
-    """Changes with any write to the table's cells, or to those of the tables that it refers to."""
+    """Return the sizes and modification times of a table's files, by which a write is noticed."""
     files = sorted(file for part in table.partnames() for file in Path(part).glob("table.f*"))
     return [(file.stat().st_size, file.stat().st_mtime_ns) for file in files]
 
@@ -85,14 +95,17 @@ def read_column(table: Table, name: str, rows: range) -> NDArray:
 
 
 def read_rows(table: Table, name: str, rows: Rows) -> NDArray:
-    """A small column's cells in ascending rows. Making a view takes longer than reading a run."""
+    """Read a small column at these ascending rows.
+
+    Making a view takes longer than reading a run.
+    """
     if rows[-1] - rows[0] + 1 == len(rows):
         return table.getcol(name, int(rows[0]), len(rows))
     return select(table, rows).getcol(name)
 
 
 def filled(view: Table, column: str) -> NDArray[np.bool_]:
-    """Which rows have a value in an optional array column; it may exist and yet be empty."""
+    """Return a mask of the rows that have a value in an optional array column."""
     if column not in view.colnames():
         return np.zeros(view.nrows(), bool)
     if not view.isvarcol(column):
@@ -101,7 +114,9 @@ def filled(view: Table, column: str) -> NDArray[np.bool_]:
 
 
 def tiled_manager(name: str, cell_shape: tuple[int, int]) -> dict[str, object]:
-    """Storage for an array column in tiles of whole rows, as CASA makes them."""
+    """Describe a casacore storage manager that keeps a column in tiles of whole rows,
+    as CASA does.
+    """
     channels, correlations = cell_shape
     tile = np.array([correlations, channels, np.clip(_TILE_SAMPLES // channels, 1, 1024)], np.int32)
     return {"TYPE": "TiledShapeStMan", "NAME": name, "SPEC": {"DEFAULTTILESHAPE": tile}}

@@ -32,7 +32,10 @@ _READ_AHEAD_BYTES = 2**17  # Linux may ignore the rest of a longer request
 
 @dataclass(frozen=True)
 class TiledColumn:
-    """A column in which every row has the same shape, and row n is the nth in the file."""
+    """A tiled column of a Measurement Set that can be read straight from its file.
+
+    Every row has the same shape, and row n is the nth in the file.
+    """
 
     path: Path
     dtype: np.dtype[Any]
@@ -57,7 +60,7 @@ class TiledColumn:
         return math.ceil(self.tile_rows * self.tile_channels * self._channel_bits / 8)
 
     def bytes_before(self, row: int) -> int:
-        """The size of the layers of tiles that lie wholly before a row."""
+        """Return the size in bytes of the layers of tiles that lie wholly before a row."""
         tiles_in_layer = math.ceil(self.cell_shape[0] / self.tile_channels)
         return row // self.tile_rows * tiles_in_layer * self.tile_bytes
 
@@ -90,7 +93,9 @@ class TiledColumn:
         return self.cell_shape[1] * (1 if self.dtype == bool else 8 * self.dtype.itemsize)
 
     def _read_stretches(self, file: int, bits: NDArray[np.int64], channels: int) -> NDArray[Any]:
-        """Read a run of channels from each of these places in the file, which are in bits."""
+        """Read `channels` consecutive channels at each of these offsets in the file,
+        given in bits.
+        """
         offsets, shifts = np.divmod(bits, 8)
         length = channels * self._channel_bits
         raw = np.empty((len(bits), math.ceil((length + shifts.max()) / 8)), np.uint8)
@@ -121,7 +126,9 @@ class TiledColumn:
 
 
 def find_tiled_columns(main: Table, names: Iterable[str]) -> dict[str, TiledColumn]:
-    """Find those of the columns whose layout is known, and check each against casacore."""
+    """Find which of these columns can be read straight from disk, checking each against
+    casacore.
+    """
     if main.partnames() != [main.name()] or main.endianformat() != "little":
         return {}
     found = {}
@@ -136,7 +143,7 @@ def find_tiled_columns(main: Table, names: Iterable[str]) -> dict[str, TiledColu
 
 
 def is_empty(main: Table, name: str) -> bool:
-    """Whether a tiled column has no cell with a value. False where that is slow to tell."""
+    """Return whether a tiled column has no cell with a value. False where that is slow to tell."""
     manager = main.getdminfo(name)
     return manager["TYPE"] == "TiledShapeStMan" and not manager["SPEC"]["HYPERCUBES"]
 

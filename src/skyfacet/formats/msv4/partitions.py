@@ -1,4 +1,7 @@
-"""What the small arrays and the attributes of an MSv4 say. Nothing here reads a visibility."""
+"""Reading the metadata of an MSv4: its attributes and small arrays.
+
+Nothing here reads a visibility.
+"""
 
 import math
 import re
@@ -25,7 +28,7 @@ _NUMBERED = re.compile(r"(.*)_(\d{1,9})")
 
 @contextmanager
 def plain_errors(path: Path) -> Iterator[None]:
-    """Zarr and its codecs raise all sorts of errors for a file that is not as it should be."""
+    """Turn the many errors that Zarr raises for a damaged file into one `BadInputError`."""
     try:
         yield
     except SkyfacetError:
@@ -40,7 +43,7 @@ def plain_errors(path: Path) -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Partition:
-    """One spectral window's visibilities, as [time, baseline, frequency, polarization]."""
+    """A partition of an MSv4: one window's data, as [time, baseline, frequency, polarization]."""
 
     path: Path
     variables: dict[str, str]  # its data group: the name of the array or group in each role
@@ -61,7 +64,7 @@ class Partition:
         return found
 
     def array(self, name: str) -> zarr.Array:
-        """By its role in the data group, or else by its path."""
+        """Open a Zarr array by its role in the data group, or else by its path."""
         return zarr.open_array(self.path / self.variables.get(name, name), mode="r")
 
     def values(self, name: str) -> NDArray[Any]:
@@ -77,7 +80,7 @@ class Partition:
         return self.values("time") + _EPOCHS[attributes["format"]]
 
     def diameters(self) -> list[float]:
-        """Of the dishes, which the schema lets a file leave out."""
+        """Return the dishes' diameters, or an empty list if the file leaves them out."""
         name = "antenna_xds/ANTENNA_DISH_DIAMETER"
         return self.values(name).tolist() if (self.path / name).exists() else []
 
@@ -90,7 +93,7 @@ class Partition:
         return Window(number, tuple(frequencies), (width,) * len(frequencies))
 
     def phase_centre(self, field: str) -> tuple[tuple[float, float], str]:
-        """And its frame."""
+        """Return a field's phase centre (right ascension, declination) and its coordinate frame."""
         group = self.variables["field_and_source"]
         directions = f"{group}/FIELD_PHASE_CENTER_DIRECTION"
         if self.attributes(group)["type"] != "field_and_source":
@@ -121,7 +124,7 @@ def chunk_bytes(array: zarr.Array) -> int:
 
 
 def numbered(names: Iterable[str]) -> dict[str, tuple[int, str]]:
-    """A number and a plain name for each distinct name.
+    """Give each distinct name of a field or window a number, and its name without that number.
 
     Converting an MSv2 appends the ids of fields and windows to their names, and users go on
     using those. Other names are numbered in the order that they come.
@@ -134,7 +137,9 @@ def numbered(names: Iterable[str]) -> dict[str, tuple[int, str]]:
 
 
 def _open(path: Path) -> zarr.Group:
-    """Not by its consolidated metadata, which goes stale when partitions are added or removed."""
+    """Open a Zarr group without its consolidated metadata, which goes stale as
+    partitions change.
+    """
     return zarr.open_group(path, mode="r", use_consolidated=False)
 
 

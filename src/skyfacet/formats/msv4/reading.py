@@ -24,7 +24,7 @@ _PIECE_SAMPLES = 2**16
 
 
 class _Grid(NamedTuple):
-    """Where a partition's rows are among the whole set's."""
+    """The first row number of an MSv4 partition, and its numbers of dumps and baselines."""
 
     first_row: int
     dumps: int
@@ -32,7 +32,7 @@ class _Grid(NamedTuple):
 
 
 class ProcessingSet(Archive):
-    """Setups are keyed by the partition's place in the order of their names."""
+    """The reader of an MSv4 processing set, with one setup for each partition, in order of name."""
 
     probe_runs = 2
 
@@ -81,7 +81,10 @@ class ProcessingSet(Archive):
         return split(rows, math.ceil(len(rows) / _SEGMENT_ROWS))
 
     def rows(self, setup: int, span: range) -> Rows:
-        """A baseline that is missing from a dump is padded with NaN, and is no row."""
+        """Return the rows within `span` that belong to the field and really exist.
+
+        A baseline that is missing from a dump is padded with NaN, and is left out.
+        """
         rows = np.arange(span.start, span.stop)
         with plain_errors(self.path):
             ours = self._partitions[setup].values("field_name") == self._field
@@ -147,7 +150,7 @@ class ProcessingSet(Archive):
         return setups
 
     def _places(self, setup: int, rows: Rows) -> tuple[Rows, Rows]:
-        """Each row's dump and baseline."""
+        """Return the index of each row's dump, and of its baseline."""
         return np.divmod(rows - self._grids[setup].first_row, self._grids[setup].baselines)
 
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
@@ -162,7 +165,9 @@ class ProcessingSet(Archive):
         return labels
 
     def _read(self, setup: int, role: str, rows: Rows, *rest: slice) -> tuple[NDArray[Any], Rows]:
-        """Cells that include these rows' own, as [cell, ...], and where each row's is."""
+        """Read a block of an array that includes these rows, as [cell, ...], and each row's index
+        in it.
+        """
         (dumps, at_dump), (baselines, at_baseline) = map(_cover, self._places(setup, rows))
         with plain_errors(self.path):
             array = self._partitions[setup].array(role)
@@ -172,7 +177,9 @@ class ProcessingSet(Archive):
         return cells.reshape(-1, *cells.shape[2:]), at_dump * cells.shape[1] + at_baseline
 
     def _file_stamp(self) -> str:
-        """Changes with any write to the arrays that are read, and not with new data groups."""
+        """Hash the sizes and times of the files that are read, so that a write to them
+        is noticed.
+        """
         digest = xxhash.xxh3_64()
         for partition in self._partitions:
             for role in ("correlated_data", "weight", "flag", "uvw"):
@@ -189,7 +196,10 @@ def _numbers(names: NDArray[np.str_], antennas: tuple[str, ...]) -> Rows:
 
 
 def _cover(indices: Rows) -> tuple[slice | Rows, Rows]:
-    """What to read along an axis, and where each index then is. A slice is far quicker."""
+    """Choose what to read along an axis to cover `indices`, and give their places in the result.
+
+    A slice is far quicker.
+    """
     distinct, places = np.unique(indices, return_inverse=True)
     first, stop = int(distinct[0]), int(distinct[-1]) + 1
     if stop - first <= 1.25 * len(distinct):

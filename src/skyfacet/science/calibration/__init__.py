@@ -1,4 +1,7 @@
-"""What a user asks of a solve for antenna gains, and what comes of it. See docs/calibration.md."""
+"""The settings of a solve for antenna gains, and the summary of its result.
+
+See docs/calibration.md.
+"""
 
 import math
 from bisect import bisect_right
@@ -61,7 +64,7 @@ class Calibration:
 
 
 class Flag(IntEnum):
-    """Why a solution is not used."""
+    """The flag of a gain solution: good, or the reason why it is not used."""
 
     GOOD = 0
     NO_DATA = 1
@@ -73,7 +76,10 @@ class Flag(IntEnum):
 
 @dataclass(frozen=True)
 class Intervals:
-    """The axes of a table of gains. Intervals are numbered by band, and within that by time."""
+    """The solution intervals of a table of gains, in time and frequency, and its antennas.
+
+    Intervals are numbered by band, and within that by time.
+    """
 
     times: tuple[Span, ...]  # seconds since MJD 0, ascending
     bands: tuple[Span, ...]  # of the channels' centres, Hz, ascending
@@ -87,21 +93,24 @@ class Intervals:
         return len(self) * len(self.antennas)
 
     def cover(self, contents: Contents, selection: Selection) -> bool:
-        """Whether each time and channel that is selected lies in an interval."""
+        """Return whether every selected time and channel lies in a solution interval."""
         first, last = selection.times_of(contents)
         times = (time for time in contents.dumps or contents.times if first <= time <= last)
         channels = (middle for middle, _ in selection.channels_of(contents))
         return _within(times, self.times) and _within(channels, self.bands)
 
     def dealt(self, shards: int) -> list[range]:
-        """Each shard has a run of intervals. The first runs are the longest."""
+        """Divide the solution intervals into one consecutive range for each shard.
+
+        The first runs are the longest.
+        """
         each = math.ceil(len(self) / shards)
         return [range(len(self))[shard * each : (shard + 1) * each] for shard in range(shards)]
 
 
 @dataclass(frozen=True)
 class Solving:
-    """A calibration, as it falls on some data."""
+    """The settings of a gain solve, with the solution intervals that they give on some data."""
 
     calibration: Calibration
     intervals: Intervals
@@ -128,7 +137,7 @@ class Solving:
         return cls(calibration, intervals)
 
     def pooled(self, count: int) -> Self:
-        """With about this many intervals joined into each, in time."""
+        """Return this solve with about `count` solution intervals in time joined into each."""
         times = self.intervals.times
         parts = math.ceil(len(times) / count)
         edges = pairwise(len(times) * part // parts for part in range(parts + 1))
@@ -143,7 +152,9 @@ class Solving:
 
 @dataclass(frozen=True)
 class GainSummary:
-    """The fit of a whole table. Only good solutions count, and the model's scale does not matter.
+    """Statistics of how well a whole table of gains fits the data.
+
+    Only good solutions count, and the model's scale does not matter.
 
     A misfit is the power in data minus model, over the power in the fitted model. Both are averaged
     over each baseline's interval first, and the model is scaled to the data in each interval.
@@ -177,7 +188,10 @@ def _within(values: Iterable[float], spans: Sequence[Span]) -> bool:
 
 
 def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:
-    """An interval begins at a dump, so gaps between scans and nights cost nothing."""
+    """Return the solution intervals in time, each at most `seconds` long.
+
+    An interval begins at a dump, so gaps between scans and nights cost nothing.
+    """
     if not all(each.dumps for each in contents):
         return _even_times(seconds, contents)
     times = set[float]()
@@ -192,9 +206,10 @@ def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -
 
 
 def _dumps(times: Sequence[float]) -> list[Span]:
-    """The baselines of one dump may differ a little in time, so tight clusters count as one.
+    """Group sorted times into dumps, and return the first and last time of each.
 
-    Dumps that are truly fast follow each other evenly, and so make no such clusters.
+    The baselines of one dump may differ a little in time, so a tight cluster counts as one. Dumps
+    that are truly fast follow each other evenly, and so make no such clusters.
     """
     for gap in _GAPS:
         spans: list[Span] = []

@@ -1,4 +1,4 @@
-"""Where the sky truly lies, which gains that are fitted to a displaced model would hide.
+"""Measuring the shift in the sky's position that gains fitted to a displaced model would hide.
 
 Moving the sky by s = (l, m) turns each baseline by 2 pi u.s, and gains can do the same. So the
 gains follow the model and the model follows the gains, and both stay wherever they began. But u
@@ -31,7 +31,9 @@ Floats = NDArray[np.float64]
 
 
 class Slopes(NamedTuple):
-    """Weighted sums of products over baselines, which add from one interval to the next.
+    """Sums for fitting a shift of the sky to the antennas' slopes of phase across the band.
+
+    They are weighted products over baselines, and add from one solution interval to the next.
 
     u and v are the differences of places, and t is that of slopes.
     """
@@ -45,7 +47,7 @@ class Slopes(NamedTuple):
     weight: float = 0
 
     def shift(self) -> tuple[float, float]:
-        """Of the true sky from the model, in direction cosines; or none, if it is in doubt."""
+        """Return the true sky's offset (l, m) from the model, or zeros if the fit is in doubt."""
         pull = np.array([self.ut, self.vt])
         turns = np.linalg.lstsq([[self.uu, self.uv], [self.uv, self.vv]], pull, rcond=1e-6)[0]
         explained = turns @ pull
@@ -55,14 +57,20 @@ class Slopes(NamedTuple):
 
 
 def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
-    """The places as [antenna, (u, v)], and their fit to the slopes. Unused gains must be 0."""
+    """Estimate each antenna's position, as [antenna, (u, v)], and fit the phase slopes to it.
+
+    Unused gains must be 0.
+    """
     assert sums.moments is not None
     second, first = np.tril_indices(len(gains))
     products, moments = gains[first] * gains[second].conj(), sums.moments
     squares = np.abs(products) ** 2
 
     def by_antenna(weights: Floats, pulls: Floats) -> Floats:
-        """The least-squares x, from each baseline's weight and its weight times x_p - x_q."""
+        """Solve by least squares for a value x at each antenna, from the differences x_p - x_q.
+
+        `weights` are the baselines' weights, and `pulls` are the weights times the differences.
+        """
         normal, totals = np.zeros((len(gains),) * 2), np.zeros((len(gains), pulls.shape[1]))
         normal[first, second] = normal[second, first] = -weights
         diagonal = -normal.sum(axis=1)
@@ -83,5 +91,5 @@ def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
 
 
 def centred(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:
-    """What the solve would have found, had the model been moved by `shift`."""
+    """Return the gains that the solve would have found, had the model been moved by `shift`."""
     return gains * np.exp(-1j * math.tau * (places @ shift))

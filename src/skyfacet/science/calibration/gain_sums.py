@@ -28,14 +28,17 @@ Terms = NDArray[np.void]
 
 
 class Sums(NamedTuple):
-    """One interval's, as BLAS packs an upper triangle: p <= q is at p + q (q + 1) / 2."""
+    """The sums for each baseline in one solution interval, from which gains are solved.
+
+    They are packed as BLAS packs an upper triangle: p <= q is at p + q (q + 1) / 2.
+    """
 
     cross: NDArray[np.complex128]  # X
     power: NDArray[np.float64]  # Y
     moments: NDArray[np.void] | None = None
 
     def weighted(self, factors: NDArray[np.float64]) -> "Sums":
-        """With a factor for each baseline."""
+        """Return these sums with each baseline multiplied by its factor."""
         moments = self.moments
         if moments is not None:
             moments = (_numbers(moments) * factors[:, None]).view(MOMENTS)[:, 0]
@@ -43,7 +46,7 @@ class Sums(NamedTuple):
 
 
 def _numbers(moments: NDArray[np.void]) -> NDArray[np.float64]:
-    """The same memory, as [baseline, number]."""
+    """View an array of `MOMENTS` records as floats, [baseline, number], without copying."""
     return moments[:, None].view(np.float64)
 
 
@@ -60,7 +63,10 @@ def interval_bytes(antennas: int, centred: bool) -> int:
 
 
 class Locator:
-    """Finds the intervals that samples fall in. It gives -1 for those that are in none."""
+    """A lookup of the solution interval that each sample falls in.
+
+    It gives -1 for those that are in none.
+    """
 
     def __init__(self, intervals: Intervals) -> None:
         self._times, self._bands = np.transpose(intervals.times), np.transpose(intervals.bands)
@@ -70,7 +76,9 @@ class Locator:
         return _find(self._times, sampling.times)
 
     def bands(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
-        """Each run of channels that shares a band."""
+        """Yield each solution band that a chunk has channels in, with the slice of
+        those channels.
+        """
         bands = _find(self._bands, sampling.frequencies)
         for start, stop in pairwise([0, *np.flatnonzero(np.diff(bands)) + 1, len(bands)]):
             yield int(bands[start]), slice(start, stop)
@@ -82,7 +90,7 @@ def _find(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np
 
 
 class UnitSums:
-    """The terms of a unit's chunks, sorted by shard."""
+    """One work unit's contributions to the sums of a gain solve, sorted by receiving shard."""
 
     def __init__(self, solving: Solving, shards: int) -> None:
         self._solving, self._locator = solving, Locator(solving.intervals)
@@ -122,13 +130,16 @@ class UnitSums:
             self._deal(terms[wanted & (terms["power"] > 0)])
 
     def _middle(self, band: int) -> float:
-        """In waves for each metre."""
+        """Return the central frequency of a solution band, in wavelengths per metre."""
         return sum(self._solving.intervals.bands[band]) / 2 / SPEED_OF_LIGHT
 
     def _sum(
         self, terms: Terms, chunk: Chunk, model: NDArray[np.complex64], channels: slice, band: int
     ) -> None:
-        """A few rows at a time, so that the scratch stays in the cache."""
+        """Sum the data times the model over some channels of each row, into `terms`.
+
+        It takes a few rows at a time, so that the temporary arrays stay in the cache.
+        """
         sampling, least = chunk.sampling, self._solving.calibration.min_uv
         all_weights = chunk.weights[:, channels] if chunk.weights.shape[1] > 1 else chunk.weights
         waves = sampling.frequencies[channels] / SPEED_OF_LIGHT
@@ -157,7 +168,10 @@ class UnitSums:
 
 
 def _along_rows(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
-    """Single precision is enough for one row, unless it overflows or a flagged sample is NaN."""
+    """Sum W V conj(M) and W |M|^2 over the channels of each row.
+
+    Single precision is enough, unless it overflows or a flagged sample is NaN.
+    """
     with np.errstate(all="ignore"):
         cross, power = _products(data, model, weights)
     if np.isfinite(cross).all() and np.isfinite(power).all():
@@ -173,7 +187,10 @@ def _products(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray,
 
 
 class GainShard:
-    """The sums of a run of intervals. `sums` is the result of an earlier `fold`, in any shape."""
+    """One worker's share of the sums of a gain solve: a range of solution intervals.
+
+    `sums` is the result of an earlier `fold`, in any shape.
+    """
 
     def __init__(
         self, solving: Solving, intervals: int, sums: NDArray[np.float64] | None = None
@@ -198,7 +215,10 @@ class GainShard:
                     np.add.at(totals, places, values)
 
     def fold(self) -> NDArray[np.float64]:
-        """All that was added, as one flat array. Later calls change the same array."""
+        """Return the sums of all that has been added, as one flat array.
+
+        Later calls change the same array.
+        """
         return self._sums
 
     def interval(self, index: int) -> Sums:

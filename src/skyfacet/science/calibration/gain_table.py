@@ -20,25 +20,30 @@ _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
 
 
 def solved_type(centred: bool) -> np.dtype[np.void]:
-    """Of a solution as it is stored. One that is yet to be centred has its antenna's place."""
+    """Return the dtype of a stored gain solution.
+
+    One that is yet to be centred has its antenna's place.
+    """
     return _PLACED if centred else SOLUTION
 
 
 class GainTable:
-    """Only the intervals that a chunk falls in need be at hand, and only a few at a time."""
+    """A table of antenna gains that corrects chunks, loading only the intervals that it needs."""
 
     def __init__(self, intervals: Intervals, row: Callable[[int], NDArray[np.void]]) -> None:
-        """`row` gives an interval's solutions."""
+        """Take the table's axes, and a function `row` that loads one interval's solutions."""
         self.intervals, self.row = intervals, row
         self._locator = Locator(intervals)
         kept = max(1, _SOLUTIONS_AT_ONCE // len(intervals.antennas))
         self._inverses = lru_cache(kept)(self._invert)
 
     def correct(self, chunk: Chunk) -> Chunk:
-        """Samples with no good solution get weight 0. Other weights stay as they are.
+        """Divide a chunk's visibilities by the gains.
 
-        So a density and a PSF hold for any gains. The chunk still counts as the stored one.
-        If one band holds all its channels, the correction is left in its `factors`.
+        Samples with no good solution get weight 0.
+
+        Other weights stay as they are, so a density and a PSF hold for any gains. The chunk keeps
+        its tally. If one band holds all its channels, the correction is left in its `factors`.
         """
         sampling, weights = chunk.sampling, chunk.weights
         assert sampling.antennas is not None

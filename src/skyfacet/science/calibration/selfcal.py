@@ -32,7 +32,10 @@ FINAL_CLEANING = Cleaning(niter=1_000_000, auto_threshold=1, auto_mask=5)
 
 @dataclass(frozen=True)
 class Cycle:
-    """Up to `cleaning.nmiter` major cycles, each of which solves against its new model."""
+    """One cycle of self-calibration: its settings for cleaning and for solving gains.
+
+    It has up to `cleaning.nmiter` major cycles, each of which solves against its new model.
+    """
 
     cleaning: Cleaning
     calibration: Calibration
@@ -59,9 +62,10 @@ _LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), _AMPLITUDES, fused=False, cent
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
-    """Phases alone, then amplitudes too with a model made afresh, and then a deep model.
+    """Return the default cycles of self-calibration.
 
-    A branch has `done` cycles behind it.
+    They solve for phases alone, then for amplitudes too with a fresh model, and then make a deep
+    model. `done` counts the cycles that a branched run inherits from its parent.
     """
     count = max(3 - done, 1) if count is None else count
     if not 0 <= count <= MAX_CYCLES:
@@ -73,11 +77,17 @@ def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
 
 
 def hurried(cycle: Cycle) -> Cycle:
-    """What is left lay in the noise of the thinned data, so a round may go as deep as two did."""
+    """Return the cycle with each round cleaning as deep as two did before.
+
+    That is safe after thinned data, because what is left lay in their noise.
+    """
     cleaning = replace(cycle.cleaning, mgain=1 - (1 - cycle.cleaning.mgain) ** 2)
     return replace(cycle, cleaning=cleaning, fused=True)
 
 
 def pooling_for(snr: float, pooling: int) -> int:
-    """How many intervals to join, given the signal to noise that `pooling` of them had."""
+    """Return how many solution intervals to join to reach the wanted signal to noise.
+
+    `snr` is the signal to noise that was measured with `pooling` intervals joined.
+    """
     return math.ceil(pooling * (WANTED_SNR / max(snr, 1)) ** 2)

@@ -30,7 +30,7 @@ Gains = NDArray[np.complex128]
 
 
 class Fit(NamedTuple):
-    """Sums over good solutions, which add from one interval to the next."""
+    """Statistics of a gain solve, as sums over good solutions that add across intervals."""
 
     solutions: float = 0
     good: float = 0
@@ -78,7 +78,11 @@ class Fit(NamedTuple):
 
 
 def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray[np.void], Fit]:
-    """A solution for each antenna. The next good one stands in for a flagged reference."""
+    """Solve for each antenna's gain in one interval, and return the solutions and their fit.
+
+    If the reference antenna is flagged, the next good one takes its place. The next good one stands
+    in for a flagged reference.
+    """
     if calibration.balanced:
         sums = _balanced(sums)
     flags, baselines = _connected(sums, calibration.min_baselines)
@@ -126,8 +130,11 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
 
 
 def _balanced(sums: Sums) -> Sums:
-    """A baseline counts as the square of its flux. The short ones of an extended sky would outvote
-    all the others, and theirs is the flux that an unfinished model lacks."""
+    """Cap each baseline's weight in the solve at the median baseline's.
+
+    A baseline counts as the square of its flux, so the short ones of an extended sky would outweigh
+    all the others, and theirs is the flux that an unfinished model lacks.
+    """
     present = sums.power[sums.power > 0]
     if not present.size:
         return sums
@@ -135,7 +142,10 @@ def _balanced(sums: Sums) -> Sums:
 
 
 def _connected(sums: Sums, fewest: int) -> tuple[NDArray[np.uint8], float]:
-    """Flag antennas until all the rest have enough baselines among them, and count those."""
+    """Flag antennas until all the rest have enough baselines among them.
+
+    Returns each antenna's flag, and the number of baselines that remain.
+    """
     present = (sums.power > 0).astype(float)
     counts = _real_times(present, np.ones(math.isqrt(2 * len(present))))
     flags = np.where(counts, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
@@ -146,7 +156,10 @@ def _connected(sums: Sums, fewest: int) -> tuple[NDArray[np.uint8], float]:
 
 
 def _iterate(sums: Sums, used: NDArray[np.bool_], phase: bool) -> tuple[Gains, NDArray[np.float64]]:
-    """The gains, which are 0 where not used, and the relative size of each one's last step."""
+    """Run StEFCal's iterations, and return the gains and the relative size of their last steps.
+
+    The gain of an antenna that is not used is 0.
+    """
     gains = used.astype(complex)
     for iteration in range(MAX_ITERATIONS):
         best = _times(sums.cross, gains) * used
@@ -161,7 +174,7 @@ def _iterate(sums: Sums, used: NDArray[np.bool_], phase: bool) -> tuple[Gains, N
 
 
 class _Misfit:
-    """sum |X - s g_p conj(g_q) Y|^2 / Y over the baselines among some antennas.
+    """The misfit of gains to the data: sum |X - s g_p conj(g_q) Y|^2 / Y over baselines.
 
     The positive scale s is fitted. Phases alone cannot make up for a model that is too bright or
     too faint, and that difference must not be taken for noise.
@@ -193,12 +206,12 @@ def _real_times(packed: NDArray[np.float64], vector: NDArray) -> NDArray[np.floa
 
 
 def _among(packed: NDArray[np.float64], factors: NDArray) -> float:
-    """The sum over baselines, each times the factors of its two antennas."""
+    """Sum a packed matrix over baselines, each multiplied by the factors of its two antennas."""
     return float(factors @ _real_times(packed, factors)) / 2
 
 
 def _ratio(top: NDArray, bottom: NDArray) -> NDArray:
-    """0 where there is nothing to divide by."""
+    """Divide two arrays, giving 0 where there is nothing to divide by."""
     return np.divide(top, bottom, out=np.zeros_like(top), where=bottom > 0)
 
 

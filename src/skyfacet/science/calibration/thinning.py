@@ -28,7 +28,10 @@ _GOLDEN = (1 + math.sqrt(5)) / 2
 def staggered(
     blocks: NDArray[np.float64], bands: Iterable[Span], antennas: int, most: int
 ) -> NDArray[np.bool_]:
-    """Which chunks to keep, given a frequency of each one's block. Each band keeps every group."""
+    """Choose the chunks that thinned data keep, as a mask, given each one's first frequency.
+
+    Every solution band keeps some channels of every group of rows. Each band keeps every group.
+    """
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
     for_each_row = 2 if antennas <= MAX_CENTRED else 1  # centring needs a slope on each baseline
@@ -41,7 +44,7 @@ def staggered(
 
 
 def thermal_noise(thin: float, whole: float, factor: float) -> float:
-    """Of all the data, from the noise in two residuals of one model.
+    """Estimate the thermal noise of all the data, from residuals of thinned and of whole data.
 
     Thinning multiplies the thermal variance by `factor`, and leaves that of the errors as it is.
     """

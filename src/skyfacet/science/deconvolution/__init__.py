@@ -1,4 +1,4 @@
-"""What a user asks of CLEAN, and how deep one round of minor cycles may go on every facet."""
+"""The settings of CLEAN, and the threshold that all facets share in a round of minor cycles."""
 
 import math
 from collections.abc import Sequence
@@ -53,7 +53,7 @@ class Cleaning:
 
 @dataclass(frozen=True)
 class Survey:
-    """Of the residual in one box, in Jy/beam."""
+    """The noise, peaks and model flux that were measured in one box of the residual image."""
 
     noise: float  # from the median absolute deviation
     peak: float  # where the user's mask allows cleaning
@@ -64,13 +64,19 @@ class Survey:
     squares: float = 0.0  # the sum over the residual's pixels, in (Jy/beam)^2
 
     def cleanable_peak(self, mask_level: float) -> float:
-        """The peak under an automatic mask, which is open above `mask_level` and on the model."""
+        """Return the highest peak that the automatic mask allows to be cleaned.
+
+        The mask is open above `mask_level`, and wherever the model has components.
+        """
         return self.peak if self.peak >= mask_level else self.modelled_peak
 
 
 @dataclass(frozen=True)
 class Orders:
-    """The same for every box of the image, so that no facet cleans another's sidelobes."""
+    """The threshold and limits for one round of minor cycles.
+
+    They are the same for every box of the image, so that no facet cleans another's sidelobes.
+    """
 
     noise: float
     peak: float
@@ -92,7 +98,15 @@ def orders_for(
     iterations_done: int,
     noise_before: float,
 ) -> Orders:
-    """`sidelobe` is the PSF's highest beyond a box's margin; `noise_before` is the last cycle's."""
+    """Choose the threshold and limits of the next round of minor cycles.
+
+    Args:
+        cleaning: The user's settings.
+        surveys: The statistics of the residual in every box of the image.
+        sidelobe: The PSF's highest sidelobe beyond a box's margin.
+        iterations_done: The minor iterations of earlier rounds.
+        noise_before: The previous major cycle's noise, in Jy/beam.
+    """
     noise = noise_of(surveys)
     mask_level = (cleaning.auto_mask or 0) * noise
     peaks = [each.cleanable_peak(mask_level) for each in surveys]

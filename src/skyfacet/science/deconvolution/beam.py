@@ -18,7 +18,9 @@ _NARROWEST = 0.1  # pixels: any narrower Gaussian has the same samples
 
 
 def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
-    """Least squares, with the peak held at 1 on the middle pixel of the square cut-out [y, x].
+    """Fit a Gaussian beam by least squares to a square PSF [y, x], with `pixel` in radians.
+
+    The peak is held at 1 on the middle pixel.
 
     The Gaussian is exp(-4 ln 2 ((a / major)^2 + (b / minor)^2)), for a along the major axis.
     """
@@ -31,7 +33,10 @@ def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
     north, west = np.mgrid[-reach:reach, -reach:reach]
 
     def misfit(guess: NDArray[np.float64]) -> NDArray[np.float64]:
-        """`guess` is a triangular root of the quadratic form, which so stays positive."""
+        """Return the Gaussian minus the PSF at each pixel.
+
+        `guess` is a triangular root of the quadratic form, which therefore stays positive.
+        """
         form = (guess[0] * north - guess[1] * west) ** 2 + (guess[2] * west) ** 2
         return (np.exp(-HALF_POWER * form) - wanted).ravel()
 

@@ -12,7 +12,10 @@ _GAINING = 0.97  # a round that leaves less than this of the noise is worth anot
 
 @dataclass(frozen=True)
 class NoiseFloor:
-    """What earlier rounds say of the lowest noise that can be had. All figures are in Jy/beam."""
+    """Evidence from earlier rounds of cleaning about the lowest noise that can be reached.
+
+    All figures are in Jy/beam.
+    """
 
     noise_before: float  # of the residual that the last round began with
     peak_before: float

@@ -37,6 +37,8 @@ _SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pi
 
 @dataclass(frozen=True)
 class Box:
+    """A region that is cleaned by itself: its core, and the core with a margin around it."""
+
     core: Region
     whole: Region  # with the margin, as far as the image goes
 
@@ -51,13 +53,13 @@ class Box:
 
 
 def within(part: Region, whole: Region) -> Region:
-    """Where a region of the image lies in an array that holds a larger one."""
+    """Return where a region of the image lies in an array that holds the larger region `whole`."""
     y, x = (slice(a.start - b.start, a.stop - b.start) for a, b in zip(part, whole, strict=True))
     return y, x
 
 
 def boxes(region: Region, size: int) -> Iterator[Box]:
-    """Near-equal ones, whose cores cover the region."""
+    """Cut a region of the image into nearly equal boxes for cleaning, each with its margin."""
 
     def cuts(side: slice) -> list[slice]:
         count = math.ceil((side.stop - side.start) / LARGEST_CORE)
@@ -72,14 +74,16 @@ def widest_box(facet_size: int, size: int) -> int:
 
 
 def far_sidelobe(psf: Pixels) -> float:
-    """The highest that a source beyond a box's margin can leave in its core."""
+    """Return the PSF's highest sidelobe at a greater distance than a cleaning box's margin."""
     offsets = np.abs(np.arange(len(psf)) - len(psf) // 2)
     far = np.maximum.outer(offsets, offsets) > min(MARGIN, len(psf) // 4)
     return float(np.abs(psf).max(initial=0, where=far))
 
 
 def damping(image: ImageGeometry) -> float:
-    """A spike for the PSF's peak (Cornwell 1983), which keeps a wide field from diverging.
+    """Return the height of the spike that is added to the PSF's peak (Cornwell 1983).
+
+    It keeps the cleaning of a wide field from diverging.
 
     Away from the centre, w shears the uv coverage. Pairs of opposite components can then be faint
     by the central PSF and bright in truth, and the spike keeps minor cycles from piling them up.
@@ -89,7 +93,7 @@ def damping(image: ImageGeometry) -> float:
 
 @dataclass(frozen=True)
 class Scene:
-    """A box's pixels, margin included."""
+    """The residual, model and mask of one box that is being cleaned, with its margin."""
 
     box: Box
     residual: Pixels
@@ -104,8 +108,11 @@ class Scene:
 
     @property
     def modelled(self) -> NDArray[np.bool_]:
-        """Where the model is brighter than the noise. The faint wings of a wide component are
-        left out: cleaning there would fit the noise, and so lower an automatic threshold."""
+        """A mask of the pixels where the model is brighter than the noise.
+
+        The faint wings of a wide component are left out: cleaning there would fit the noise, and so
+        lower an automatic threshold.
+        """
         return np.abs(self.model) * self.beam**2 > self.noise
 
     def survey(self, negative: bool) -> Survey:
@@ -120,7 +127,10 @@ class Scene:
         )
 
     def clean(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:
-        """The core's new components, their iterations, and whether they reach the threshold.
+        """Run minor cycles in this box.
+
+        Returns the new components in its core, the number of iterations, and whether the threshold
+        was reached.
 
         `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
         """
@@ -137,7 +147,10 @@ class Scene:
         return found + own, max(iterations, int(own.any())), reached
 
     def _refitting(self, psf: Pixels, orders: Orders) -> Pixels | None:
-        """What puts the model's bright points between pixels, in deep rounds of Hogbom."""
+        """Return the change that moves the model's bright points to positions between pixels.
+
+        It is None except in deep rounds of Hogbom cleaning.
+        """
         if not (orders.refits and orders.iterations):
             return None
         points = list(refitted(self.model, self.residual, psf, self.mask, orders.noise))
@@ -171,21 +184,27 @@ class Scene:
 
 
 def _middle(pixels: Pixels) -> float:
-    """The upper median. NumPy's selects three values, and takes four times as long."""
+    """Return the upper median of the pixels.
+
+    NumPy's selects three values, and takes four times as long.
+    """
     values = pixels.flatten()
     values.partition(len(values) // 2)
     return float(values[len(values) // 2])
 
 
 def _grown(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """A maximum filter, by shifting, which takes a quarter of SciPy's time."""
+    """Dilate a mask by a few pixels.
+
+    Shifting the array takes a quarter of the time of SciPy's maximum filter.
+    """
     padded, shifts = np.pad(mask, _MASK_GROWTH), range(2 * _MASK_GROWTH + 1)
     tall = reduce(or_, (padded[shift : shift + mask.shape[0]] for shift in shifts))
     return reduce(or_, (tall[:, shift : shift + mask.shape[1]] for shift in shifts))
 
 
 def _dirtied(model: Pixels, psf: Pixels) -> Pixels:
-    """What minor cycles would take from an image in finding this model."""
+    """Convolve a model with the PSF, which gives what minor cycles subtract from the residual."""
     half = len(psf) // 2
     shape = [fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
     spectrum = fft.rfft2(model, shape)
@@ -201,7 +220,10 @@ def _deconvolve(
     cleaning: Cleaning,
     orders: Orders,
 ) -> tuple[Pixels, int]:
-    """radler wants a PSF of the image's size, so the box is padded to the PSF's, and masked."""
+    """Run radler's minor cycles, and return the components and the number of iterations.
+
+    radler wants a PSF of the image's size, so the box is padded to the PSF's, and masked.
+    """
     import radler
     from astropy.io import fits
 
@@ -232,6 +254,9 @@ def _deconvolve(
 
 
 def _scales(beam: float, side: int) -> list[float]:
-    """A point, then four beams and its doublings, for as long as a margin can hold them."""
+    """Choose the scales of multiscale CLEAN, in pixels.
+
+    They are a point, then four beams and its doublings, for as long as a margin can hold them.
+    """
     scales = 4 * max(beam, 1) * 2.0 ** np.arange(10)
     return [0.0, *scales[scales <= min(MARGIN, side / 2)].tolist()]

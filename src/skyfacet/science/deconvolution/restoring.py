@@ -19,7 +19,7 @@ _REACH = 3  # widths of the beam, where it is 1e-11
 
 
 def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
-    """With a peak of 1 in the middle."""
+    """Sample the restoring beam on pixels of `pixel` radians, with a peak of 1 in the middle."""
     reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
     north, west = np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel
     along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
@@ -28,7 +28,9 @@ def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
 
 
 def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
-    """residual + model * beam, in Jy/beam, margin included."""
+    """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
+    beam.
+    """
     restored, kernel = scene.residual.copy(), beam_pixels(beam, pixel)
     reach = len(kernel) // 2
     for patch in _patches(scene.model, reach):
@@ -41,7 +43,10 @@ def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
 
 
 def _patches(model: Pixels, reach: int) -> Iterator[Region]:
-    """Disjoint, and holding every pixel within reach of a component. Most of a model is empty."""
+    """Yield disjoint regions that hold every pixel within `reach` of a model's components.
+
+    Most of a model is empty.
+    """
 
     def runs(pixels: Pixels) -> list[slice]:
         labels, _ = ndimage.label(ndimage.maximum_filter1d(pixels.any(axis=1), 2 * reach + 1))
@@ -52,7 +57,7 @@ def _patches(model: Pixels, reach: int) -> Iterator[Region]:
 
 
 def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.void]:
-    """Components within about a beam of each other make one source.
+    """Find the sources in a box, by joining components within about a beam of each other.
 
     A source belongs to the box whose core has its peak. Its flux is that of its components, and
     what cleaning has left at that peak.
@@ -80,6 +85,9 @@ def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.voi
 
 
 def _weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:
-    """Negative components are mostly noise, but those of a bright point between pixels place it."""
+    """Return the weights with which a source's components set its position.
+
+    Negative components are mostly noise, and count only for a bright point between pixels.
+    """
     placed = components.max() > FAINTEST * noise and 4 * components.sum() > np.abs(components).sum()
     return components.copy() if placed else np.maximum(components, 0)

@@ -1,4 +1,4 @@
-"""A row of a source list."""
+"""The columns of a list of sources, as a NumPy record type."""
 
 import numpy as np
 

@@ -26,7 +26,7 @@ Patch = tuple[slice, slice]
 def refitted(
     model: Floats, residual: Floats, psf: Floats, mask: NDArray[np.bool_] | None, noise: float
 ) -> Iterator[tuple[Patch, Floats]]:
-    """Patches of the model, each with the one point that would leave less in its residual.
+    """Yield bright patches of the model, each with a point source that fits the data better.
 
     Each depends only on the pixels near it, so the boxes on both sides of a seam agree.
     """
@@ -43,7 +43,7 @@ def refitted(
 
 
 def _bright_patches(model: Floats, level: float) -> Iterator[Patch]:
-    """Disjoint, and wholly within the model: each is around the brightest component near it."""
+    """Yield disjoint patches of the model, each centred on a local peak above `level`."""
     inside = model[_REACH:-_REACH, _REACH:-_REACH]
     for y, row in enumerate(inside, _REACH):
         for x in (np.flatnonzero(row > level) + _REACH).tolist():
@@ -56,7 +56,10 @@ def _around(y: int, x: int, reach: int) -> Patch:
 
 
 def _better_point(components: Floats, residual: Floats, response: Floats) -> Floats | None:
-    """`response` is [y, x] of the image, by [y, x] of a component."""
+    """Fit one point source to a patch's components, or return None if it is no better.
+
+    `response` is the PSF as [y, x] of the image, by [y, x] of a component.
+    """
     unit = float(components.max())
     alone = (residual + np.tensordot(response, components)) / unit
 
@@ -70,7 +73,7 @@ def _better_point(components: Floats, residual: Floats, response: Floats) -> Flo
 
 
 def _point(flux: float, y: float, x: float) -> Floats:
-    """Lanczos's kernel, this far from the middle of a patch."""
+    """Draw a point source at the offset (y, x) from a patch's middle, with Lanczos's kernel."""
     offsets = np.arange(-_REACH, _REACH + 1) - np.array([[y], [x]])
     sides = np.sinc(offsets) * np.sinc(offsets / _TAPS) * (np.abs(offsets) < _TAPS)
     return flux * np.outer(*sides)

@@ -1,4 +1,4 @@
-"""How a user wants the samples weighted. `weight_grid` and `factors` have the mathematics."""
+"""The settings of imaging weights. `weight_grid` and `factors` have the mathematics."""
 
 import math
 from dataclasses import dataclass
@@ -11,7 +11,7 @@ MAX_ROBUST = 10.0
 
 @dataclass(frozen=True)
 class Weighting:
-    """Each field means what WSClean's option of that name does."""
+    """The settings of imaging weights, each of which means what it does in WSClean."""
 
     scheme: Literal["natural", "uniform", "briggs"] = "natural"
     robust: float = 0.0  # Briggs's R: about -2 is uniform, and 2 natural
@@ -38,7 +38,7 @@ class Weighting:
 
     @property
     def needs_grid(self) -> bool:
-        """Whether a sample's weight depends on its cell."""
+        """Whether a sample's imaging weight depends on which cell of the uv plane it is in."""
         return self.needs_density or bool(self.taper) or self.uv_range != (0, math.inf)
 
     @property

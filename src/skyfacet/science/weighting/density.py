@@ -12,14 +12,16 @@ from skyfacet.science.weighting.weight_grid import PATCH, WeightGrid, selected_w
 
 
 class Patches(NamedTuple):
-    """One unit's contribution to one shard."""
+    """The patches of summed weights that one work unit sends to one shard of the density."""
 
     places: NDArray[np.intp]  # in the shard, all different
     sums: NDArray[np.float64]  # [patch, cell]
 
 
 class DensityUnit:
-    """Takes its chunks one at a time, and keeps only the patches that they touch."""
+    """The weights of one work unit's chunks, summed in the patches of the uv grid that
+    they touch.
+    """
 
     def __init__(self, grid: WeightGrid, weighting: Weighting, chunks: Iterable[Chunk]) -> None:
         self._grid = grid
@@ -56,7 +58,10 @@ class DensityUnit:
 
 
 class DensityShard:
-    """One shard of the density in the making. `sums` is the result of an earlier `fold`."""
+    """One worker's share of the grid of summed weights, while it is being accumulated.
+
+    `sums` is the result of an earlier `fold`.
+    """
 
     def __init__(self, grid: WeightGrid, sums: NDArray[np.float64] | None = None) -> None:
         self._sums = np.zeros(grid.shard_shape) if sums is None else sums.copy()
@@ -66,5 +71,8 @@ class DensityShard:
             self._sums.reshape(-1, PATCH**2)[places] += sums
 
     def fold(self) -> NDArray[np.float64]:
-        """All that was added, as [tile, cell]. Later calls change the same array."""
+        """Return the weights that have been summed so far, as [tile, cell].
+
+        Later calls change the same array.
+        """
         return self._sums

@@ -26,14 +26,14 @@ CACHE_BYTES = 48 * 2**20
 
 
 class Density(NamedTuple):
-    """A summed grid, of which only the tiles that are wanted need be at hand."""
+    """The sum of the weights in each cell of the uv grid, loaded a tile at a time."""
 
     mean: float  # as a sample sees it: sum D^2 / sum D
     tile: Callable[[int], NDArray[np.float32]]
 
 
 class Factors:
-    """Works a tile's factors out when a chunk needs them, and keeps those of the last few."""
+    """The factor by which each uv cell's weights are multiplied, computed and cached by tile."""
 
     def __init__(
         self,
@@ -50,7 +50,7 @@ class Factors:
         self._kept = OrderedDict[int, None]()  # the most recently used last
 
     def weigh(self, chunk: Chunk) -> NDArray[np.float32]:
-        """[row, channel], or [row, 1] where that is enough."""
+        """Return a chunk's imaging weights, as [row, channel], or [row, 1] where that is enough."""
         weights = selected_weights(self._weighting, chunk)
         if not self._weighting.needs_grid:
             return weights

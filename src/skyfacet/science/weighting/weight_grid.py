@@ -29,7 +29,7 @@ LARGEST_TILE = 256
 
 @dataclass(frozen=True)
 class WeightGrid:
-    """The half plane v >= 0, cut into tiles that are dealt out to shards like a chessboard.
+    """The uv grid for imaging weights, covering v >= 0, in tiles that are shared among shards.
 
     Cells are numbered by shard, tile, patch and then place, so each of those is a run of numbers.
     """
@@ -39,7 +39,7 @@ class WeightGrid:
 
     @property
     def cells(self) -> int:
-        """Along u. There are half as many along v."""
+        """The number of cells along u. There are half as many along v."""
         return math.ceil(math.ceil(self.image.size * PADDING) / 4) * 4
 
     @property
@@ -52,7 +52,7 @@ class WeightGrid:
 
     @property
     def shard_shape(self) -> tuple[int, int]:
-        """[tile, cell]."""
+        """The shape of one shard's array, as (tiles, cells in a tile)."""
         return math.prod(self._digits[2:4]), self.tile_cells
 
     @property
@@ -80,11 +80,11 @@ class WeightGrid:
         return tile.reshape(self._digits[4:]).swapaxes(1, 2).ravel()
 
     def scaled(self, sampling: Sampling) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Each row's uvw in metres, and each channel's cells per metre."""
+        """Return each row's uvw in metres, and each channel's scale in grid cells per metre."""
         return sampling.uvw, sampling.frequencies * (self.cells * self.image.pixel / SPEED_OF_LIGHT)
 
     def squared_distances(self, tile: int) -> NDArray[np.float64]:
-        """u^2 + v^2 in wavelengths, at the corner of each of the tile's cells."""
+        """Return u^2 + v^2, in wavelengths squared, at the corner of each cell of a tile."""
         shard_y, shard_x, y, x = np.unravel_index(tile, self._digits[:4])
         places = np.arange(self._digits[4] * PATCH).reshape(-1, PATCH)
         v = (y * self.shards_per_axis + shard_y) * places.size + places
@@ -94,7 +94,7 @@ class WeightGrid:
 
     @property
     def _digits(self) -> tuple[int, ...]:
-        """The bases of a cell's number: shards, tiles, patches and places, each along y and x."""
+        """The radixes of a cell's number: shards, tiles, patches and places, each along y and x."""
         shards = self.shards_per_axis
         tiles = math.ceil(self.cells / 2 / shards / LARGEST_TILE)
         patches = math.ceil(self.cells / 2 / shards / tiles / PATCH)
@@ -102,7 +102,7 @@ class WeightGrid:
 
 
 def selected_weights(weighting: Weighting, chunk: Chunk) -> NDArray[np.float32]:
-    """The data's weights, with 0 for baselines outside the limits in metres."""
+    """Return a chunk's weights, with 0 for baselines whose length in metres is out of range."""
     least, most = weighting.uvw_range
     if (least, most) == (0, math.inf):
         return np.ascontiguousarray(chunk.weights)
