@@ -57,6 +57,12 @@ over 100 Mbit/s can take under 0.34 s, whereas a busy processor lets one through
 by different workers with different peers. The node's workers are then retired as if it were dead. Their replacements
 get facets only if nothing else has room, so a run that needs that node's memory still ends.
 
+The first version of that rule was wrong. On 32 machines, an invert of 65,536 pixels saturated every link with its exchange.
+The rule then retired a healthy node every 3 to 5 s, and the run never passed 0%. A full queue makes every exchange slow
+too, which no test on one machine had shown. Now a slow exchange counts only if the interfaces at both ends carry under
+40 MB/s. As a second guard, alarms are 20 s apart, and one whose node is quick once it is idle turns the rule off for ten
+minutes, and twice as long each time. Nodes that share an address are not timed at all.
+
 **The leader gets no facets if four other nodes can share them.** With fewer, the others would each have a third more
 to do or worse, in every pass. Facets that a new leader already holds stay where they are.
 

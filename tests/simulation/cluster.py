@@ -98,6 +98,7 @@ class Cluster:
             patch("psutil.virtual_memory", lambda: memory),
             patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
             patch("gc.collect", _nothing),
+            patch("psutil.net_io_counters", lambda **_: {}),
             patch.object(unit_log, "FIRST_SECONDS", float("inf")),  # these are real seconds
             patch.multiple(
                 unit_log, Segment=_Segment, log_folder=lambda: "log", has_room=_has_room

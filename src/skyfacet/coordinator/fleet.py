@@ -133,6 +133,7 @@ class Fleet:
         self._joining: dict[str, float] = {}  # nodes with no facet worker yet, and a deadline
         self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
         self._known: set[str] = set()
+        self._addresses: dict[str, str] = {}  # by node
         self._not_awaited: str | None = None
         self._epoch = 0
         self._serial = 0  # of the latest worker that was named
@@ -354,6 +355,7 @@ class Fleet:
     def _staff(self, raylet: str, node: Node, alive: Mapping[str, str]) -> None:
         """Adopt the raylet's workers from the node's roster, and start those that it lacks."""
         self._raylets[raylet], self._node_of[raylet] = [], node.name
+        self._addresses[node.name] = node.host
         self._await_node(node.name)
         roster = self._rosters[node.name]
         found = sorted(name for name, id in roster.items() if id == raylet)
@@ -484,10 +486,13 @@ class Fleet:
                 return
             turn = next(turns)
             peer = ring[(ring.index(host) + 1 + turn % min(LINK_PEERS, len(ring) - 1)) % len(ring)]
+            if self._addresses[peer.node] == self._addresses[node]:
+                continue  # there is no link between two nodes of one machine
             staff = [host, *sorted(each for each in self.gridders if each.node == node)]
             timer = staff[doubts % len(staff)]
             with suppress(WorkerLostError):
-                seconds = await self.call(timer, CEILING, Actor.time_link, peer.name)
-                if host in self._members and self.links.record(node, seconds, self._clock.now()):
+                timing = await self.call(timer, CEILING, Actor.time_link, peer.name)
+                now = self._clock.now()
+                if host in self._members and self.links.record(node, peer.node, timing, now):
                     for worker in staff:
                         self._retire(worker, "its node's link is slow")

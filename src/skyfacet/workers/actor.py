@@ -11,6 +11,8 @@ from collections.abc import Mapping
 from concurrent.futures import wait
 from typing import Any, ClassVar, Generic, TypeVar
 
+import psutil
+
 from skyfacet import allocator, runtime
 from skyfacet.logs import identify
 from skyfacet.operations.base import Job
@@ -69,12 +71,15 @@ class Actor(ABC, Generic[State]):
         runtime.current().give_up(peers)
 
     @served_by("link")
-    def time_link(self, peer: str) -> float:
-        """Return the seconds that it takes to exchange a fixed payload with the named worker."""
+    def time_link(self, peer: str) -> links.Timing:
+        """Time the exchange of a fixed payload with the named worker."""
         reply = runtime.current().send(peer, Actor.echo, bytes(links.PAYLOAD_BYTES))
         start = time.monotonic()
         arrived = wait([reply], links.LONGEST_SECONDS).done and not reply.exception()
-        return time.monotonic() - start if arrived else links.LONGEST_SECONDS
+        seconds = time.monotonic() - start if arrived else links.LONGEST_SECONDS
+        interfaces = psutil.net_io_counters(pernic=True, nowrap=False).items()
+        carried = (each.bytes_sent + each.bytes_recv for name, each in interfaces if name != "lo")
+        return links.Timing(seconds, max(carried, default=0))
 
     @served_by("link")
     def echo(self, payload: bytes) -> bytes:
