@@ -59,6 +59,10 @@ are the CPU seconds of all the cluster's processes, generating included:
 Both images of `wedge` matched the closed form to 4e-8. By the clock, time order took 9.3 to 15.5 s against 9.6
 to 11.8 on `wedge`, and 40 to 52 s against 39 to 53 on `standin`, which shows only that the cores were shared.
 
+Repeated on cores of their own, the means by the clock were 1.02 on `wedge` and 1.07 on `standin`, whose three
+rounds gave 1.15, 1.04 and 1.03. The service has a cost for each chunk that the transform alone does not show, and
+time order has a third more chunks. If `standin` proves to miss the 5%, blocks of 2^30 samples are the next thing to try.
+
 ## What failed
 
 - **That one rule would do at the rim.** The outermost chunks of `karoo` had 30 to 100 rows and were 6,000
