@@ -73,7 +73,7 @@ def filled(sampling: Sampling, index: int) -> Chunk:
 def run_unit(index: int) -> tuple[Counter[str], Counter[str], Counter[str]]:
     """Invert one unit and predict it. Returns the seconds of each, and counts of its work."""
     layout, facets = plan.layout, range(plan.layout.facet_count)
-    samplings = [simulation.sampling(chunk) for chunk in np.sort(plan.unit(index))]
+    samplings = [simulation.sampling(chunk) for chunk in plan.unit(index)]
     chunks = [filled(sampling, place) for place, sampling in enumerate(samplings)]
     out = np.ones(max(chunk.visibilities.size for chunk in chunks), np.complex64)
 
