@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from datetime import UTC, datetime
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
@@ -139,7 +140,10 @@ class Api:
 
     def seal(self, observation: ObservationInfo, chunks: int) -> ObservationInfo:
         path = f"{_observation(observation.name)}/seal?id={observation.id}"
-        return ObservationInfo(**self._request("POST", path, BULK, json={"chunks": chunks}).json())
+        # Other processes may have sent the chunks. A quick request finds a node that answers.
+        self.observation(observation.name)
+        sealed = self._request("POST", path, replace(BULK, spread=False), json={"chunks": chunks})
+        return ObservationInfo(**sealed.json())
 
     def abandon(self, name: str) -> None:
         """Discard an unfinished ingest with all its chunks, and free its name."""
