@@ -1,15 +1,18 @@
 """Bugs against each promise, to show that the checks can fail. Each is given the store's class."""
 
 import threading
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
+from skyfacet.coordinator import loop
+from skyfacet.runtime import FencedWorker
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.service import views
 from skyfacet.state import predictions
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.store import Bytes
 from skyfacet.workers.resident import ResidentFacet
 
@@ -78,14 +81,20 @@ def delete_before_commit(_: Any) -> None:
 
 
 def no_fence(_: Any) -> None:
-    """A coordinator commits as whoever leads now, even when it has been deposed."""
-    commit = FencedRun._commit
+    """A coordinator commits as whoever leads now, even when it has been deposed.
+
+    Its other checks of the fence go too, or they would end it before it could commit anything.
+    """
+    commit, call = FencedRun._commit, FencedWorker.call
 
     def unfenced(self: FencedRun, *arguments: Any, **keywords: Any) -> None:
-        self._fence = self._runs.catalog.get("leader").version
-        commit(self, *arguments, **keywords)
+        while True:  # since it may be deposed between reading the fence and committing
+            self._fence = self._runs.catalog.get("leader").version
+            with suppress(DeposedError):
+                return commit(self, *arguments, **keywords)
 
-    FencedRun._commit = unfenced
+    FencedRun._commit, loop.check_fence = unfenced, lambda *_: None
+    FencedWorker.call = lambda self, _, *rest, **keywords: call(self, None, *rest, **keywords)
 
 
 def _write_behind(store: Any, part_of_key: str) -> None:
