@@ -34,7 +34,7 @@ def main() -> None:
 
     def make_app() -> FastAPI:
         catalog = open_catalog(arguments.catalog)
-        store = open_cluster_store(arguments.store, catalog)
+        store = open_cluster_store(arguments.store, catalog, local_writes=True)
         limits = Limits().shared_by(arguments.processes)
         return create_app(catalog, store, token, limits, (arguments.catalog, arguments.store))
 

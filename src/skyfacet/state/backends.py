@@ -11,13 +11,19 @@ from skyfacet.store import Store
 from skyfacet.store.hedged import HedgedStore
 
 
-def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: bool = True) -> Store:
+def open_store(
+    url: str | os.PathLike[str],
+    create: bool = True,
+    cache_puts: bool = True,
+    local_writes: bool = False,
+) -> Store:
     """Open a store by its URL, which has one of these forms:
 
         /path, or file:///path
         ceph://monitor:port[,more]/pool[/prefix]?keyring=FILE[&user=NAME]
         s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]]
 
+    With `local_writes`, Ceph keeps the first copy of what is put on this machine, if it can.
     A cluster's processes use `identity.open_cluster_store`, which checks that it is the right one.
     """
     url = os.fspath(url)
@@ -27,7 +33,7 @@ def open_store(url: str | os.PathLike[str], create: bool = True, cache_puts: boo
 
         return DirectoryStore(Path(rest or url), create, cache_puts)
     if scheme == "ceph":
-        return _open_ceph(url, local_writes=not cache_puts)
+        return _open_ceph(url, local_writes or not cache_puts)
     if scheme == "s3":
         from skyfacet.store.s3 import S3Store
 

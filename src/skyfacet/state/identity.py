@@ -40,10 +40,10 @@ def establish_store(url: str, catalog: Catalog) -> str:
     return entry.value.decode()
 
 
-def open_cluster_store(url: str, catalog: Catalog) -> "IdentifiedStore":
+def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -> "IdentifiedStore":
     """Open the catalog's store. Neither of the two is contacted until the first call."""
     identity = cache(partial(establish_store, url, catalog))
-    return IdentifiedStore(open_store(url, create=False), identity)
+    return IdentifiedStore(open_store(url, create=False, local_writes=local_writes), identity)
 
 
 class IdentifiedStore:
