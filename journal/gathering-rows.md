@@ -50,4 +50,7 @@ On 32 cores the disk is the limit: 6.2 GB are synced in about 4 s. A second inge
 same processor time. On 8 cores about a third of the time was idle. About a second is starting Python and surveying the set, and each sending
 process waited while its request was made durable. There are now three of them for every two cores.
 
+That change was timed only on a slower machine of 8 cores, where an ingest took 139 to 150 ns of processor a visibility and not 75. It kept
+6.6 of the 8 cores busy, against 5.5 to 6 before, and reached 348 to 385 MB/s. Staging was to be timed there too, but its disk was too small.
+
 A native loop for reading and reducing to Stokes I might save 12 of the 75 ns. It was not written.

@@ -50,3 +50,33 @@ weighing by size would send the bar backwards whenever one began.
 
 A simulation's shards used to take every n-th chunk. No page of the chunk table was then full until all had nearly
 finished, so every row stayed in the catalog. They now take runs.
+
+## On 32 machines
+
+[docs/scaling.md](../docs/scaling.md#ingest-from-many-machines) has the setting. The machines' network is a tunnel on their own cores.
+
+**Choosing the data.** The first choice was 175 antennas over four hours. Its plan had 11 w-planes, of which a facet worker could hold one,
+and 1.3e6 core-seconds, nearly all spent changing planes. Fewer antennas do not make the towers cheaper; a shorter observation does.
+With 64 antennas in five minutes there are two planes, and 1,800 core-seconds.
+
+**The rate.** A sender first spread its requests over all nodes. It now keeps to its own node when every machine has a sender, and all these runs did so.
+
+| senders | first copy of an upload | slowest sender, s | median, s | sent by a machine, GB |
+|---|---|---|---|---|
+| 4 | anywhere | 37.7 | 37.7 | 7.3 to 9.8 |
+| 32 | anywhere | 67.4 | 61.5 | up to 13.6 |
+| 32 | on the same machine | six were held up by a full disk | 52, of the other 26 | 5.4 to 7.5 |
+
+The busiest machine sent 260 MB/s at 4 and 200 MB/s at 32, and processors were less than half busy. So we guessed that the machine with the
+most primary copies set the pace, and had the API keep each first copy at home. That evened out the sending, and cut it by a third.
+But the senders still took 41 to 61 s, so the guess was at best half right. What remains may be the machines that receive the most
+second and third copies, or the network as a whole, or the catalog. Timing `benchmarks.store` alone at both sizes would tell, and was not done.
+
+It also has a price. Disks of 14 GB had held the data with first copies anywhere, and now one filled at 94% of the ingest. The senders
+waited, as they should. It was kept for the traffic that it saves.
+
+**The passes.** The invert at first never passed 0%. Its exchange filled every link, and the coordinator's rule for slow links retired
+a healthy machine every few seconds. The rule was switched off for the rest of the trial, the coordinator was restarted, and the run finished in 70 s.
+The rule has since been changed, and has not been tried at this size again. Ceph's watcher also fenced one healthy OSD once.
+In the predict, two facets moved with no fault, and a facet worker peaked at 7,367 MiB where the plan said 6,228. Neither is explained.
+The OSD of the machine that lost power kept its unsynced writes, so this tried the senders and the service, and not Ceph's durability.
