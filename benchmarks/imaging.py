@@ -62,7 +62,7 @@ def truths(cycle: Cycle, model: np.ndarray) -> dict[str, np.ndarray]:
     blocks = list(whole_rows(generated(cycle.simulation)))
     blocks = list(reference.weighted(blocks, size, pixel, **vars(BRIGGS)))
     data = {
-        "psf": reference.of_a_point(blocks),
+        "psf": reference.point_source_blocks(blocks),
         "image": reference.minus_model(blocks, model, pixel, cores),
     }
     return {name: reference.invert_blocks(each, size, pixel, cores) for name, each in data.items()}

@@ -66,7 +66,7 @@ def test_what_it_publishes_is_of_all_the_data(client, run):
         assert {each.visibilities for each in counted} == {SIMULATION.visibilities}
     chunks = map(SIMULATION.chunk, range(SIMULATION.chunk_count))
     blocks = [(c.sampling.uvw, c.sampling.frequencies, c.visibilities, c.weights) for c in chunks]
-    right = reference.invert_blocks(reference.of_a_point(blocks), IMAGE.size, IMAGE.pixel)
+    right = reference.invert_blocks(reference.point_source_blocks(blocks), IMAGE.size, IMAGE.pixel)
     assert reference.error(client.image(run.id, "psf"), right) < 1e-6
 
 

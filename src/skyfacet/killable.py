@@ -191,14 +191,14 @@ def _serve_forks(control: socket.socket) -> None:
                 for other, (_, other_lifeline) in children.items():
                     os.close(other)
                     os.close(other_lifeline)
-                _be_child(Connection(peer), int(memory), server)
+                _run_child(Connection(peer), int(memory), server)
             os.close(held_by_child)
             children[peer] = pid, lifeline
             poller.register(peer, select.POLLRDHUP)
             poller.register(lifeline, select.POLLIN)
 
 
-def _be_child(connection: Connection, memory: int, server: int) -> NoReturn:
+def _run_child(connection: Connection, memory: int, server: int) -> NoReturn:
     try:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         _limit_memory(memory)

@@ -41,7 +41,7 @@ def log_to_stderr(level: str, role: str) -> None:
         style = logging.Formatter("%(asctime)s %(levelname)s %(message)s")
     handler = logging.StreamHandler()
     handler.addFilter(_add_identity)
-    handler.setFormatter(_Censor(style))
+    handler.setFormatter(_SecretHidingFormatter(style))
     logging.basicConfig(handlers=[handler])
     logging.getLogger("skyfacet").setLevel(level)
 
@@ -56,7 +56,7 @@ def _add_identity(record: logging.LogRecord) -> bool:
     return True
 
 
-class _Censor(logging.Formatter):
+class _SecretHidingFormatter(logging.Formatter):
     """A log formatter that hides secrets, which a library's message or a traceback might quote."""
 
     def __init__(self, style: logging.Formatter) -> None:

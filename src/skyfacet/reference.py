@@ -166,7 +166,7 @@ def weighted(
         yield *block[:3], weights * factors[cells]
 
 
-def of_a_point(blocks: Iterable[Block]) -> Iterator[Block]:
+def point_source_blocks(blocks: Iterable[Block]) -> Iterator[Block]:
     """Replace the blocks' visibilities by those of 1 Jy at the phase centre, to image the PSF."""
     return ((uvw, band, np.ones_like(values), weights) for uvw, band, values, weights in blocks)
 

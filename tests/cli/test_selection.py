@@ -16,7 +16,7 @@ from astropy.time import Time
 from skyfacet import reference
 from skyfacet.client import Client
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.formats.recordings import open_recording
+from skyfacet.formats.recordings import open_chunked_file
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.measurement_sets import edit
@@ -71,7 +71,7 @@ def desk(tmp_path_factory):
     with local_cluster(folder / "home", nodes=1), Client(home=folder / "home") as client:
         shell = Shell(folder / "home", folder)
         shell.run("ingest linear.ms --name linear --stokes IQUV")
-        client.ingest(open_recording(folder / "circular.ms", stokes="IQUV"), "circular")
+        client.ingest(open_chunked_file(folder / "circular.ms", stokes="IQUV"), "circular")
         yield Desk(folder, shell, client, linear, circular)
 
 

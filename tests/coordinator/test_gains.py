@@ -15,10 +15,10 @@ from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations.solve import Solver
-from skyfacet.science.calibration import Solving
+from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile
-from skyfacet.state.records import Recipe, encode
+from skyfacet.state.records import SimulationSpec, encode
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import Calibrate, new_submission
 from skyfacet.workflows.base import Documents
@@ -36,11 +36,13 @@ from tests.support.weighted import true_products
 
 POINTS = {"antennas": 30, "dumps": 8, "size": 256, "extended": 0} | ERRORS
 RECIPES = {
-    "sky": Recipe("cored", 4, POINTS | {"channels": 64}),
-    "narrow": Recipe("standin", 5, POINTS | {"channels": 1, "antennas": 20, "noise": 0.5}),
-    "rippled": Recipe("standin", 6, POINTS | {"channels": 6, "noise": 0, "bandpass_phase": 40}),
+    "sky": SimulationSpec("cored", 4, POINTS | {"channels": 64}),
+    "narrow": SimulationSpec("standin", 5, POINTS | {"channels": 1, "antennas": 20, "noise": 0.5}),
+    "rippled": SimulationSpec(
+        "standin", 6, POINTS | {"channels": 6, "noise": 0, "bandpass_phase": 40}
+    ),
 }
-LONG = Recipe("standin", 2, POINTS | {"channels": 320, "dumps": 24, "size": 512})
+LONG = SimulationSpec("standin", 2, POINTS | {"channels": 320, "dumps": 24, "size": 512})
 SKY, NARROW, RIPPLED = map(simulation_of, RECIPES.values())
 EVERYWHERE = slice(None), slice(None)
 NINE = RunOptions(facets=9)
@@ -217,7 +219,7 @@ def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=
     simulation, observation = simulation_of(LONG), observe(runs.catalog, runs.store, LONG)
     tile = write_tile(runs.store, "models", simulation.model(*EVERYWHERE) / 2, 512, "float32")
     model = StoredImage(simulation.image, observation.pointing, 512, "float32", (tile,))
-    solving = Solving.of(calibration, [simulation.contents])
+    solving = GainSolveSetup.of(calibration, [simulation.contents])
     documents = Documents(id)
     workflow = Calibrate(
         data=documents.dataset(observation, plan_of(LONG)),

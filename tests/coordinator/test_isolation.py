@@ -7,7 +7,7 @@ import pytest
 from skyfacet.client import Client
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, Recipe
+from skyfacet.state.records import Observation, SimulationSpec
 from tests.support.clusters import LocalCluster, local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.passes import LONG, Service
@@ -69,7 +69,7 @@ def test_a_run_whose_input_is_missing_waits_with_its_checkpoints(cluster, missin
     assert service.checked(id).statistics["facets_restored"] >= 4
 
 
-def stored(service: Service, recipe: Recipe, name: str) -> Observation:
+def stored(service: Service, recipe: SimulationSpec, name: str) -> Observation:
     observations = Observations(service.cluster.catalog, service.store)
     simulation = simulation_of(recipe)
     observations.open(name, "tester", simulation.pointing, name)

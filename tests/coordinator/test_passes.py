@@ -10,7 +10,7 @@ import pytest
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Recipe
+from skyfacet.state.records import SimulationSpec
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, local_cluster, signal_all, tree, wait_for
 from tests.support.passes import (
@@ -166,7 +166,7 @@ def test_a_run_that_does_not_fit_waits_and_says_so(service: Service) -> None:
 
 
 def test_a_run_whose_facets_never_fit_fails_and_spares_the_others(tmp_path: Path) -> None:
-    vast = Recipe(TINY.preset, 3, TINY.options | {"size": 5000})
+    vast = SimulationSpec(TINY.preset, 3, TINY.options | {"size": 5000})
     understated = replace(plan_of(vast, units=2, facets=16), facet_bytes=1, overhead_bytes=1)
     with local_cluster(tmp_path, nodes=1, facet_memory=400 << 20) as cluster:
         service = Service(cluster)

@@ -18,14 +18,14 @@ from skyfacet.operations.base import Job
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile
-from skyfacet.state.records import Recipe
+from skyfacet.state.records import SimulationSpec
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
 from tests.support.plans import observe, one_pass, plan_of, simulation_of
 from tests.support.weighted import true_products
 
-CORED = Recipe("cored", 4, {"antennas": 40, "channels": 64, "dumps": 8, "size": 256})
-LONG = Recipe("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
+CORED = SimulationSpec("cored", 4, {"antennas": 40, "channels": 64, "dumps": 8, "size": 256})
+LONG = SimulationSpec("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
 SKY = simulation_of(CORED)
 PIXEL = SKY.image.pixel
 BRIGGS = Weighting("briggs", 0.0)
@@ -112,7 +112,9 @@ def true_long_products() -> dict[str, np.ndarray]:
     return true_products(simulation_of(LONG), BRIGGS, noise(512))
 
 
-def submit(runs: Runs, id: str, recipe: Recipe, plan: Plan, checkpoint_seconds, **wishes) -> None:
+def submit(
+    runs: Runs, id: str, recipe: SimulationSpec, plan: Plan, checkpoint_seconds, **wishes
+) -> None:
     """A residual, straight to the catalog, so that the test can choose its plan."""
     observation, image = observe(runs.catalog, runs.store, recipe), plan.layout.image
     tile = write_tile(runs.store, "models", noise(image.size), image.size, "float32")
@@ -152,7 +154,9 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
 
 def test_a_residual_survives_a_kill_while_its_tiles_are_written(cluster, client, runs) -> None:
     """Units are replayed for the lost facets, with the models of those that have finished."""
-    recipe = Recipe("standin", 5, {"antennas": 20, "channels": 64, "dumps": 8, "size": 1024})
+    recipe = SimulationSpec(
+        "standin", 5, {"antennas": 20, "channels": 64, "dumps": 8, "size": 1024}
+    )
     victim = cluster.process(cluster.leader().node, "facet_worker")
     submit(runs, "late", recipe, plan_of(recipe, units=4, facets=16), checkpoint_seconds=300)
     tiles = cluster.home / "store" / "runs" / "late" / "tiles"

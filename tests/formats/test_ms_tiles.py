@@ -14,8 +14,8 @@ from casacore.tables import makearrcoldesc, maketabdesc, table
 from skyfacet.data import ordering
 from skyfacet.errors import BadInputError
 from skyfacet.formats import sorting, staging
-from skyfacet.formats.archive import LABEL, Archive, Field, ScatteredReads
-from skyfacet.formats.correlations import Setup
+from skyfacet.formats.archive import LABEL, Field, ScatteredReads, VisibilityReader
+from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms import MeasurementSet, tiles, write_simulation
 from skyfacet.simulate import Simulation
 from tests.support.encoded_chunks import encoded
@@ -115,14 +115,14 @@ def test_dumps_of_any_size_are_cut_as_the_simulator_cuts_them(tmp_path, monkeypa
         assert encoded(replace(chunk, weights=weights)) == encoded(made)
 
 
-class TrueDump(Archive):
+class TrueDump(VisibilityReader):
     """One dump of the users' run, 1.5 TB as a Measurement Set, whose samples are made on demand."""
 
     path, column, probe_runs = Path("true.ms"), "DATA", 2
 
     def __init__(self, simulation):
         self._simulation, self._rows = simulation, simulation.tracks.rows
-        self.setups = {0: Setup(simulation.contents.windows[0], ("XX", "YY"))}
+        self.setups = {0: SpectralSetup(simulation.contents.windows[0], ("XX", "YY"))}
         self.row_counts = {0: self._rows}
 
     def field(self):
@@ -155,7 +155,7 @@ def test_a_true_dump_is_ordered_whole_in_little_memory():
     simulation = Simulation("karoo", 1, dumps=1)
     tracemalloc.start()
     try:
-        [lot] = sorting.Recording(TrueDump(simulation)).stage()
+        [lot] = sorting.ChunkedFile(TrueDump(simulation)).stage()
         first, chunk = next(max(lot["I"], key=lambda each: len(each.load.args[2])).read())
         _, peak = tracemalloc.get_traced_memory()
     finally:

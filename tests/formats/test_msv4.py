@@ -15,7 +15,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting
 from skyfacet.formats.msv4 import partitions, reading
-from skyfacet.formats.recordings import open_recording
+from skyfacet.formats.recordings import open_chunked_file
 from tests.support.measurement_sets import all_chunks, edit
 from tests.support.polarised import CIRCULAR, SIZE, build_polarised
 from tests.support.service import running_service
@@ -70,15 +70,15 @@ def samples_of(recording, stokes):
 
 
 def check_the_same_samples(path, *choices):
-    old, new = (open_recording(path.with_suffix(kind), *choices) for kind in (".ms", ".ps.zarr"))
+    old, new = (open_chunked_file(path.with_suffix(kind), *choices) for kind in (".ms", ".ps.zarr"))
     assert (new.pointing, new.contents) == (old.pointing, old.contents)
     for stokes in old.stokes:
         assert samples_of(new, stokes) == samples_of(old, stokes)
 
 
 def check_one_partition(folder):
-    whole = samples_of(open_recording(folder / "plain.ps.zarr"), "I")
-    part = samples_of(open_recording(folder / "plain.ps.zarr/plain_1"), "I")
+    whole = samples_of(open_chunked_file(folder / "plain.ps.zarr"), "I")
+    part = samples_of(open_chunked_file(folder / "plain.ps.zarr/plain_1"), "I")
     assert part == {key: value for key, value in whole.items() if key[0] == 1}
 
 
@@ -107,14 +107,14 @@ def check_a_resumed_ingest_gives_the_image(folder, plain):
 def check_refusals(folder, monkeypatch):
     def refused(message, path, *arguments):
         with pytest.raises(BadInputError, match=message):
-            all_chunks(open_recording(folder / path, *arguments))
+            all_chunks(open_chunked_file(folder / path, *arguments))
 
     refused(r"several fields: choose one of 0 \(simulated\), 1 \(second\)", "mosaic.ps.zarr")
     refused("no data group model: choose one of base ", "plain.ps.zarr", "MODEL_DATA")
     refused("no MSv4 visibilities", "plain.ps.zarr/plain_0/antenna_xds")
     copy = shutil.copytree(folder / "plain.ps.zarr", folder / "copy.zarr")
-    recording = open_recording(copy)
-    assert recording.fingerprint == open_recording(folder / "plain.ps.zarr").fingerprint
+    recording = open_chunked_file(copy)
+    assert recording.fingerprint == open_chunked_file(folder / "plain.ps.zarr").fingerprint
     zarr.open_array(copy / "plain_0/VISIBILITY")[2, 3] = 1
     with pytest.raises(ConflictError, match="was written to"):
         all_chunks(recording)

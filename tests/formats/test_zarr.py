@@ -5,7 +5,7 @@ import xarray
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats import zarr
-from skyfacet.formats.output import Label
+from skyfacet.formats.output import ImageMetadata
 
 GEOMETRY = ImageGeometry(40, 1e-3)
 POINTING = Pointing(1.0, -0.5, 1.4e9, 2e8)
@@ -34,7 +34,11 @@ def test_a_group_is_written_whole_and_once(tmp_path):
 
 def test_a_model_says_everywhere_that_it_is_one(tmp_path):
     zarr.write_image(
-        tmp_path / "a.zarr", GEOMETRY, POINTING, [(0, 0, PIXELS)], label=Label(unit="Jy/pixel")
+        tmp_path / "a.zarr",
+        GEOMETRY,
+        POINTING,
+        [(0, 0, PIXELS)],
+        label=ImageMetadata(unit="Jy/pixel"),
     )
     attributes = xarray.open_zarr(tmp_path / "a.zarr")["image"].attrs
     assert (attributes["units"], attributes["wcs"]["BUNIT"]) == ("Jy/pixel", "JY/PIXEL")

@@ -5,8 +5,8 @@ import pytest
 
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Duties, Options, Resources, make_plan, memory
-from skyfacet.science.calibration import Calibration, Solving
-from skyfacet.science.calibration.gain_sums import UnitSums
+from skyfacet.science.calibration import Calibration, GainSolveSetup
+from skyfacet.science.calibration.gain_sums import UnitGainSums
 from skyfacet.simulate import Simulation
 
 GIB = 2**30
@@ -15,11 +15,11 @@ GIB = 2**30
 @pytest.mark.parametrize("bands", [1, 7, 100, 300])
 def test_a_rows_terms_stay_within_their_figure(bands):
     simulation = Simulation("standin", 1, antennas=12, channels=300, dumps=2, size=64)
-    solving = Solving.of(Calibration(bands=bands), [simulation.contents])
+    solving = GainSolveSetup.of(Calibration(bands=bands), [simulation.contents])
     figure = memory.term_bytes(simulation.footprints(), Duties(solving=solving.intervals))
     found = []
     for chunk in map(simulation.chunk, range(simulation.chunk_count)):
-        sums = UnitSums(solving, 4)
+        sums = UnitGainSums(solving, 4)
         sums.add(chunk, np.ones_like(chunk.visibilities))
         found.append(sum(sums.cut_bytes) / chunk.sampling.shape[0])
     assert figure / 2 <= max(found) <= figure
@@ -27,7 +27,7 @@ def test_a_rows_terms_stay_within_their_figure(bands):
 
 def test_sums_that_the_cluster_cannot_hold_are_refused_plainly():
     simulation = Simulation("karoo", 1, channels=512, dumps=2, size=2048)
-    solving = Solving.of(Calibration(bands=512), [simulation.contents])
+    solving = GainSolveSetup.of(Calibration(bands=512), [simulation.contents])
     options = Options(duties=Duties(subtracting=True, solving=solving.intervals))
     arguments = simulation.image, simulation.footprints()
     with pytest.raises(

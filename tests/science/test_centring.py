@@ -3,9 +3,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration import Calibration, Solving
+from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.centring import centred
-from skyfacet.science.calibration.stefcal import Fit, solve
+from skyfacet.science.calibration.stefcal import SolveStatistics, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, referred, sums_of
 
@@ -26,11 +26,11 @@ def solved(simulation, mode="amplitude", shift=SHIFT):
         return replace(chunk, sampling=turned, visibilities=data), model.astype(np.complex64)
 
     calibration = Calibration(mode, balanced=True)
-    solving = replace(Solving.of(calibration, [simulation.contents]), centred=True)
+    solving = replace(GainSolveSetup.of(calibration, [simulation.contents]), centred=True)
     pairs = (displaced(*pair) for pair in chunks_and_models(simulation))
     found = [solve(sums, calibration, reference=3) for sums in sums_of(pairs, solving)]
     solutions, fits = zip(*found, strict=True)
-    return np.array(solutions), Fit.total(fits).summary().shift
+    return np.array(solutions), SolveStatistics.total(fits).summary().shift
 
 
 @pytest.mark.parametrize("mode", ["phase", "amplitude"])

@@ -2,22 +2,24 @@ from dataclasses import replace
 
 import numpy as np
 
-from skyfacet.science.deconvolution import Cleaning, Orders
-from skyfacet.science.deconvolution.minor_cycles import Box, Scene
+from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
+from skyfacet.science.deconvolution.minor_cycles import Box, BoxImages
 
 SIDE = 64
 PSF = np.exp(-np.sum((np.mgrid[:SIDE, :SIDE] - SIDE // 2) ** 2, axis=0) / 8).astype(np.float32)
-ORDERS = Orders(noise=1e-4, peak=1, threshold=1e-3, mask_level=0, iterations=10_000, last=False)
+ORDERS = MinorCycleLimits(
+    noise=1e-4, peak=1, threshold=1e-3, mask_level=0, iterations=10_000, last=False
+)
 AFRESH = Cleaning(afresh=True, negative=False)
 
 
-def blurred() -> Scene:
+def blurred() -> BoxImages:
     """The sky is 1 Jy at (20, 40), and the model has a fifth of that in the next pixel."""
     model = np.zeros_like(PSF)
     model[20, 40:42] = 0.8, 0.2
     here, beside = (np.roll(PSF, (-12, shift), axis=(0, 1)) for shift in (8, 9))
     box = Box.around((slice(0, SIDE), slice(0, SIDE)), SIDE)
-    return Scene(box, 0.2 * (here - beside), model, None, beam=4.7)
+    return BoxImages(box, 0.2 * (here - beside), model, None, beam=4.7)
 
 
 def test_cleaning_afresh_takes_a_wrong_component_out_of_the_model():

@@ -5,10 +5,10 @@ import pytest
 
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import Calibration, Flag, Solving, stefcal
+from skyfacet.science.calibration import Calibration, Flag, GainSolveSetup, stefcal
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.selfcal import default_cycles
-from skyfacet.science.calibration.stefcal import Fit, solve
+from skyfacet.science.calibration.stefcal import SolveStatistics, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, deviations, referred, sums_of
 
@@ -18,11 +18,11 @@ AMPLITUDE = Calibration("amplitude")
 
 def solved(simulation, calibration, change=lambda chunk, model: (chunk, model)):
     """Solutions as [interval, antenna], and their summary."""
-    solving = Solving.of(calibration, [simulation.contents])
+    solving = GainSolveSetup.of(calibration, [simulation.contents])
     pairs = (change(*pair) for pair in chunks_and_models(simulation))
     found = [solve(sums, calibration, solving.reference) for sums in sums_of(pairs, solving)]
     solutions, fits = zip(*found, strict=True)
-    return np.array(solutions), Fit.total(fits).summary()
+    return np.array(solutions), SolveStatistics.total(fits).summary()
 
 
 def with_antenna(antenna, change):
@@ -179,7 +179,7 @@ def test_correcting_restores_the_sky_in_each_band_and_drops_what_has_no_solution
     solutions = solved(simulation, calibration)[0].reshape(4, 8, 30)[:3, :7].copy()
     solutions["flag"][1, 2, 5] = Flag.LOW_SNR
     selection = Selection(channels=(0, 3), dumps=(0, 7))
-    intervals = Solving.of(
+    intervals = GainSolveSetup.of(
         replace(calibration, bands=3), [simulation.contents], selection
     ).intervals
     table = GainTable(intervals, solutions.reshape(-1, 30).__getitem__)
@@ -196,7 +196,7 @@ def intervals_of(times, seconds=0.0):
     dumps = tuple(np.unique(times).tolist())
     contents = Simulation("standin", 9, **SMALL).contents
     contents = replace(contents, times=(dumps[0], dumps[-1]), dumps=dumps)
-    return np.array(Solving.of(Calibration(seconds=seconds), [contents]).intervals.times)
+    return np.array(GainSolveSetup.of(Calibration(seconds=seconds), [contents]).intervals.times)
 
 
 @pytest.mark.parametrize(("spacing", "jitter"), [(8, 0.01), (1, 0.01), (0.05, 1e-4), (8, 1e-6)])
@@ -219,13 +219,13 @@ def test_intervals_begin_at_dumps_and_skip_gaps():
     contents = Simulation("standin", 9, **SMALL).contents
     dumps = (0.0, 8.0, 15.999, 24.0, 32.0, 1000.0, 1008.0)
     contents = replace(contents, times=(0.0, 1008.0), dumps=dumps)
-    times = Solving.of(Calibration(seconds=16), [contents]).intervals.times
+    times = GainSolveSetup.of(Calibration(seconds=16), [contents]).intervals.times
     assert times == ((0, 8), (15.999, 24), (32, 32), (1000, 1008))
 
     unlisted = replace(contents, dumps=())
-    times = Solving.of(Calibration(seconds=600), [unlisted]).intervals.times
+    times = GainSolveSetup.of(Calibration(seconds=600), [unlisted]).intervals.times
     assert times == ((0, 600), (600, 1200))
     with pytest.raises(BadInputError, match="make them longer"):
-        Solving.of(Calibration(), [unlisted])
+        GainSolveSetup.of(Calibration(), [unlisted])
     with pytest.raises(BadInputError, match="no antenna m000"):
-        Solving.of(Calibration(reference="m000"), [contents])
+        GainSolveSetup.of(Calibration(reference="m000"), [contents])

@@ -8,9 +8,15 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
-from skyfacet.science.deconvolution import Cleaning, Orders, Survey, minor_cycles, orders_for
+from skyfacet.science.deconvolution import (
+    Cleaning,
+    MinorCycleLimits,
+    ResidualStatistics,
+    choose_minor_cycle_limits,
+    minor_cycles,
+)
 from skyfacet.science.deconvolution.beam import fit_beam
-from skyfacet.science.deconvolution.minor_cycles import Box, Scene
+from skyfacet.science.deconvolution.minor_cycles import Box, BoxImages
 from skyfacet.science.deconvolution.restoring import find_sources, restore
 
 SIDE, MIDDLE, NOISE = 64, 32, 1e-4
@@ -37,9 +43,11 @@ def thermal_noise():
 
 def cleaned(y, x, boxes=(WHOLE,), mask=None, cleaning=FINAL_CLEANING):
     noise = thermal_noise()
-    scene = Scene(WHOLE, dirty(y, x) + noise, np.zeros_like(PSF), mask, BEAM.major)
+    scene = BoxImages(WHOLE, dirty(y, x) + noise, np.zeros_like(PSF), mask, BEAM.major)
     for _ in range(6):
-        orders = orders_for(cleaning, [scene.survey(cleaning.negative)], 0, 0, math.inf)
+        orders = choose_minor_cycle_limits(
+            cleaning, [scene.survey(cleaning.negative)], 0, 0, math.inf
+        )
         found = [replace(scene, box=box).clean(PSF, cleaning, orders)[0] for box in boxes]
         model = scene.model + np.hstack(found)
         scene = replace(scene, model=model, residual=dirty(y, x, model) + noise)
@@ -82,10 +90,12 @@ def test_refits_in_boxes_below_the_threshold_do_not_overspend_the_iterations(nit
     sides = slice(0, MIDDLE), slice(MIDDLE, SIDE)
     boxes = [Box.around(core, SIDE) for core in product(sides, sides)]
     cleaning, spent = replace(FINAL_CLEANING, niter=niter, gain=0.1), 0
-    scene = Scene(WHOLE, sky, np.zeros_like(PSF), None, BEAM.major)
+    scene = BoxImages(WHOLE, sky, np.zeros_like(PSF), None, BEAM.major)
     for _ in range(8):
         scenes, model = [replace(scene, box=box) for box in boxes], scene.model.copy()
-        orders = orders_for(cleaning, [each.survey(True) for each in scenes], 0, spent, math.inf)
+        orders = choose_minor_cycle_limits(
+            cleaning, [each.survey(True) for each in scenes], 0, spent, math.inf
+        )
         for each in scenes:
             found, iterations, _ = each.clean(PSF, cleaning, orders)
             model[each.box.core] += found
@@ -98,9 +108,11 @@ def test_a_box_that_was_not_given_iterations_spends_none_on_a_neighbours_mask():
     """A bright pixel just across the seam opens the automatic mask in this box too."""
     residual = thermal_noise()
     residual[[30, 32], [MIDDLE - 1, MIDDLE + 1]] = 20 * NOISE, 9 * NOISE
-    scenes = [Scene(box, residual, np.zeros_like(PSF), None, BEAM.major) for box in HALVES]
+    scenes = [BoxImages(box, residual, np.zeros_like(PSF), None, BEAM.major) for box in HALVES]
     cleaning = Cleaning(niter=400, mgain=0.95, auto_mask=10, negative=False)
-    orders = orders_for(cleaning, [each.survey(True) for each in scenes], 0, 0, math.inf)
+    orders = choose_minor_cycle_limits(
+        cleaning, [each.survey(True) for each in scenes], 0, 0, math.inf
+    )
     assert orders.iterations == 400
     assert scenes[1].clean(PSF, cleaning, orders)[1] == 0
 
@@ -108,12 +120,12 @@ def test_a_box_that_was_not_given_iterations_spends_none_on_a_neighbours_mask():
 def test_a_refit_that_raises_the_residual_earns_its_box_no_more_iterations(monkeypatch):
     model, change = np.zeros_like(PSF), np.zeros_like(PSF)
     model[10, 10], change[10, 10] = 1, 0.5
-    monkeypatch.setattr(Scene, "_refitting", lambda *_: change)
-    scene = Scene(WHOLE, thermal_noise(), model, None, BEAM.major)
-    orders = Orders(NOISE, 1, 0.01, 5 * NOISE, iterations=50, last=False, refits=True)
+    monkeypatch.setattr(BoxImages, "_subpixel_correction", lambda *_: change)
+    scene = BoxImages(WHOLE, thermal_noise(), model, None, BEAM.major)
+    orders = MinorCycleLimits(NOISE, 1, 0.01, 5 * NOISE, iterations=50, last=False, refits=True)
     assert scene.clean(PSF, FINAL_CLEANING, orders)[1] == 1
 
 
 def test_iterations_that_are_already_overspent_give_no_negative_orders():
-    surveys = [Survey(NOISE, 1, 1, 1)] * 2
-    assert orders_for(Cleaning(niter=10), surveys, 0, 12, math.inf).iterations == 0
+    surveys = [ResidualStatistics(NOISE, 1, 1, 1)] * 2
+    assert choose_minor_cycle_limits(Cleaning(niter=10), surveys, 0, 12, math.inf).iterations == 0

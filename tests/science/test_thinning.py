@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration.thinning import staggered, thermal_noise
+from skyfacet.science.calibration.thinning import choose_thinned_chunks, thermal_noise
 
 GROUPS = 50
 
@@ -19,7 +19,7 @@ GROUPS = 50
 )
 def test_every_group_stays_in_every_band_and_every_block_is_sampled(bands, antennas, most, factor):
     blocks = np.arange(24.0)[::-1]
-    kept = staggered(np.tile(blocks, GROUPS), bands, antennas, most).reshape(GROUPS, -1)
+    kept = choose_thinned_chunks(np.tile(blocks, GROUPS), bands, antennas, most).reshape(GROUPS, -1)
     assert kept.sum() == kept.size / factor
     assert kept.any(axis=0).all()
     for low, high in bands:

@@ -7,7 +7,7 @@ from skyfacet import reference
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
-from skyfacet.science.weighting.factors import Density, Factors
+from skyfacet.science.weighting.factors import Density, WeightFactors
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
 from tests.support.weighted import blocks_of
@@ -41,7 +41,7 @@ def test_weights_are_those_of_a_whole_grid(size, coarser, shards, weighting) -> 
     grid = WeightGrid(ImageGeometry(size, coarser * PIXEL), shards)
     density = summed(grid, weighting, CHUNKS) if weighting.needs_density else None
     wanted = reference.weighted(blocks_of(SIMULATION), size, grid.image.pixel, **vars(weighting))
-    factors = Factors(weighting, grid, density, cache_bytes=3 * 4 * grid.tile_cells)
+    factors = WeightFactors(weighting, grid, density, cache_bytes=3 * 4 * grid.tile_cells)
     out = np.concatenate([factors.weigh(chunk).ravel() for chunk in CHUNKS])
     assert 0 < np.count_nonzero(out) < len(out)
     true = np.concatenate([block[3].ravel() for block in wanted])
@@ -53,5 +53,5 @@ def test_a_chunk_wants_only_the_tiles_under_it() -> None:
     density, asked = summed(grid, uniform, CHUNKS), set()
     watched = density._replace(tile=lambda index: asked.add(index) or density.tile(index))
     shortest = min(CHUNKS, key=lambda chunk: np.abs(chunk.sampling.uvw).max())
-    Factors(uniform, grid, watched).weigh(shortest)
+    WeightFactors(uniform, grid, watched).weigh(shortest)
     assert 0 < len(asked) <= 8 < grid.tile_count / 8

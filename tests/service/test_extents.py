@@ -4,7 +4,7 @@ import pytest
 from skyfacet.data.quantities import angle
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.formats.ms import write_simulation
-from skyfacet.science.suggestion import Extent, suggest
+from skyfacet.science.suggestion import ImagingLimits, suggest
 from tests.support.measurement_sets import edit
 from tests.support.service import SIMULATION
 
@@ -27,12 +27,24 @@ def test_the_extent_is_that_of_the_unflagged_rows(service, tmp_path):
 @pytest.mark.parametrize(
     ("extent", "given", "size", "scale", "reason"),
     [
-        (Extent(40_000, 0.3, 2e-4, 13.5), {}, 12_288, "1.2asec", "3.11deg between"),
-        (Extent(40_000, 0.3, 1e-2, 0), {}, 1024, "1.2asec", "beyond 17.2amin"),
-        (Extent(40_000, 0.3, 2e-4, 13.5), {"size": 100}, 100, "1.2asec", "fringe of 5.16asec"),
-        (Extent(40_000, 0.3, 2e-4, 13.5), {"pixel": angle("6asec")}, 2048, "6asec", "2048 pixels"),
-        (Extent(1e8, 0.2, 0, 25), {}, 65_536, "0.00051asec", "65536 pixels"),
-        (Extent(300, 2.0, 0, 0), {}, 1024, "170asec", "not known"),
+        (ImagingLimits(40_000, 0.3, 2e-4, 13.5), {}, 12_288, "1.2asec", "3.11deg between"),
+        (ImagingLimits(40_000, 0.3, 1e-2, 0), {}, 1024, "1.2asec", "beyond 17.2amin"),
+        (
+            ImagingLimits(40_000, 0.3, 2e-4, 13.5),
+            {"size": 100},
+            100,
+            "1.2asec",
+            "fringe of 5.16asec",
+        ),
+        (
+            ImagingLimits(40_000, 0.3, 2e-4, 13.5),
+            {"pixel": angle("6asec")},
+            2048,
+            "6asec",
+            "2048 pixels",
+        ),
+        (ImagingLimits(1e8, 0.2, 0, 25), {}, 65_536, "0.00051asec", "65536 pixels"),
+        (ImagingLimits(300, 2.0, 0, 0), {}, 1024, "170asec", "not known"),
     ],
 )
 def test_suggestions(extent, given, size, scale, reason):

@@ -9,7 +9,7 @@ from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
-from skyfacet.data.merging import Description, SourceFile
+from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError
 from skyfacet.service import callers
 from skyfacet.service.app import create_app
@@ -22,7 +22,9 @@ from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 IMAGE = SIMULATION.image
 DELIVERY = NewDelivery(
     fingerprint="f",
-    description=Description(SIMULATION.pointing, SIMULATION.contents, (SourceFile("a", "a", 1),)),
+    description=FileSetDescription(
+        SIMULATION.pointing, SIMULATION.contents, (SourceFile("a", "a", 1),)
+    ),
 )
 HARMLESS = {"/plans", "/runs/{id}/verify"}
 

@@ -25,7 +25,7 @@ from skyfacet.state.chunk_format import split_sections
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, Recipe
+from skyfacet.state.records import Observation, SimulationSpec
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import open_source
 from tests.support.encoded_chunks import encoded, noise_chunk
@@ -415,10 +415,13 @@ def test_storing_a_page_may_be_interrupted_at_any_write(
 
 
 def test_a_streamed_observation_stores_nothing(observations, store):
-    observation = observations.add_streamed("obs", "ann", Recipe("demo", 1, {"dumps": 2}))
-    assert observations.add_streamed("obs", "ann", Recipe("demo", 1, {"dumps": 2.0})) == observation
+    observation = observations.add_streamed("obs", "ann", SimulationSpec("demo", 1, {"dumps": 2}))
+    assert (
+        observations.add_streamed("obs", "ann", SimulationSpec("demo", 1, {"dumps": 2.0}))
+        == observation
+    )
     with pytest.raises(ConflictError):
-        observations.add_streamed("obs", "ann", Recipe("demo", 2))
+        observations.add_streamed("obs", "ann", SimulationSpec("demo", 2))
     simulation, source = Simulation("demo", 1, dumps=2), open_source(store, observations.get("obs"))
     np.testing.assert_equal(asdict(source.chunk(0)), asdict(simulation.chunk(0)))
     assert observation.accepted == simulation.tally()

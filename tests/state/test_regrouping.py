@@ -16,7 +16,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.state import chunk_table, regrouping
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.observations import Observations
-from skyfacet.state.regrouping import Regrouper, Samples, require_same_samples, table_pages
+from skyfacet.state.regrouping import Regrouper, SampleChecksum, require_same_samples, table_pages
 from skyfacet.state.sources import whole_source
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.pushes import SHAPES, every_sample, pushed_chunks
@@ -69,8 +69,10 @@ class Bench:
         return list(map(whole_source(self.store, copy).chunk, range(copy.accepted.chunks)))
 
     def check(self, first, last):
-        read = sum((each.read for each in first), Samples())
-        require_same_samples(self.pushed.accepted, read, sum((e.written for e in last), Samples()))
+        read = sum((each.read for each in first), SampleChecksum())
+        require_same_samples(
+            self.pushed.accepted, read, sum((e.written for e in last), SampleChecksum())
+        )
 
 
 def mean_width(chunks: list[Chunk]) -> float:

@@ -13,7 +13,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.state import chunk_table, records, views
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Recipe
+from skyfacet.state.records import SimulationSpec
 from skyfacet.state.sources import whole_source
 from skyfacet.state.views import View, open_source
 from skyfacet.store import write
@@ -134,7 +134,9 @@ def test_a_streamed_observation_is_selected_as_if_it_were_stored(
     chunks = [made.chunk(index) for index in range(made.chunk_count)]
     selection = Selection(channels=(10, 30), dumps=(1, 2))
     stored, _ = stores.view([stores.ingest("stored", made, chunks)], selection)
-    member = stores.observations.add_streamed("streamed", "ann", Recipe("standin", 1, options))
+    member = stores.observations.add_streamed(
+        "streamed", "ann", SimulationSpec("standin", 1, options)
+    )
     view, source = stores.view([member], selection)
     assert (view.accepted, view.pointing) == (stored.accepted, stored.pointing)
     assert 0 < view.accepted.chunks <= len(chunks) // 2

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 from scipy.optimize import least_squares
 
-from skyfacet.science.calibration import Solving
-from skyfacet.science.calibration.gain_sums import GainShard, UnitSums
+from skyfacet.science.calibration import GainSolveSetup
+from skyfacet.science.calibration.gain_sums import GainShard, UnitGainSums
 
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1}
 
@@ -17,9 +17,9 @@ def chunks_and_models(simulation):
         yield chunk, simulation.sky.visibilities(chunk.sampling.uvw, chunk.sampling.frequencies)
 
 
-def sums_of(pairs, solving: Solving, shards=3):
+def sums_of(pairs, solving: GainSolveSetup, shards=3):
     """Each interval's sums, by way of the shards."""
-    unit, intervals = UnitSums(solving, shards), solving.intervals
+    unit, intervals = UnitGainSums(solving, shards), solving.intervals
     for chunk, model in pairs:
         unit.add(chunk, model)
     sums = []

@@ -147,7 +147,7 @@ _COLUMNS = [
 
 
 def all_chunks(source, stokes="I"):
-    """Of a `Recording`, by way of pickled bundles, as another process would have them."""
+    """Of a `ChunkedFile`, by way of pickled bundles, as another process would have them."""
     bundles = [bundle for block in source.stage() for bundle in block[stokes]]
     numbered = [pair for bundle in bundles for pair in pickle.loads(pickle.dumps(bundle)).read()]
     numbered.sort(key=lambda pair: pair[0])

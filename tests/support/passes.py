@@ -13,12 +13,12 @@ from skyfacet.planning import Plan
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.backends import open_store
 from skyfacet.state.images import read_region, write_tile
-from skyfacet.state.records import Observation, Recipe, Run
+from skyfacet.state.records import Observation, Run, SimulationSpec
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, signal_all, wait_for
 from tests.support.plans import TINY, observe, one_pass, plan_of, simulation_of
 
-LONG = Recipe("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
+LONG = SimulationSpec("standin", 2, {"antennas": 30, "channels": 320, "dumps": 24, "size": 512})
 WHOLE = slice(None)
 _ids = count()
 
@@ -34,7 +34,7 @@ class Service:
     def submit(
         self,
         kind: str,
-        recipe: Recipe = LONG,
+        recipe: SimulationSpec = LONG,
         plan: Plan | None = None,
         observation: Observation | None = None,
         id: str | None = None,
@@ -95,7 +95,7 @@ class Service:
         assert seen == sorted(seen)
         return run
 
-    def checked(self, id: str, recipe: Recipe = LONG) -> Run:
+    def checked(self, id: str, recipe: SimulationSpec = LONG) -> Run:
         run = self.ended(id)
         assert (run.state, run.error, run.progress) == ("complete", None, 1)
         assert self.runs.verify(run) == []
@@ -114,7 +114,7 @@ class Service:
         return self.cluster.process(name, role)
 
 
-def model_of(recipe: Recipe) -> np.ndarray:
+def model_of(recipe: SimulationSpec) -> np.ndarray:
     size = simulation_of(recipe).image.size
     return np.random.default_rng(0).normal(size=(size, size)).astype(np.float32)
 

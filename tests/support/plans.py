@@ -10,7 +10,7 @@ from skyfacet.planning import Options, Plan, Resources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, Recipe
+from skyfacet.state.records import Observation, SimulationSpec
 from skyfacet.state.runs import Submission
 from skyfacet.store import Store
 from skyfacet.workflows import Image, Prediction, new_submission
@@ -18,14 +18,16 @@ from skyfacet.workflows.base import Documents
 from skyfacet.workflows.image import Band
 
 GIB = 2**30
-TINY = Recipe("standin", 1, {"antennas": 20, "channels": 32, "dumps": 4, "size": 64, "field": 2})
+TINY = SimulationSpec(
+    "standin", 1, {"antennas": 20, "channels": 32, "dumps": 4, "size": 64, "field": 2}
+)
 
 
-def simulation_of(recipe: Recipe) -> Simulation:
+def simulation_of(recipe: SimulationSpec) -> Simulation:
     return Simulation(recipe.preset, recipe.seed, **recipe.options)
 
 
-def plan_of(recipe: Recipe = TINY, units: int | None = None, facets: int = 4) -> Plan:
+def plan_of(recipe: SimulationSpec = TINY, units: int | None = None, facets: int = 4) -> Plan:
     """With this many units of equal cost, or else one for each chunk."""
     simulation = simulation_of(recipe)
     resources = Resources(2, 2, GIB, GIB)
@@ -35,7 +37,7 @@ def plan_of(recipe: Recipe = TINY, units: int | None = None, facets: int = 4) ->
     return replace(plan, edges=edges, costs=np.ones(units), sizes=np.ones(units, np.int64))
 
 
-def observe(catalog: Catalog, store: Store, recipe: Recipe = TINY) -> Observation:
+def observe(catalog: Catalog, store: Store, recipe: SimulationSpec = TINY) -> Observation:
     return Observations(catalog, store).add_streamed(f"seed-{recipe.seed}", "tester", recipe)
 
 

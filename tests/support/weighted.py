@@ -28,7 +28,7 @@ def true_products(
     data = blocks if model is None else reference.minus_model(blocks, model, pixel, 2)
     return {
         "image": reference.invert_blocks(data, size, pixel, 2),
-        "psf": reference.invert_blocks(reference.of_a_point(blocks), size, pixel, 2),
+        "psf": reference.invert_blocks(reference.point_source_blocks(blocks), size, pixel, 2),
     }
 
 

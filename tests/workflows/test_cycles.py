@@ -31,7 +31,7 @@ def test_what_follows_a_round_of_minor_cycles(rounds, to_come, model, residual):
     state = after(*rounds)
     run = state.run
     assert state.to_come == to_come.split()
-    assert (run.product_meant_by("model"), run.product_meant_by("residual")) == (model, residual)
+    assert (run.resolve_product("model"), run.resolve_product("residual")) == (model, residual)
     assert sum(step.share for step in run.all_steps) == pytest.approx(1)
     assert bool(run.warnings) == (model == "model-1")
 
@@ -39,7 +39,7 @@ def test_what_follows_a_round_of_minor_cycles(rounds, to_come, model, residual):
 def test_a_last_major_cycle_that_diverges_is_restored_again_without_it():
     state = after({}, {"converged": 1}).end().end(peak=2.5)
     assert state.to_come == ["image"]
-    assert state.run.product_meant_by("model") == "model-1"
+    assert state.run.resolve_product("model") == "model-1"
     assert sum(step.share for step in state.run.all_steps) == pytest.approx(1)
     state = state.end(peak=1.0)
     assert state.over and len(state.run.warnings) == 1
@@ -68,10 +68,10 @@ def test_rising_noise_goes_back_to_the_quietest_residual_and_the_gains_that_made
         state = state.end().end(noise=noise)
     run = state.run
     assert "diverged" in run.warnings[0] and state.name == "model-final-1"
-    assert run.product_meant_by("model") == "model-1-2"
-    assert run.product_meant_by("residual") == "residual-1-2"
+    assert run.resolve_product("model") == "model-1-2"
+    assert run.resolve_product("residual") == "residual-1-2"
     last_residual = state.history.outcomes[-2].operation
-    assert gains_in(last_residual) == run.product_meant_by("gains") == "residual-1-1"
+    assert gains_in(last_residual) == run.resolve_product("gains") == "residual-1-1"
 
 
 @pytest.mark.parametrize(

@@ -76,8 +76,8 @@ def test_gains_are_kept_only_if_they_improve_the_image(rms, flux, kept):
     state = cleaned_without_gains().end(**SMALL_ERRORS).until("image")
     state = state.end(rms=rms, model_flux=flux)
     if not kept:
-        assert state.run.product_meant_by("residual") == "residual-uncalibrated-3"
-        assert state.run.product_meant_by("model") == "model-uncalibrated-3"
+        assert state.run.resolve_product("residual") == "residual-uncalibrated-3"
+        assert state.run.resolve_product("model") == "model-uncalibrated-3"
         assert {"residual-uncalibrated-3", "model-uncalibrated-3"} < set(state.run.products)
         state = state.end()
     assert state.over
@@ -96,7 +96,7 @@ def test_cycles_that_end_with_no_gains_leave_the_image_of_cleaning_alone():
     state = cleaned_without_gains().end(**flagged).until("gains-3-2", **flagged)
     state = state.end(times=1, **flagged)
     assert state.name == "image"
-    assert state.run.product_meant_by("residual") == "residual-uncalibrated-3"
+    assert state.run.resolve_product("residual") == "residual-uncalibrated-3"
 
 
 FINDINGS = st.fixed_dictionaries(

@@ -85,7 +85,7 @@ def test_going_back_finds_the_quietest_residual_however_long_ago_it_was():
     for noise in (1.2, 1.5, 1.8, 2.1, 2.4, 2.8, 2.1, 1.5, 3.1):
         state = state.end().end(noise=noise)
     assert "model-1-1" not in state.run.products
-    assert state.run.product_meant_by("residual") == "residual-1-2"
+    assert state.run.resolve_product("residual") == "residual-1-2"
     assert "Thinning stopped in cycle 1" in state.run.warnings[0]
     assert (state.name, gains_in(state.operation)) == ("residual-1-12", "residual-1-1")
     assert not state.run.step.thin

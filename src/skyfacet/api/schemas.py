@@ -7,12 +7,12 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from skyfacet import errors
 from skyfacet.data.contents import Contents
-from skyfacet.data.merging import Description, SourceFile
+from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.options import Option
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing, Stokes
-from skyfacet.science.calibration import Calibration, GainSummary, Solving
+from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
     MAX_CYCLES,
@@ -173,7 +173,7 @@ class NewDelivery(RequestBody):
         max_length=256,
         description="Names this sender's data. It can resume only with the same fingerprint.",
     )
-    description: Description
+    description: FileSetDescription
 
     @model_validator(mode="after")
     def _has_files(self) -> Self:
@@ -495,7 +495,7 @@ class ManifestInfo(Answer):
 
 class GainsInfo(Answer):
     product: str = Field(description="The step that solved for them.")
-    solving: Solving
+    solving: GainSolveSetup
     summary: GainSummary
     amplitudes_applied: bool = Field(description="If not, the table holds phases alone.")
     tiles: int

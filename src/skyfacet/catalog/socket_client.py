@@ -86,7 +86,7 @@ class SocketCatalog:
 
     def _call(self, request: Request) -> Reply:
         try:
-            reply = msgspec.msgpack.decode(self._exchange(framed(request)), type=Reply)
+            reply = msgspec.msgpack.decode(self._exchange(frame_message(request)), type=Reply)
         except (OSError, msgspec.DecodeError) as error:
             raise UnavailableError(
                 f"The catalog at {self._path} does not answer: check that the cluster is up."
@@ -133,7 +133,7 @@ class SocketCatalog:
             peer.close()
 
 
-def framed(message: msgspec.Struct) -> bytes:
+def frame_message(message: msgspec.Struct) -> bytes:
     data = msgspec.msgpack.encode(message)
     return LENGTH.pack(len(data)) + data
 

@@ -24,7 +24,7 @@ from skyfacet.catalog.socket_client import (
     Request,
     Scan,
     Versions,
-    framed,
+    frame_message,
     short_address,
 )
 from skyfacet.errors import UnavailableError
@@ -64,17 +64,21 @@ class _Server:
     @asynccontextmanager
     async def serving(self, listener: socket.socket) -> AsyncIterator[None]:
         backlog = socket.SOMAXCONN
-        with closing(await asyncio.start_unix_server(self._talk, sock=listener, backlog=backlog)):
+        with closing(
+            await asyncio.start_unix_server(self._serve_connection, sock=listener, backlog=backlog)
+        ):
             yield
 
-    async def _talk(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _serve_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         """Answer one client's requests until it disconnects or the server stops."""
         endings = OSError, EOFError, msgspec.DecodeError, asyncio.CancelledError
         with closing(writer), suppress(*endings):
             while True:
                 (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
                 request = self._requests.decode(await reader.readexactly(size))
-                writer.write(framed(await self._answer(request)))
+                writer.write(frame_message(await self._answer(request)))
                 await writer.drain()
 
     async def _answer(self, request: Request) -> Reply:

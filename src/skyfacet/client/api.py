@@ -35,7 +35,7 @@ from skyfacet.api.schemas import (
 from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
 from skyfacet.client.users import Users
 from skyfacet.data.contents import Contents
-from skyfacet.science.suggestion import Extent
+from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.store import Bytes
 
 if TYPE_CHECKING:
@@ -89,9 +89,9 @@ class Api:
         answer = self._request("GET", f"{_observation(name)}/contents", LABORIOUS)
         return TypeAdapter(Contents).validate_json(answer.content)
 
-    def extent(self, name: str) -> Extent:
+    def extent(self, name: str) -> ImagingLimits:
         answer = self._request("GET", f"{_observation(name)}/extent", LABORIOUS)
-        return TypeAdapter(Extent).validate_json(answer.content)
+        return TypeAdapter(ImagingLimits).validate_json(answer.content)
 
     def open(self, name: str, new: NewObservation) -> ObservationInfo:
         """Begin or resume an ingest. If it has already ended, the answer says "sealed"."""

@@ -40,7 +40,7 @@ if TYPE_CHECKING:
 
     from skyfacet.client.parallel import Progress
     from skyfacet.data.chunks import Chunk
-    from skyfacet.formats.sorting import Recording
+    from skyfacet.formats.sorting import ChunkedFile
 
 
 class RunEndedError(SkyfacetError):
@@ -96,7 +96,7 @@ class Client(Jobs):
 
     def ingest(
         self,
-        sources: str | Path | Recording | Sequence[str | Path | Recording],
+        sources: str | Path | ChunkedFile | Sequence[str | Path | ChunkedFile],
         name: str,
         *,
         sender: tuple[int, int] = (0, 1),

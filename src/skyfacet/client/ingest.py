@@ -32,7 +32,7 @@ from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
 from skyfacet.client.parallel import Progress, in_pool, in_threads, one_ahead, process_pool
 from skyfacet.data.chunks import Chunk
-from skyfacet.data.merging import Description
+from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.sky import Stokes, stokes_name
 from skyfacet.errors import (
     BadInputError,
@@ -45,7 +45,7 @@ from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:  # each sending process would pay for importing both
-    from skyfacet.formats.sorting import Recording, Spread
+    from skyfacet.formats.sorting import ChunkedFile, Spread
     from skyfacet.simulate import Simulation
 
 UPLOADS_PER_PROCESS = 2
@@ -139,7 +139,7 @@ class Source:
 
     @classmethod
     def from_recordings(
-        cls, recordings: Sequence[Recording], sender: Share, shard: Share
+        cls, recordings: Sequence[ChunkedFile], sender: Share, shard: Share
     ) -> Source:
         """Put files together, or raise `BadInputError` if they are not of one observation."""
         whole, numberings = recordings[0].description, [Numbering()]
@@ -215,12 +215,12 @@ def require_unused(api: Api, name: str) -> None:
 
 
 def open_files(
-    sources: Sequence[str | Path | Recording],
+    sources: Sequence[str | Path | ChunkedFile],
     column: str = "DATA",
     field: int | str | None = None,
     stokes: str = "I",
     processes: int | None = None,
-) -> list[Recording]:
+) -> list[ChunkedFile]:
     """Check files and decide their chunks, several files at once if they are many.
 
     Args:
@@ -230,12 +230,12 @@ def open_files(
         stokes: the parameters to make, such as "IQUV".
         processes: at most. By default, as many as suit the machine.
     """
-    from skyfacet.formats.recordings import open_recording
+    from skyfacet.formats.recordings import open_chunked_file
 
     if not sources:
         raise BadInputError("Give at least one Measurement Set.")
     paths = [each for each in sources if isinstance(each, str | Path)]
-    open_one = partial(open_recording, column=column, field=field, stokes=stokes)
+    open_one = partial(open_chunked_file, column=column, field=field, stokes=stokes)
     if len(paths) < _MIN_FILES_FOR_POOL:
         opened = iter(list(map(open_one, paths)))
     else:
@@ -445,7 +445,7 @@ def _declare_all(
     return destinations
 
 
-def _as_stokes(description: Description, stokes: Stokes) -> Description:
+def _as_stokes(description: FileSetDescription, stokes: Stokes) -> FileSetDescription:
     return replace(description, pointing=replace(description.pointing, stokes=stokes))
 
 

@@ -34,7 +34,7 @@ from skyfacet.errors import (
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.science.suggestion import Suggestion, suggest
+from skyfacet.science.suggestion import ImageSuggestion, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
 
 if TYPE_CHECKING:
@@ -52,10 +52,10 @@ class Jobs(Api):
         size: int | None = None,
         pixel: float | None = None,
         stokes: str | None = None,
-    ) -> Suggestion:
+    ) -> ImageSuggestion:
         """An image that suits the observations, with whichever of `size` and `pixel` is given."""
         if size is not None and pixel is not None:
-            return Suggestion(ImageGeometry(size, pixel), ())
+            return ImageSuggestion(ImageGeometry(size, pixel), ())
         return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
 
     def plan(

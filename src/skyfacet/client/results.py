@@ -16,7 +16,7 @@ from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
 from skyfacet.errors import BadInputError, DamagedError
-from skyfacet.formats.output import Label
+from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.calibration.gain_table import SOLUTION
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import Overlap, overlaps
@@ -50,9 +50,9 @@ class RemoteImage:
         self.tiles_per_side = math.ceil(info.geometry.size / info.tile)
         self._dtype = np.dtype(info.dtype).newbyteorder("<")
 
-    def label(self) -> Label:
+    def label(self) -> ImageMetadata:
         provenance = self._api.status(self._run).provenance.model_dump()
-        return Label(
+        return ImageMetadata(
             self.info.beam,
             {"run": self._run, "product": self.product} | provenance,
             self.info.unit,

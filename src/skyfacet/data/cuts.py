@@ -12,7 +12,7 @@ from skyfacet.data.contents import Contents
 from skyfacet.data.selection import Selection
 
 
-class _Share(NamedTuple):
+class _SelectedBand(NamedTuple):
     """The part of a chunk's sub-band that a selection keeps.
 
     Ratios are of the new figure to the old.
@@ -25,7 +25,7 @@ class _Share(NamedTuple):
     span: float = 0.0
 
 
-class Cut:
+class ChunkSelector:
     """A selection of times and channels, as it applies to the chunks of one observation.
 
     Unwanted channels are cut from a chunk's ends, and other unwanted samples get weight 0. Rows are
@@ -64,7 +64,7 @@ class Cut:
         in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows
         if not in_time.all():
             weighted = in_time if weighted is None else in_time & weighted
-        narrowed = _narrowed(sampling, _ends(self._wanted(sampling)))
+        narrowed = _with_channels(sampling, _span_of_true(self._wanted(sampling)))
         return replace(narrowed, weighted_rows=weighted)
 
     def chunk(self, chunk: Chunk) -> Chunk:
@@ -76,7 +76,7 @@ class Cut:
         wanted, in_time = self._wanted(sampling), self._rows_in_time(sampling)
         if wanted.all() and in_time.all():
             return chunk
-        kept = _ends(wanted)
+        kept = _span_of_true(wanted)
         weights = weights[:, kept] if weights.shape[1] > 1 else weights
         if not wanted[kept].all():
             weights = weights * wanted[kept]
@@ -101,7 +101,7 @@ class Cut:
     def _shares(self, summaries: NDArray[np.void]) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
         """Find what the selection keeps of each distinct sub-band.
 
-        Returns the figures as [field of `_Share`, sub-band], and each chunk's sub-band.
+        Returns the figures as [field of `_SelectedBand`, sub-band], and each chunk's sub-band.
         """
         windows = self._numbers.searchsorted(summaries["window"])
         columns = windows, summaries["first_channel"], summaries["footprint"]["channels"]
@@ -112,25 +112,27 @@ class Cut:
         bands = self._numbers[windows].tolist(), firsts.tolist(), counts.tolist()
         return np.array(list(map(self._share, *bands)), float).T, distinct.searchsorted(keys)
 
-    def _find_share(self, number: int, first: int, count: int) -> _Share:
+    def _find_share(self, number: int, first: int, count: int) -> _SelectedBand:
         window = self._contents.window(number)
         assert window is not None, "ingest checks every chunk against the contents"
         whole = window.frequencies[first : first + count]
         wanted = np.array(self._selection.wanted(number, first, whole))
         if not wanted.any():
-            return _Share()
-        kept = whole[_ends(wanted)]
+            return _SelectedBand()
+        kept = whole[_span_of_true(wanted)]
         low, high = min(kept), max(kept)
         breadth = (high - low) / (max(whole) - min(whole) or 1)
-        return _Share(len(kept), low / min(whole), high / max(whole), breadth, 1 - low / high)
+        return _SelectedBand(
+            len(kept), low / min(whole), high / max(whole), breadth, 1 - low / high
+        )
 
 
-def _ends(wanted: NDArray[np.bool_]) -> slice:
+def _span_of_true(wanted: NDArray[np.bool_]) -> slice:
     """Return the slice from the first true entry of a mask to the last."""
     places = np.flatnonzero(wanted)
     return slice(int(places[0]), int(places[-1]) + 1)
 
 
-def _narrowed(sampling: Sampling, kept: slice) -> Sampling:
+def _with_channels(sampling: Sampling, kept: slice) -> Sampling:
     first = sampling.first_channel + kept.start
     return replace(sampling, frequencies=sampling.frequencies[kept], first_channel=first)

@@ -20,7 +20,7 @@ class SourceFile:
 
 
 @dataclass(frozen=True)
-class Description:
+class FileSetDescription:
     """The pointing and contents of a set of files that belong to one observation."""
 
     pointing: Pointing
@@ -31,7 +31,7 @@ class Description:
     def chunks(self) -> int:
         return sum(file.chunks for file in self.files)
 
-    def merged(self, other: "Description") -> tuple["Description", dict[int, int]]:
+    def merged(self, other: "FileSetDescription") -> tuple["FileSetDescription", dict[int, int]]:
         """Add more files to these, or raise `BadInputError` if they are of another observation.
 
         Returns:
@@ -58,14 +58,14 @@ class Description:
         pointing = replace(
             self.pointing, frequency=middle, bandwidth=width, start=contents.times[0]
         )
-        return Description(pointing, contents, self.files + other.files), numbers
+        return FileSetDescription(pointing, contents, self.files + other.files), numbers
 
-    def renumbered(self, numbers: dict[int, int]) -> "Description":
+    def renumbered(self, numbers: dict[int, int]) -> "FileSetDescription":
         """Give the spectral windows new numbers."""
         windows = (replace(each, number=numbers[each.number]) for each in self.contents.windows)
         return replace(self, contents=replace(self.contents, windows=tuple(windows)))
 
-    def _require_compatible(self, other: "Description") -> None:
+    def _require_compatible(self, other: "FileSetDescription") -> None:
         ours, theirs = self.pointing, other.pointing
         names = f"{other.files[0].name} and {self.files[0].name}"
         advice = "ingest them under different names"

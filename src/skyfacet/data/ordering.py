@@ -147,9 +147,9 @@ def group_rows(
         limit: on a group's rows. Give it if these are only some of a block's rows or channels.
     """
     indices = np.arange(len(uvw), dtype=np.uint32)
-    keys, order = _sorted_pairs(sort_keys(uvw), indices)
+    keys, order = _sort_pairs(sort_keys(uvw), indices)
     edges = group_edges(keys, frequencies, limit)
-    _, order = _sorted_pairs(indices[: len(edges) - 1].repeat(np.diff(edges)), order)
+    _, order = _sort_pairs(indices[: len(edges) - 1].repeat(np.diff(edges)), order)
     return RowGroups(order, edges)
 
 
@@ -190,7 +190,7 @@ def group_edges(
     octaves = np.arange(_OCTAVES + 1, dtype=np.int64)
     rows_within = _rows_before(keys, octaves << _OCTAVE_SHIFT)
     # The innermost octaves make one group, a half disc, for as far out as it is small enough.
-    radii = _radius_of(octaves)
+    radii = _octave_start_metres(octaves)
     small = (rows_within <= limit.at_width(math.sqrt(2) * radii)) & (radii <= largest_disc)
     disc = np.flatnonzero(small).max(initial=0)
     starts = [np.array([0, len(keys)])]
@@ -220,8 +220,8 @@ def cell_around(first_key: int, last_key: int) -> tuple[tuple[float, float], tup
         widths[name] /= 2
         lows[name] += widths[name] * (first_key >> (_OCTAVE_SHIFT - 1 - depth) & 1)
     first, last = first_key >> _OCTAVE_SHIFT, last_key >> _OCTAVE_SHIFT
-    inner = float(_radius_of(first)) * (1 + lows["r"]) if first else 0.0
-    outer = float(_radius_of(last)) * (1 + lows["r"] + widths["r"])
+    inner = float(_octave_start_metres(first)) * (1 + lows["r"]) if first else 0.0
+    outer = float(_octave_start_metres(last)) * (1 + lows["r"] + widths["r"])
     return (inner, outer), (_DIRECTIONS * lows["d"], _DIRECTIONS * (lows["d"] + widths["d"]))
 
 
@@ -250,14 +250,14 @@ def longest_baseline(keys: NDArray[np.uint32]) -> float:
     outer = keys[keys.searchsorted(keys[stop - 1] >> _OCTAVE_SHIFT << _OCTAVE_SHIFT) : stop]
     table = _SPREAD["r"]
     within = table.searchsorted((outer & table[-1]).max()) + 1
-    return float(_radius_of(int(outer[0]) >> _OCTAVE_SHIFT) * (1 + within / len(table)))
+    return float(_octave_start_metres(int(outer[0]) >> _OCTAVE_SHIFT) * (1 + within / len(table)))
 
 
 def _widest_band(frequencies: NDArray[np.float64]) -> int:
     return max(band.stop - band.start for band in channel_blocks(frequencies))
 
 
-def _radius_of(octaves: ArrayLike) -> NDArray[np.float64]:
+def _octave_start_metres(octaves: ArrayLike) -> NDArray[np.float64]:
     """Return the baseline length in metres at which each octave of radius begins."""
     return np.ldexp(1.0, np.add(octaves, _SHORTEST_OCTAVE))
 
@@ -268,7 +268,7 @@ def _cell_widths(cells: NDArray[np.int64], depth: int) -> NDArray[np.float64]:
     This is the square root of its mean area.
     """
     halvings = depth - _KEY_BITS[:depth].count("s")
-    return _radius_of(cells >> _OCTAVE_SHIFT) * math.sqrt(1.5 * _DIRECTIONS / 2**halvings)
+    return _octave_start_metres(cells >> _OCTAVE_SHIFT) * math.sqrt(1.5 * _DIRECTIONS / 2**halvings)
 
 
 def _rows_before(keys: NDArray[np.uint32], bounds: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -277,7 +277,7 @@ def _rows_before(keys: NDArray[np.uint32], bounds: NDArray[np.int64]) -> NDArray
     return found * (bounds > 0)
 
 
-def _sorted_pairs(
+def _sort_pairs(
     major: NDArray[np.uint32], minor: NDArray[np.uint32]
 ) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
     """Sort pairs of 32-bit integers by `major` and then by `minor`.

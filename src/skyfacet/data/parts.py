@@ -34,7 +34,7 @@ class ChunkPart:
     leading: bool  # true of one part of each chunk, which counts the chunk and its weight
     rows: tuple[int, int]  # start and stop, within the chunk
     channels: tuple[int, int]
-    low: tuple[float, ...]  # inclusive bounds on `upper_half(uvw)`, in metres
+    low: tuple[float, ...]  # inclusive bounds on `mirror_to_positive_v(uvw)`, in metres
     high: tuple[float, ...]
 
     @classmethod
@@ -47,7 +47,7 @@ class ChunkPart:
 
     def select(self, whole: Sampling) -> tuple[NDArray[np.int64], slice]:
         """Find the part's rows and channels within its chunk."""
-        points = upper_half(whole.uvw[slice(*self.rows)])
+        points = mirror_to_positive_v(whole.uvw[slice(*self.rows)])
         inside = ((self.low <= points) & (points <= self.high)).all(axis=1)
         return self.rows[0] + np.flatnonzero(inside), slice(*self.channels)
 
@@ -83,7 +83,7 @@ def counts_as_chunk(member: ChunkOrPart) -> bool:
     return not isinstance(member, ChunkPart) or member.leading
 
 
-def upper_half(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
+def mirror_to_positive_v(uvw: NDArray[np.float64]) -> NDArray[np.float64]:
     """Mirror into v >= 0 the rows of uvw [row, 3] whose v is negative.
 
     A row and its negative say the same.

@@ -73,13 +73,13 @@ def merge_chunks(chunks: list[Chunk]) -> Iterator[Chunk]:
     then have the same channels are stacked, in the order in which they came.
     """
     stacks = defaultdict[tuple[object, ...], list[list[Chunk]]](list)
-    for run in _side_by_side(chunks):
+    for run in _adjacent_in_frequency(chunks):
         first = run[0].sampling
         frequencies = b"".join(chunk.sampling.frequencies.tobytes() for chunk in run)
         stacks[first.window, first.first_channel, first.times is None, frequencies].append(run)
     chunks.clear()
     for key in list(stacks):
-        yield _stacked(stacks.pop(key))
+        yield _stack_chunks(stacks.pop(key))
 
 
 def cut_into_groups(
@@ -141,8 +141,8 @@ def sample_digest(chunk: Chunk) -> int:
     """
     sampling = chunk.sampling
     numbers = sampling.first_channel + np.arange(sampling.shape[1], dtype=np.uint64)
-    of_channel = _hashed([_bits(sampling.frequencies), numbers], sampling.window)
-    for_weights = _hashed([of_channel], 0)
+    of_channel = _hash_columns([_bits(sampling.frequencies), numbers], sampling.window)
+    for_weights = _hash_columns([of_channel], 0)
     columns = [*_bits(sampling.uvw).T, sampling.rows.astype(np.uint64)]
     if sampling.times is not None and sampling.antennas is not None:
         columns += [_bits(sampling.times), *sampling.antennas.astype(np.uint64).T]
@@ -152,10 +152,10 @@ def sample_digest(chunk: Chunk) -> int:
     values = np.ascontiguousarray(chunk.visibilities, np.complex64).view(np.uint64)
     sums = np.einsum("rc,c->r", values, of_channel) + np.einsum("rc,c->r", weights, for_weights)
     sums += of_channel.sum(keepdims=True) * _MIXER  # so that a sample of zeros counts too
-    return int((sums * _hashed(columns, 0)).sum())
+    return int((sums * _hash_columns(columns, 0)).sum())
 
 
-def _side_by_side(chunks: Sequence[Chunk]) -> Iterator[list[Chunk]]:
+def _adjacent_in_frequency(chunks: Sequence[Chunk]) -> Iterator[list[Chunk]]:
     """Yield lists of chunks that have the same rows and consecutive ranges of channels."""
     alike = defaultdict[tuple[int, bytes], list[Chunk]](list)
     for chunk in chunks:
@@ -174,7 +174,7 @@ def _side_by_side(chunks: Sequence[Chunk]) -> Iterator[list[Chunk]]:
         yield run
 
 
-def _stacked(runs: list[list[Chunk]]) -> Chunk:
+def _stack_chunks(runs: list[list[Chunk]]) -> Chunk:
     """Stack the rows of several lists of chunks into one chunk, emptying each list as it goes."""
     sampling = _stacked_sampling(runs)
     row_weights = all(map(_has_one_weight_a_row, runs))
@@ -211,7 +211,7 @@ def _bits(array: NDArray[np.float64]) -> NDArray[np.uint64]:
     return np.ascontiguousarray(array, np.float64).view(np.uint64)
 
 
-def _hashed(columns: Sequence[NDArray[np.uint64]], seed: int) -> NDArray[np.uint64]:
+def _hash_columns(columns: Sequence[NDArray[np.uint64]], seed: int) -> NDArray[np.uint64]:
     """Hash columns of equal length into one odd 64-bit number for each row."""
     mixed = np.full(len(columns[0]), seed + 1, np.uint64)
     for column in columns:

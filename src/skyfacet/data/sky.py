@@ -115,7 +115,7 @@ def stokes_name(name: str, stokes: Stokes) -> str:
     return name if stokes == "I" else f"{name}.{stokes}"
 
 
-def stokes_family(name: str) -> list[str]:
+def stokes_sibling_names(name: str) -> list[str]:
     """Return the observation names NAME, NAME.Q, NAME.U and NAME.V, given any one of them."""
     stem, _, ending = name.rpartition(".")
     return [stokes_name(stem if stem and ending in STOKES[1:] else name, each) for each in STOKES]

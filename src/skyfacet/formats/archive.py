@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats.correlations import Samples, Setup
+from skyfacet.formats.correlations import Samples, SpectralSetup
 
 Rows = NDArray[np.int64]
 """Row numbers, ascending."""
@@ -39,10 +39,10 @@ class ScatteredReads(NamedTuple):
     contiguous_bytes: int  # the longest stretch of them on the disk
 
 
-class Archive(ABC):
+class VisibilityReader(ABC):
     """A reader of one field and one data column of a visibility file, in any format.
 
-    Its rows are numbered, and each has a `Setup`: a spectral window and its correlations. Each row
+    Its rows are numbered, and each has a `SpectralSetup`: a spectral window and its correlations. Each row
     has one of the setups.
 
     It is small and holds nothing open, so it can be sent to other processes.
@@ -50,7 +50,7 @@ class Archive(ABC):
 
     path: Path
     column: str
-    setups: dict[int, Setup]
+    setups: dict[int, SpectralSetup]
     row_counts: dict[int, int]  # by setup
 
     probe_runs: int
@@ -134,7 +134,7 @@ class Archive(ABC):
         """Yield the rows in batches, perhaps without some that are known to be wholly flagged."""
         yield rows
 
-    def written_to(self) -> ConflictError:
+    def modified_error(self) -> ConflictError:
         return ConflictError(
             f"{self.path} was written to while it was being read: run the command again, "
             "which resumes only if what was sent is unchanged."

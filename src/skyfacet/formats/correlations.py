@@ -19,10 +19,10 @@ _SUMS: dict[Stokes, list[tuple[str, str, int, complex]]] = {
     "U": [("XY", "YX", 1, 1), ("RL", "LR", -1, -1j)],
     "V": [("XY", "YX", -1, -1j), ("RR", "LL", -1, 1)],
 }
-"""`Hands` by name, for linear feeds and for circular ones."""
+"""`CorrelationPair` by name, for linear feeds and for circular ones."""
 
 
-class Hands(NamedTuple):
+class CorrelationPair(NamedTuple):
     """The two correlations that form a Stokes parameter, as factor * (first + sign * second) / 2.
 
     The result takes the lesser of their weights.
@@ -66,7 +66,7 @@ class Hands(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Setup:
+class SpectralSetup:
     """A spectral window and its correlations, as a Measurement Set's data description has them."""
 
     window: Window
@@ -76,11 +76,11 @@ class Setup:
     def cell_shape(self) -> tuple[int, int]:
         return len(self.window.frequencies), len(self.correlations)
 
-    def hands(self, stokes: Stokes) -> Hands:
+    def hands(self, stokes: Stokes) -> CorrelationPair:
         names = self.correlations
         for first, second, sign, factor in [*_SUMS[stokes], (stokes, stokes, 1, 1)]:
             if first in names and second in names:
-                return Hands(names.index(first), names.index(second), sign, factor)
+                return CorrelationPair(names.index(first), names.index(second), sign, factor)
         pairs = ", ".join(f"{first} and {second}" for first, second, *_ in _SUMS[stokes])
         raise BadInputError(
             f"The correlations {' '.join(names)} lack the two hands of Stokes {stokes}: "

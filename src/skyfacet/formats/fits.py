@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import STOKES, ImageGeometry, Pointing, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
-from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
+from skyfacet.formats.output import UNLABELLED, ImageMetadata, Piece, atomic_output, checked_pieces
 
 Role = Literal["model", "mask"]
 
@@ -39,7 +39,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         ("RA---SIN", centre, math.degrees(pointing.right_ascension), -scale, "deg"),
         ("DEC--SIN", centre, math.degrees(pointing.declination), scale, "deg"),
         ("FREQ", 1.0, pointing.frequency, pointing.bandwidth or 1.0, "Hz"),  # WCS forbids 0
-        ("STOKES", 1.0, _code(pointing), 1.0, ""),
+        ("STOKES", 1.0, _stokes_code(pointing), 1.0, ""),
     ]
     start = _MJD_ZERO + timedelta(seconds=pointing.start)
     keywords: dict[str, str | float] = {
@@ -59,7 +59,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
     return keywords
 
 
-def label_keywords(label: Label) -> dict[str, str | float]:
+def label_keywords(label: ImageMetadata) -> dict[str, str | float]:
     beam = label.beam
     angles = {"BMAJ": beam.major, "BMIN": beam.minor, "BPA": beam.angle} if beam else {}
     degrees = {name: math.degrees(angle) for name, angle in angles.items()}
@@ -76,7 +76,7 @@ def _history(name: str, value: Any) -> Iterator[str]:
 
 
 def image_header(
-    geometry: ImageGeometry, pointing: Pointing, dtype: str, label: Label
+    geometry: ImageGeometry, pointing: Pointing, dtype: str, label: ImageMetadata
 ) -> fits.Header:
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
     header.update(sky_keywords(geometry, pointing), NAXIS1=geometry.size, NAXIS2=geometry.size)
@@ -92,7 +92,7 @@ def write_image(
     pointing: Pointing,
     pieces: Iterable[Piece],
     dtype: str = "float32",
-    label: Label = UNLABELLED,
+    label: ImageMetadata = UNLABELLED,
 ) -> None:
     """Write a FITS image from pieces that cover it once, in any order.
 
@@ -104,7 +104,7 @@ def write_image(
     with atomic_output(path, replace=True) as draft, draft.open("wb") as file:
         file.write(head)
         file.truncate(len(head) + records * _RECORD_BYTES)
-        for y, x, pixels in covering(size, pieces):
+        for y, x, pixels in checked_pieces(size, pieces):
             for row, values in enumerate(pixels, start=y):
                 file.seek(len(head) + (row * size + x) * stored.itemsize)
                 file.write(values.astype(stored).data)
@@ -131,7 +131,7 @@ class FitsModel:
             self._check_pixels()
 
     def check_pointing(self, pointing: Pointing) -> None:
-        if self._role == "model" and self._stokes not in (None, _code(pointing)):
+        if self._role == "model" and self._stokes not in (None, _stokes_code(pointing)):
             raise self._refusal(
                 f"is not Stokes {pointing.stokes}", f"give a Stokes {pointing.stokes} image"
             )
@@ -241,7 +241,7 @@ class FitsModel:
         return BadInputError(f"The {self._role} {self.path} {problem}: {remedy}.")
 
 
-def _code(pointing: Pointing) -> float:
+def _stokes_code(pointing: Pointing) -> float:
     """Return the FITS code of the Stokes parameter, on the STOKES axis."""
     return STOKES.index(pointing.stokes) + 1.0
 

@@ -9,7 +9,7 @@ import xarray
 from numpy.typing import NDArray
 
 from skyfacet.formats.output import atomic_output, gains_format, plot_format
-from skyfacet.science.calibration import Flag, Intervals
+from skyfacet.science.calibration import Flag, SolutionIntervals
 
 _MJD_ZERO = np.datetime64("1858-11-17", "us")
 _AXES = "time", "frequency", "antenna"
@@ -17,7 +17,7 @@ _MAX_COLUMNS = 2000  # of the picture
 
 
 def gain_dataset(
-    intervals: Intervals, solutions: NDArray[np.void], attributes: dict[str, Any]
+    intervals: SolutionIntervals, solutions: NDArray[np.void], attributes: dict[str, Any]
 ) -> xarray.Dataset:
     """Build an xarray dataset of gains from `SOLUTION` records in the order of the intervals."""
     table = solutions.reshape(len(intervals.bands), len(intervals.times), -1).swapaxes(0, 1)
@@ -33,9 +33,9 @@ def gain_dataset(
             "flag": (_AXES, table["flag"], meanings),
         },
         coords={
-            "time": _instants(times.mean(axis=1)),
-            "first_time": ("time", _instants(times[:, 0])),
-            "last_time": ("time", _instants(times[:, 1])),
+            "time": _mjd_seconds_to_datetimes(times.mean(axis=1)),
+            "first_time": ("time", _mjd_seconds_to_datetimes(times[:, 0])),
+            "last_time": ("time", _mjd_seconds_to_datetimes(times[:, 1])),
             "frequency": ("frequency", bands.mean(axis=1), {"units": "Hz"}),
             "lowest_frequency": ("frequency", bands[:, 0], {"units": "Hz"}),
             "highest_frequency": ("frequency", bands[:, 1], {"units": "Hz"}),
@@ -125,5 +125,5 @@ def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:
         figure.savefig(draft, format=plot_format(path), dpi=110)
 
 
-def _instants(seconds: NDArray[np.float64]) -> NDArray[np.datetime64]:
+def _mjd_seconds_to_datetimes(seconds: NDArray[np.float64]) -> NDArray[np.datetime64]:
     return _MJD_ZERO + np.rint(seconds * 1e6).astype("timedelta64[us]")

@@ -19,7 +19,7 @@ Piece = tuple[int, int, NDArray]
 
 
 @dataclass(frozen=True)
-class Label:
+class ImageMetadata:
     """The metadata that an output image carries: its beam, provenance and unit."""
 
     beam: Beam | None = None
@@ -27,8 +27,8 @@ class Label:
     unit: str = "Jy/beam"
 
 
-UNLABELLED = Label()
-MODEL = Label(unit="Jy/pixel")
+UNLABELLED = ImageMetadata()
+MODEL = ImageMetadata(unit="Jy/pixel")
 
 
 _KNOWN_ENDING = re.compile(
@@ -117,7 +117,7 @@ def make_durable(paths: Iterable[Path]) -> None:
             os.close(descriptor)
 
 
-def covering(size: int, pieces: Iterable[Piece]) -> Iterator[Piece]:
+def checked_pieces(size: int, pieces: Iterable[Piece]) -> Iterator[Piece]:
     """Yield an image's pieces without their padding, and raise at the end unless they fill it."""
     count = 0
     for y, x, padded in pieces:

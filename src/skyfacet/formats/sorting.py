@@ -22,21 +22,21 @@ import psutil
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.merging import Description, SourceFile
+from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
 from skyfacet.data.sky import Stokes, stokes_in
-from skyfacet.formats.archive import Archive, Rows, split
+from skyfacet.formats.archive import Rows, VisibilityReader, split
 from skyfacet.formats.staging import (
     HEAD,
-    Bundle,
-    Loaded,
+    ChunkBundle,
+    LoadedRows,
     ScratchFile,
+    ScratchRows,
     Section,
-    Stretch,
     load_stretches,
-    set_down,
+    write_to_scratch,
 )
-from skyfacet.formats.survey import Survey
+from skyfacet.formats.survey import FileSurvey
 
 STAGED_SAMPLES = 2**29
 """What one pass puts in scratch files, at 8 bytes each, or 12 if weights vary along a row."""
@@ -58,7 +58,7 @@ _CACHE_SHARE = 0.7  # of the available memory
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, perhaps over other processes."""
 
-Bundles = dict[Stokes, list[Bundle]]
+Bundles = dict[Stokes, list[ChunkBundle]]
 
 _Part = tuple[NDArray[np.void], ScratchFile]
 """The heads of rows that one process reads at a time, and where it sets them down."""
@@ -75,7 +75,7 @@ class Block:
     sorting: str  # a checksum of the rows, their uvw and their groups
 
 
-class Recording:
+class ChunkedFile:
     """A file of visibilities, checked and cut into blocks of dumps, ready to be read as chunks.
 
     Every Stokes parameter is cut in the same way.
@@ -83,12 +83,12 @@ class Recording:
     It holds nothing open, so it can be sent to other processes, each to read its own blocks.
     """
 
-    def __init__(self, archive: Archive, stokes: str = "I") -> None:
+    def __init__(self, archive: VisibilityReader, stokes: str = "I") -> None:
         self.path, self.stokes = archive.path, stokes_in(stokes)
         self._archive = archive
         self._blocks: list[Block] = []
         self._first_heads: NDArray[np.void] | None = None
-        survey = Survey(archive, self.stokes)
+        survey = FileSurvey(archive, self.stokes)
         for setup in archive.setups:
             for span in _block_spans(archive, setup, survey):
                 if len(rows := _rows_within(archive, setup, span)):
@@ -114,10 +114,10 @@ class Recording:
         return sum(block.visibilities for block in self._blocks)
 
     @property
-    def description(self) -> Description:
+    def description(self) -> FileSetDescription:
         identity = self._archive.identity() or self.fingerprint
         file = SourceFile(self.path.name, identity, self.chunk_count)
-        return Description(self.pointing, self.contents, (file,))
+        return FileSetDescription(self.pointing, self.contents, (file,))
 
     def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
         """Prepare the file's chunks for reading, and yield them a batch at a time.
@@ -142,7 +142,7 @@ class Recording:
         rows = _rows_within(self._archive, block.setup, block.span)
         heads, _ = _grouped(self._archive, block.setup, rows)
         if _checksum(heads) != block.sorting:
-            raise self._archive.written_to()
+            raise self._archive.modified_error()
         return heads
 
     def _add_block(self, setup: int, heads: NDArray[np.void]) -> None:
@@ -166,7 +166,7 @@ class _BlockReader:
 
     def __init__(
         self,
-        archive: Archive,
+        archive: VisibilityReader,
         stokes: Sequence[Stokes],
         block: Block,
         heads: NDArray[np.void],
@@ -244,10 +244,10 @@ class _BlockReader:
         counts = [np.bincount(own["group"] + 1, minlength=groups.stop + 1) for own, _ in parts]
         starts = np.cumsum(counts, axis=1)
 
-        def bundle(sections: Sequence[Section], run: range) -> Bundle:
+        def bundle(sections: Sequence[Section], run: range) -> ChunkBundle:
             spans = zip(parts, sections, starts[:, [run.start, run.stop]].tolist(), strict=True)
             stretches = [
-                Stretch(scratch, section, start, end - start)
+                ScratchRows(scratch, section, start, end - start)
                 for (_, scratch), section, (start, end) in spans
                 if end > start
             ]
@@ -275,14 +275,14 @@ class _BlockReader:
     def _channels(self, bands: range) -> slice:
         return slice(self._bands[bands[0]].start, self._bands[bands[-1]].stop)
 
-    def _bundle(self, groups: range, bands: range, load: Callable[[], Loaded]) -> Bundle:
+    def _bundle(self, groups: range, bands: range, load: Callable[[], LoadedRows]) -> ChunkBundle:
         count = len(self._bands)
         indices = [self._block.indices[group * count + band] for group in groups for band in bands]
         channels = self._bands[bands.start : bands.stop]
-        return Bundle(indices, groups, channels, self._window.number, self._frequencies, load)
+        return ChunkBundle(indices, groups, channels, self._window.number, self._frequencies, load)
 
 
-def _block_spans(archive: Archive, setup: int, survey: Survey) -> Iterator[range]:
+def _block_spans(archive: VisibilityReader, setup: int, survey: FileSurvey) -> Iterator[range]:
     """Yield the ranges of the file's rows that are sorted together, and note their times in
     `survey`.
 
@@ -304,14 +304,14 @@ def _block_spans(archive: Archive, setup: int, survey: Survey) -> Iterator[range
         yield from split(range(edges[dumps.start], edges[dumps.stop]), pieces)
 
 
-def _rows_within(archive: Archive, setup: int, span: range) -> Rows:
+def _rows_within(archive: VisibilityReader, setup: int, span: range) -> Rows:
     """Find a setup's rows a segment at a time, since other setups may have many between them."""
     ends = (each.stop for each in archive.segments(setup) if span.start < each.stop < span.stop)
     pieces = pairwise([span.start, *ends, span.stop])
     return np.concatenate([archive.rows(setup, range(*piece)) for piece in pieces])
 
 
-def _grouped(archive: Archive, setup: int, rows: Rows) -> tuple[NDArray[np.void], Rows]:
+def _grouped(archive: VisibilityReader, setup: int, rows: Rows) -> tuple[NDArray[np.void], Rows]:
     """Read the rows' uvw and assign each to a group.
 
     Returns `HEAD` records of the rows whose uvw are finite, and the numbers of the other rows.
@@ -330,26 +330,28 @@ def _checksum(heads: NDArray[np.void]) -> str:
     return xxhash.xxh3_64_hexdigest(heads.data)
 
 
-def _labels(archive: Archive, setup: int, prefetch: bool, rows: Rows) -> NDArray[np.void]:
+def _labels(archive: VisibilityReader, setup: int, prefetch: bool, rows: Rows) -> NDArray[np.void]:
     if prefetch:
         archive.prefetch(setup, range(rows[0], rows[-1] + 1))
     return archive.labels(setup, rows)
 
 
 def _gather(
-    archive: Archive,
+    archive: VisibilityReader,
     setup: int,
     heads: NDArray[np.void],
     labels: NDArray[np.void],
     stokes: Stokes,
     channels: slice,
-) -> Loaded:
+) -> LoadedRows:
     [samples] = archive.samples(setup, heads["row"].copy(), labels["excluded"], [stokes], channels)
-    return Loaded(heads, labels, *samples)
+    return LoadedRows(heads, labels, *samples)
 
 
 def _stage_part(
-    archive: Archive, setup: int, stokes: Sequence[Stokes], channels: slice, part: _Part
+    archive: VisibilityReader, setup: int, stokes: Sequence[Stokes], channels: slice, part: _Part
 ) -> list[Section]:
     heads, scratch = part
-    return set_down(scratch, heads, *archive.read(setup, heads["row"].copy(), stokes, channels))
+    return write_to_scratch(
+        scratch, heads, *archive.read(setup, heads["row"].copy(), stokes, channels)
+    )

@@ -72,14 +72,17 @@ class Section(NamedTuple):
     weight_columns: int
 
 
-def set_down(
+def write_to_scratch(
     scratch: ScratchFile, heads: NDArray[np.void], labels: NDArray[np.void], samples: list[Samples]
 ) -> list[Section]:
     """Write rows to a scratch file in the order of their groups, and return where they are."""
     order, sections = np.argsort(heads["group"], kind="stable"), []
     with scratch.open() as file:
         for visibilities, weights in samples:
-            narrow, step = _narrow(weights), max(1, _PIECE_SAMPLES // visibilities.shape[1])
+            narrow, step = (
+                _collapse_weights(weights),
+                max(1, _PIECE_SAMPLES // visibilities.shape[1]),
+            )
             sections.append(Section(file.tell(), len(heads), narrow.shape[1]))
             for column in (heads, labels, visibilities, narrow):
                 for start in range(0, len(order), step):
@@ -87,7 +90,7 @@ def set_down(
     return sections
 
 
-class Stretch(NamedTuple):
+class ScratchRows(NamedTuple):
     """A range of consecutive rows within one section of a scratch file."""
 
     scratch: ScratchFile
@@ -106,7 +109,7 @@ class Stretch(NamedTuple):
                 offset += self.section.rows * row_bytes
 
 
-class Loaded(NamedTuple):
+class LoadedRows(NamedTuple):
     """Rows of visibilities that have been read into memory, ascending within each group.
 
     Those of any one group ascend.
@@ -118,7 +121,7 @@ class Loaded(NamedTuple):
     weights: NDArray[np.float32]  # [row, channel] or [row, 1]
 
 
-def load_stretches(stretches: Sequence[Stretch], channels: int) -> Loaded:
+def load_stretches(stretches: Sequence[ScratchRows], channels: int) -> LoadedRows:
     """Read rows back from scratch files. The stretches are in row order, and none is empty."""
     rows = sum(stretch.rows for stretch in stretches)
     columns = max(stretch.section.weight_columns for stretch in stretches)
@@ -134,11 +137,11 @@ def load_stretches(stretches: Sequence[Stretch], channels: int) -> Loaded:
             narrow = np.empty((stretch.rows, 1), np.float32)
             stretch.read_into(heads[here], labels[here], visibilities[here], narrow)
             weights[here] = narrow
-    return Loaded(heads, labels, visibilities, weights)
+    return LoadedRows(heads, labels, visibilities, weights)
 
 
 @dataclass(frozen=True)
-class Bundle:
+class ChunkBundle:
     """Some neighbouring chunks that are read together: adjacent groups of rows and sub-bands.
 
     Any process on this machine may read them.
@@ -149,7 +152,7 @@ class Bundle:
     bands: Sequence[slice]  # within the spectral window
     window: int
     frequencies: NDArray[np.float64]  # of the whole window
-    load: Callable[[], Loaded]  # from the archive itself, or from scratch files
+    load: Callable[[], LoadedRows]  # from the archive itself, or from scratch files
 
     def read(self) -> Iterator[tuple[int, Chunk]]:
         heads, labels, visibilities, weights = self.load()
@@ -162,10 +165,10 @@ class Bundle:
             sampling = Sampling(head["uvw"], *place, label["time"], label["antennas"])
             channels = slice(band.start - first, band.stop - first)
             own = weights[rows, channels] if weights.shape[1] > 1 else weights[rows]
-            yield index, Chunk(sampling, visibilities[rows, channels], _narrow(own))
+            yield index, Chunk(sampling, visibilities[rows, channels], _collapse_weights(own))
 
 
-def _narrow(weights: NDArray[np.float32]) -> NDArray[np.float32]:
+def _collapse_weights(weights: NDArray[np.float32]) -> NDArray[np.float32]:
     """Reduce weights from [row, channel] to [row, 1] if they are the same in every channel.
 
     A few rows are usually enough to tell that it would.

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from skyfacet.data.contents import MAX_DUMPS, Contents, band
 from skyfacet.data.sky import Pointing, Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.formats.archive import Archive, Rows
+from skyfacet.formats.archive import Rows, VisibilityReader
 
 PROBE_SAMPLES = 2**19
 """How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
@@ -19,10 +19,10 @@ _SEARCH_SAMPLES = 2**17
 _LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
-class Survey:
+class FileSurvey:
     """A check of a file before ingest, which sees every row but reads the samples of very few."""
 
-    def __init__(self, archive: Archive, stokes: Sequence[Stokes]) -> None:
+    def __init__(self, archive: VisibilityReader, stokes: Sequence[Stokes]) -> None:
         self._archive, self._stokes = archive, stokes
         channels = {key: setup.cell_shape[0] for key, setup in archive.setups.items()}
         self.samples = sum(rows * channels[key] for key, rows in archive.row_counts.items())

@@ -12,14 +12,18 @@ from zarr.storage import MemoryStore, StoreLike
 
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.formats.fits import label_keywords, sky_keywords
-from skyfacet.formats.output import UNLABELLED, Label, Piece, atomic_output, covering
+from skyfacet.formats.output import UNLABELLED, ImageMetadata, Piece, atomic_output, checked_pieces
 
 if TYPE_CHECKING:
     import xarray
 
 
 def blank_dataset(
-    geometry: ImageGeometry, pointing: Pointing, tile: int, dtype: str, label: Label = UNLABELLED
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    tile: int,
+    dtype: str,
+    label: ImageMetadata = UNLABELLED,
 ) -> "xarray.Dataset":
     """Return an xarray dataset with an image's coordinates, and zeros that take no memory."""
     import xarray  # slow, and writing does not need it
@@ -36,7 +40,7 @@ def write_image(
     pieces: Iterable[Piece],
     dtype: str = "float32",
     tile: int = 2048,
-    label: Label = UNLABELLED,
+    label: ImageMetadata = UNLABELLED,
 ) -> None:
     """Write a Zarr image from pieces that cover it once, fastest if they are its tiles.
 
@@ -44,7 +48,7 @@ def write_image(
     """
     with atomic_output(path, replace=False) as draft:
         image = _create_group(draft, geometry, pointing, tile, dtype, label)
-        for y, x, pixels in covering(geometry.size, pieces):
+        for y, x, pixels in checked_pieces(geometry.size, pieces):
             image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
 
 
@@ -54,7 +58,7 @@ def _create_group(
     pointing: Pointing,
     tile: int,
     dtype: str,
-    label: Label,
+    label: ImageMetadata,
 ) -> zarr.Array:
     """Create an image's Zarr group and coordinates, and return the empty array for its pixels."""
     size = geometry.size

@@ -114,18 +114,18 @@ def gain_correction(gains: Input | None, store: Store) -> Callable[[Chunk], Chun
 
 def open_factors(
     weighting: Weighting, density: Input | None, job: Job, store: Store
-) -> factors.Factors:
+) -> factors.WeightFactors:
     """Return the factors that turn a chunk's own weights into imaging weights."""
     stored = density.read(store).density if density else None
     if stored is None:
-        return factors.Factors(weighting, _grid_of(job), None)
+        return factors.WeightFactors(weighting, _grid_of(job), None)
 
     def tile(index: int) -> NDArray[np.float32]:
         ref = stored.tiles[index]
         return np.frombuffer(read(store, ref), "<f4") if ref else np.zeros(1, np.float32)
 
     grid = WeightGrid(job.layout.image, stored.shards_per_axis)
-    return factors.Factors(weighting, grid, factors.Density(stored.mean, tile))
+    return factors.WeightFactors(weighting, grid, factors.Density(stored.mean, tile))
 
 
 def _grid_of(job: Job) -> WeightGrid:

@@ -19,11 +19,11 @@ from skyfacet.operations.survey import (
     statistics_of,
     surveys_in,
 )
-from skyfacet.science.deconvolution import Orders, orders_for
+from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.deconvolution.minor_cycles import (
+    BoxImages,
     Pixels,
-    Scene,
     damping,
     far_sidelobe,
     widest_box,
@@ -66,13 +66,15 @@ class MinorCycle(Surveying):
         psf, sidelobe = _cut_out(store, job.run, self.psf, side)  # type: ignore[arg-type]
         return replace(materials, psf=psf, sidelobe=max(sidelobe, damping(layout.image)))
 
-    def decide(self, job: Job, materials: Materials, reports: list[Report]) -> Orders:
+    def decide(self, job: Job, materials: Materials, reports: list[Report]) -> MinorCycleLimits:
         before = math.inf if self.noise_before is None else self.noise_before
         surveys, sidelobe = surveys_in(reports), materials.sidelobe
-        orders = orders_for(self.cleaning, surveys, sidelobe, self.iterations_done, before)
+        orders = choose_minor_cycle_limits(
+            self.cleaning, surveys, sidelobe, self.iterations_done, before
+        )
         return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders
 
-    def finish(self, facet: Facet, state: FacetBoxes, orders: Orders) -> _Cleaned:
+    def finish(self, facet: Facet, state: FacetBoxes, orders: MinorCycleLimits) -> _Cleaned:
         assert state.materials.psf
         layout = facet.job.layout
         side = widest_box(layout.facet_size, layout.image.size)
@@ -103,7 +105,7 @@ class MinorCycle(Surveying):
         return bool(self.floor and self.floor.is_reached(found["noise"], found["peak"], pixels))
 
     def _clean_box(
-        self, facet: Facet, psf: Pixels, orders: Orders, scene: Scene
+        self, facet: Facet, psf: Pixels, orders: MinorCycleLimits, scene: BoxImages
     ) -> tuple[Pixels, int, bool]:
         clean = partial(scene.clean, psf, self.cleaning, orders)
         if not orders.iterations:

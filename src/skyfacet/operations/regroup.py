@@ -15,9 +15,9 @@ from skyfacet.state.artifacts import Manifest, Receipt
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import decode, encode
 from skyfacet.state.regrouping import (
-    Regrouped,
     Regrouper,
-    Samples,
+    RegroupReceipt,
+    SampleChecksum,
     ScatteredLoadError,
     require_same_samples,
     table_pages,
@@ -31,7 +31,7 @@ class _ScatteredBlock:
     """What the loads of one block have read, and where each has put it."""
 
     indices: tuple[Ref, ...]
-    read: Samples
+    read: SampleChecksum
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,10 +51,10 @@ class _Regrouping(Rewrite):
     def _read_plan(self, job: Job, store: Store) -> RegroupPlan:
         return RegroupPlan.decode(bytes(read(store, self.plan)))
 
-    def _sealed(self, gathered: Gathered, samples_read: Samples) -> Result:
+    def _sealed(self, gathered: Gathered, samples_read: SampleChecksum) -> Result:
         """Seal the copy, if what the step's units wrote is exactly what was accepted."""
         units, accepted = _reports(gathered), gathered.job.observation.accepted
-        written = sum((each.written for each in units), Samples())
+        written = sum((each.written for each in units), SampleChecksum())
         require_same_samples(accepted, samples_read, written)
         pages = table_pages(gathered.store, [each.index for each in units])
         observations = Observations(gathered.materials.catalog, gathered.store)
@@ -73,7 +73,9 @@ class SortLoads(_Regrouping):
         return _receipt(self._regrouper(unit).sort_load(unit.index))
 
     def result(self, gathered: Gathered) -> Result:
-        return self._sealed(gathered, sum((each.read for each in _reports(gathered)), Samples()))
+        return self._sealed(
+            gathered, sum((each.read for each in _reports(gathered)), SampleChecksum())
+        )
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,7 +91,7 @@ class Scatter(_Regrouping):
         loads, store, blocks = _reports(gathered), gathered.store, []
         for start, stop in pairwise(self._read_plan(gathered.job, store).block_loads):
             own = loads[start:stop]
-            samples = sum((each.read for each in own), Samples())
+            samples = sum((each.read for each in own), SampleChecksum())
             block = _ScatteredBlock(tuple(each.index for each in own), samples)
             blocks.append(write_document(store, gathered.job.run, "block", encode(block)))
         return Result(gathered.manifest(scattered=tuple(blocks)), {})
@@ -124,16 +126,16 @@ class Gather(_Regrouping):
         blocks = (
             decode(_ScatteredBlock, read(store, ref)) for ref in self._blocks(gathered.job, store)
         )
-        return self._sealed(gathered, sum((each.read for each in blocks), Samples()))
+        return self._sealed(gathered, sum((each.read for each in blocks), SampleChecksum()))
 
     def _blocks(self, job: Job, store: Store) -> Sequence[Ref]:
         return self.scattered.read(store).scattered
 
 
-def _receipt(done: Regrouped) -> Receipt:
+def _receipt(done: RegroupReceipt) -> Receipt:
     tally = done.read.tally if done.read.tally.chunks else done.written.tally
     return Receipt(tally, report=encode(done).decode())
 
 
-def _reports(gathered: Gathered) -> list[Regrouped]:
-    return [decode(Regrouped, each.report.encode()) for each in gathered.materials.receipts()]
+def _reports(gathered: Gathered) -> list[RegroupReceipt]:
+    return [decode(RegroupReceipt, each.report.encode()) for each in gathered.materials.receipts()]

@@ -13,8 +13,8 @@ from skyfacet.operations.survey import (
     statistics_of,
     surveys_in,
 )
-from skyfacet.science.deconvolution import noise_of
-from skyfacet.science.deconvolution.minor_cycles import Pixels, Scene
+from skyfacet.science.deconvolution import median_noise
+from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
 from skyfacet.science.deconvolution.restoring import find_sources
 from skyfacet.store import Ref
 
@@ -27,10 +27,10 @@ class Restore(Surveying):
     MAKES = ("image", "sources")
 
     def decide(self, job: Job, materials: Materials, reports: list[Report]) -> float:
-        return noise_of(surveys_in(reports))
+        return median_noise(surveys_in(reports))
 
     def finish(self, facet: Facet, state: FacetBoxes, orders: float) -> tuple[Ref, Ref]:
-        def restore(scene: Scene) -> tuple[Pixels, bytes]:
+        def restore(scene: BoxImages) -> tuple[Pixels, bytes]:
             pixels = state.restored(scene)
             return pixels[scene.box.inner].copy(), find_sources(scene, pixels, orders).tobytes()
 

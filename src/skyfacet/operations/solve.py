@@ -27,9 +27,9 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.operations.residual import Residual, thermal_noise_of
-from skyfacet.science.calibration import Calibration, GainSummary, Solving, safeguards
-from skyfacet.science.calibration.gain_sums import GainShard, UnitSums
-from skyfacet.science.calibration.stefcal import Fit, solve
+from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary, safeguards
+from skyfacet.science.calibration.gain_sums import GainShard, UnitGainSums
+from skyfacet.science.calibration.stefcal import SolveStatistics, solve
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import intervals_per_tile
 from skyfacet.state.records import decode
@@ -50,14 +50,14 @@ class Solver:
     model_complete: bool = False  # these two bear on whether amplitudes are applied
     amplitudes_in_use: bool = False
 
-    def read(self, job: Job, store: Store) -> Solving:
-        solving = decode(Solving, read(store, self.solving))
-        return solving.pooled(self.pooling) if self.pooling > 1 else solving
+    def read(self, job: Job, store: Store) -> GainSolveSetup:
+        solving = decode(GainSolveSetup, read(store, self.solving))
+        return solving.with_joined_intervals(self.pooling) if self.pooling > 1 else solving
 
     def gains(self, gathered: Gathered, shards: list["_Solved"]) -> StoredGains:
         """Return the table of which each facet has written a part."""
         solving = self.read(gathered.job, gathered.store)
-        summary = Fit.total(shard.fit for shard in shards).summary()
+        summary = SolveStatistics.total(shard.fit for shard in shards).summary()
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
         amplitudes = self.applies_amplitudes(solving.calibration, summary)
         return StoredGains(solving, summary, tiles, amplitudes)
@@ -127,18 +127,18 @@ class ResidualAndSolve(Residual):
 # On a gridder
 
 
-def _new_sums(unit: Unit, solver: Solver) -> UnitSums:
-    return UnitSums(unit.cached(solver.read), unit.job.layout.facet_count)
+def _new_sums(unit: Unit, solver: Solver) -> UnitGainSums:
+    return UnitGainSums(unit.cached(solver.read), unit.job.layout.facet_count)
 
 
-def _summing(unit: Unit, sums: UnitSums) -> Iterator[tuple[Chunk, Visibilities]]:
+def _summing(unit: Unit, sums: UnitGainSums) -> Iterator[tuple[Chunk, Visibilities]]:
     """The sums are of the data as stored: new gains replace the old, and do not add to them."""
     for chunk, model in unit.with_model():
         sums.add(chunk, model)
         yield chunk, model
 
 
-def _with_sums(gridding: Gridding, sums: UnitSums) -> Gridding:
+def _with_sums(gridding: Gridding, sums: UnitGainSums) -> Gridding:
     return gridding.with_terms(sums.cut, sum(sums.cut_bytes), max(sums.cut_bytes))
 
 
@@ -147,7 +147,7 @@ def _with_sums(gridding: Gridding, sums: UnitSums) -> Gridding:
 
 class _Solved(NamedTuple):
     tiles: list[Ref]
-    fit: Fit
+    fit: SolveStatistics
 
 
 class _GainSums:
@@ -175,7 +175,7 @@ class _GainSums:
                 ]
             tiles.append(self._facet.write("gains", b"".join(row.tobytes() for row, _ in solved)))
             fits += [fit for _, fit in solved]
-        return _Solved(tiles, Fit.total(fits))
+        return _Solved(tiles, SolveStatistics.total(fits))
 
 
 @dataclass(frozen=True)

@@ -10,8 +10,15 @@ import numpy as np
 from skyfacet.data.sky import Beam
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Gathered, Input, Job, PerFacet
-from skyfacet.science.deconvolution import Cleaning, Survey, noise_of
-from skyfacet.science.deconvolution.minor_cycles import Box, Pixels, Region, Scene, boxes, within
+from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
+from skyfacet.science.deconvolution.minor_cycles import (
+    Box,
+    BoxImages,
+    Pixels,
+    Region,
+    boxes,
+    within,
+)
 from skyfacet.science.deconvolution.restoring import restore
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import read_region
@@ -35,7 +42,7 @@ class Materials:
 class Report(NamedTuple):
     """One facet's measurements."""
 
-    boxes: list[Survey]
+    boxes: list[ResidualStatistics]
     tiles_read: int  # of the residual and model, because no worker had kept them
 
 
@@ -57,14 +64,14 @@ class FacetBoxes:
         for box in boxes(whole.core, image.size):
             place = within(box.whole, whole.whole)
             allowed = None if mask is None else mask[place]
-            self._scenes.append(Scene(box, residual[place], model[place], allowed, width))
+            self._scenes.append(BoxImages(box, residual[place], model[place], allowed, width))
 
-    def each(self, work: Callable[[Scene], T]) -> Iterator[tuple[Region, T]]:
+    def each(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
         places = (within(scene.box.core, self._box.core) for scene in self._scenes)
         return zip(places, self._facet.map(work, self._scenes), strict=True)
 
-    def restored(self, scene: Scene) -> Pixels:
+    def restored(self, scene: BoxImages) -> Pixels:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
         return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
 
@@ -99,7 +106,7 @@ class Surveying(PerFacet):
         return Materials(self.residual.image(store), model, mask, beam)
 
     def survey(self, facet: Facet, materials: Materials) -> tuple[FacetBoxes, Report]:
-        def measure(scene: Scene) -> Survey:
+        def measure(scene: BoxImages) -> ResidualStatistics:
             core = own.restored(scene)[scene.box.inner]
             survey = scene.survey(self.cleaning.negative)
             return replace(survey, brightest=float(core.max()), faintest=float(core.min()))
@@ -116,7 +123,7 @@ class Surveying(PerFacet):
         return gathered.manifest_like(self.residual, image=image)
 
 
-def surveys_in(reports: list[Report]) -> list[Survey]:
+def surveys_in(reports: list[Report]) -> list[ResidualStatistics]:
     """Return the measurements of every box of the image."""
     return [survey for report in reports for survey in report.boxes]
 
@@ -124,7 +131,7 @@ def surveys_in(reports: list[Report]) -> list[Survey]:
 def statistics_of(job: Job, reports: list[Report]) -> dict[str, float]:
     """Return the figures of the whole image, in Jy/beam, and the flux of its model in Jy."""
     surveys = surveys_in(reports)
-    noise, brightest = noise_of(surveys), max(each.brightest for each in surveys)
+    noise, brightest = median_noise(surveys), max(each.brightest for each in surveys)
     return {
         "noise": noise,
         "rms": math.sqrt(sum(each.squares for each in surveys)) / job.layout.image.size,

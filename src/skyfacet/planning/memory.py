@@ -10,7 +10,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Boxes, Floats
 from skyfacet.planning.request import Duties
-from skyfacet.science.calibration.gain_sums import term_type
+from skyfacet.science.calibration.gain_sums import term_dtype
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
@@ -88,7 +88,7 @@ def term_bytes(footprints: NDArray[np.void], duties: Duties) -> int:
     starts, ends = np.transpose(duties.solving.bands)
     breadth = 1.001 * float(footprints["span"].max()) * ends[-1]
     met = starts.searchsorted(ends + breadth, side="right") - np.arange(len(ends))
-    return term_type(duties.centring).itemsize * min(
+    return term_dtype(duties.centring).itemsize * min(
         int(met.max()), int(footprints["channels"].max())
     )
 

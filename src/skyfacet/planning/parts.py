@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, footprints
-from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart, upper_half
+from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart, mirror_to_positive_v
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
@@ -288,7 +288,7 @@ class _Node:
 
     def halves(self) -> list[Self]:
         """Cut the longest side, whether that is between rows or along them. One sample has none."""
-        points = upper_half(self.sampling.uvw[self.rows])
+        points = mirror_to_positive_v(self.sampling.uvw[self.rows])
         scales = np.array([1, 1, _W_COST])
         low, high = points.min(axis=0), points.max(axis=0)
         sides = (high - low) * scales
@@ -308,7 +308,7 @@ class _Node:
 
     def as_row(self) -> tuple[object, ...]:
         """The fields of `PART`. These bounds are inside every cut, so they hold no other rows."""
-        points = upper_half(self.sampling.uvw[self.rows])
+        points = mirror_to_positive_v(self.sampling.uvw[self.rows])
         rows, channels = (
             (self.rows[0], self.rows[-1] + 1),
             (self.channels.start, self.channels.stop),

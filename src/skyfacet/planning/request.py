@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from skyfacet.science.calibration import Intervals
+from skyfacet.science.calibration import SolutionIntervals
 from skyfacet.science.calibration.gain_sums import interval_bytes
 
 
@@ -23,7 +23,7 @@ class Duties:
     weighting: bool = False  # or summing the density for it
     subtracting: bool = False  # a model, from the data that it inverts
     correcting: bool = False  # the data, by a table of gains
-    solving: Intervals | None = None  # for gains, against the model that it subtracts
+    solving: SolutionIntervals | None = None  # for gains, against the model that it subtracts
     imaging: bool = True  # False if it only solves
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
     centring: bool = False  # the sky, as it solves

@@ -16,7 +16,7 @@ _FIRST_NULL = 1.22  # the radius of an evenly lit dish's main lobe, in wavelengt
 
 
 @dataclass(frozen=True)
-class Extent:
+class ImagingLimits:
     """The figures of an observation that limit an image's resolution and field of view."""
 
     reach: float  # the greatest |u| or |v| of an unflagged sample, in wavelengths
@@ -26,7 +26,7 @@ class Extent:
 
 
 @dataclass(frozen=True)
-class Suggestion:
+class ImageSuggestion:
     """A suggested size and scale for an image, with the reasons for them."""
 
     image: ImageGeometry
@@ -41,8 +41,8 @@ class Suggestion:
 
 
 def suggest(
-    extents: Sequence[Extent], size: int | None = None, pixel: float | None = None
-) -> Suggestion:
+    extents: Sequence[ImagingLimits], size: int | None = None, pixel: float | None = None
+) -> ImageSuggestion:
     """Suggest an image's size and pixel scale, for observations that are imaged together.
 
     A size or a pixel that is given is kept.
@@ -57,27 +57,30 @@ def suggest(
         pixel = _rounded_down(1 / (PIXELS_PER_FRINGE * reach))
         reasons.append(
             f"The baselines reach {reach:,.0f} wavelengths in u or v, for a finest fringe of "
-            f"{_brief(1 / reach)}; pixels of {_brief(pixel)} put {PIXELS_PER_FRINGE} across it."
+            f"{_format_angle(1 / reach)}; pixels of {_format_angle(pixel)} put {PIXELS_PER_FRINGE} across it."
         )
     if size is None:
         field, reason = _field(extents, reach)
         size = _round_size(field / pixel, min(SIZES[1], WIDEST_FIELD / pixel))
         reasons.append(reason)
-        reasons.append(f"So {size} pixels, which are {_brief(size * pixel)} across.")
-    return Suggestion(ImageGeometry(size, pixel), tuple(reasons))
+        reasons.append(f"So {size} pixels, which are {_format_angle(size * pixel)} across.")
+    return ImageSuggestion(ImageGeometry(size, pixel), tuple(reasons))
 
 
-def _field(extents: Sequence[Extent], reach: float) -> tuple[float, str]:
+def _field(extents: Sequence[ImagingLimits], reach: float) -> tuple[float, str]:
     """Return the widest field that is worth imaging, in radians, and a sentence that says why."""
     if all(each.dish for each in extents):
         widest = max(extents, key=lambda each: each.wavelength / each.dish)
         lobe = 2 * _FIRST_NULL * widest.wavelength / widest.dish
         dishes = f"At the lowest frequency, a dish of {widest.dish:g} m"
-        return lobe, f"{dishes} has {_brief(lobe)} between its first nulls."
+        return lobe, f"{dishes} has {_format_angle(lobe)} between its first nulls."
     unknown = "The dishes' size is not known"
     if width := max(each.channel_width for each in extents):
         sharp = 2 / (width * reach)  # at its edge, the finest fringe turns once across a channel
-        return sharp, f"{unknown}, and the channels smear sources beyond {_brief(sharp)} across."
+        return (
+            sharp,
+            f"{unknown}, and the channels smear sources beyond {_format_angle(sharp)} across.",
+        )
     return WIDEST_FIELD, f"{unknown}, nor is the channels' width, so nothing limits the field."
 
 
@@ -95,6 +98,6 @@ def _rounded_down(radians: float) -> float:
     return angle(f"{math.floor(arcseconds / 10**power)}e{power}asec")
 
 
-def _brief(radians: float) -> str:
+def _format_angle(radians: float) -> str:
     large = (unit for unit in ("deg", "amin", "asec") if radians >= angle(f"2{unit}"))
     return angle.text(radians, next(large, "asec"), digits=3)

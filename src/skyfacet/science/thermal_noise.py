@@ -86,7 +86,7 @@ def noise_sums(
     used = imaging > 0
     weights = data_weights[rows].astype(np.float64) * used
     residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex) - model[rows]
-    variances = _ratio(imaging**2, weights)
+    variances = _safe_divide(imaging**2, weights)
 
     width = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED)
 
@@ -95,13 +95,13 @@ def noise_sums(
         return whole.reshape(*values.shape[:-1], -1, width).sum(axis=-1)
 
     block_weights, shares = in_blocks(weights), in_blocks(variances)
-    means = _ratio(in_blocks(weights * residuals), block_weights)
+    means = _safe_divide(in_blocks(weights * residuals), block_weights)
     cells = np.outer(uv @ [1, 1j], in_blocks(waves) / width * image.size)
     thirds = slice(None, -2), slice(1, -1), slice(2, None)
     a, b, c = ((slice(None), third) if channels >= 3 else (third, slice(None)) for third in thirds)
-    inverses = _ratio(np.ones_like(block_weights), block_weights)
+    inverses = _safe_divide(np.ones_like(block_weights), block_weights)
     differences = np.abs(means[a] - 2 * means[b] + means[c])
-    scales = _ratio(differences**2 / 2, inverses[a] + 4 * inverses[b] + inverses[c])
+    scales = _safe_divide(differences**2 / 2, inverses[a] + 4 * inverses[b] + inverses[c])
     steps = np.maximum(np.abs(cells[a] - cells[b]), np.abs(cells[b] - cells[c]))
     close = _CLOSE / math.sqrt(width)  # an average has less noise to outweigh the sky's change
     importance = np.minimum(np.minimum(shares[a], shares[b]), shares[c]) / (
@@ -134,6 +134,6 @@ def _sample_rows(chunk: Chunk) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
     return rows, baselines[rows]
 
 
-def _ratio(top: NDArray, bottom: Floats) -> NDArray:
+def _safe_divide(top: NDArray, bottom: Floats) -> NDArray:
     """Divide, giving 0 where there is nothing to divide by."""
     return np.divide(top, bottom, out=np.zeros_like(top), where=bottom > 0)

@@ -59,7 +59,7 @@ def _submit_regrouping(
 ) -> Run:
     """Reserve the copy's name and its room in the quota, and then queue the run that makes it."""
     run, observations = submission.run, context.observations
-    observations.require_own_family(new.name, new.owner)
+    observations.require_own_stokes_siblings(new.name, new.owner)
     usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
     context.holdings.require_room(caller, usage)
     observations.reserve_copy(new.name, new.owner, run.observation, run.id)

@@ -14,8 +14,8 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import Duties, Plan, Resources
 from skyfacet.planning.cleaning import for_cleaning
-from skyfacet.science.calibration import Calibration, Solving, common_antennas, safeguards
-from skyfacet.science.calibration.gain_table import solved_type
+from skyfacet.science.calibration import Calibration, GainSolveSetup, common_antennas, safeguards
+from skyfacet.science.calibration.gain_table import solution_dtype
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.science.calibration.thinning import LEAST_PER_PIXEL, LEAST_THINNING, MAX_THINNING
 from skyfacet.science.deconvolution import Cleaning
@@ -229,7 +229,7 @@ class WorkflowBuilder:
         """
         if parent.kind != "selfcal":
             raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
-        sound = parent.sound_steps
+        sound = parent.accepted_steps
         own = [step for step in sound if step.series == series]
         if not own or any(each.series == series for each in parent.all_steps[parent.steps_done :]):
             raise ConflictError(
@@ -340,12 +340,12 @@ class WorkflowBuilder:
         self.fingerprints["gains"] = manifest.checksum
         return self.documents.result(manifest)
 
-    def _solving(self, calibration: Calibration) -> Solving:
+    def _solving(self, calibration: Calibration) -> GainSolveSetup:
         """Return the intervals that cover what is selected of the observation."""
-        return Solving.of(calibration, self._contents(), self.observation.selection)
+        return GainSolveSetup.of(calibration, self._contents(), self.observation.selection)
 
-    def _solver(self, solving: Solving) -> Solver:
-        size = solving.intervals.solutions * solved_type(solving.centred).itemsize
+    def _solver(self, solving: GainSolveSetup) -> Solver:
+        size = solving.intervals.solutions * solution_dtype(solving.centred).itemsize
         return Solver(self.documents.add("solve", encode(solving)), size)
 
     def _contents(self) -> list[Contents]:
@@ -353,7 +353,9 @@ class WorkflowBuilder:
         return [self._context.source(each).contents for each in members]
 
 
-def _sample_for_cycles(new: NewSelfcal, inputs: Inputs, solvings: list[Solving]) -> Portion | None:
+def _sample_for_cycles(
+    new: NewSelfcal, inputs: Inputs, solvings: list[GainSolveSetup]
+) -> Portion | None:
     """Return the thinned data, or None if thinning would save too little.
 
     They keep the weights that they have among all the data, and so need no density of their own.

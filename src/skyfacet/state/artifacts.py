@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple, Self
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
-from skyfacet.science.calibration import GainSummary, Solving
+from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities"]
@@ -66,7 +66,7 @@ class StoredDensity:
 class StoredGains:
     """A stored table of gains, in tiles that are each an [interval, antenna] array of solutions."""
 
-    solving: Solving
+    solving: GainSolveSetup
     summary: GainSummary
     tiles: tuple[Ref, ...]
     amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone

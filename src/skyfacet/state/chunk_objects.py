@@ -93,7 +93,7 @@ class StoredChunk:
                 return read_ranges(store, self._replacement_key, start, ranges)
             raise
 
-    def mend(self, store: Store, data: Bytes) -> None:
+    def repair(self, store: Store, data: Bytes) -> None:
         """Store the chunk's encoded bytes as its replacement, if the original is damaged."""
         try:
             read(store, Ref(self.key, len(data), self.checksum), self.offset)

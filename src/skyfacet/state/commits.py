@@ -35,8 +35,8 @@ from skyfacet.state.runs import (
     ACTIVE,
     Runs,
     changes,
+    count_mismatches,
     ended,
-    miscounts,
     receipt_key,
     step_key,
     write_document,
@@ -113,7 +113,7 @@ class FencedRun:
             named = run.checkpoints.get(facet)
             if named and (checkpoint.done, checkpoint.units) <= (named.done, named.units):
                 return run
-            return _naming(run, run.checkpoints | {facet: checkpoint}, facet_count)
+            return _with_checkpoints(run, run.checkpoints | {facet: checkpoint}, facet_count)
 
         rivals = {checkpoint, self.run.checkpoints.get(facet, checkpoint)}
         self._commit(change)
@@ -135,7 +135,7 @@ class FencedRun:
                 checkpoints[facet] = replace(named, copies=others)
             remedy = "its other copy is used" if others else "its work is redone"
             warning = f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
-            return _naming(_warned(run, [warning]), checkpoints, facet_count)
+            return _with_checkpoints(_with_warnings(run, [warning]), checkpoints, facet_count)
 
         self._commit(change)
 
@@ -148,11 +148,11 @@ class FencedRun:
         """
         id, step = self.run.id, self.run.step.name
         new = {receipt_key(id, step, unit): encode(each) for unit, each in receipts.items()}
-        self._commit(lambda run: _advanced(run, run.worth(share)), new)
+        self._commit(lambda run: _with_progress(run, run.worth(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
         """Check that a step's manifest counts every chunk once, then store it and read it back."""
-        if problems := miscounts(self.run.step, manifest):
+        if problems := count_mismatches(self.run.step, manifest):
             raise ConflictError(problems[0])
         ref = write_document(self.store, self.run.id, "manifest", encode(manifest))
         read(self._runs.store, ref)
@@ -183,9 +183,9 @@ class FencedRun:
             run = replace(
                 run, agenda=agenda, checkpoints={}, lost_progress=0.0, stored_bytes=stored
             )
-            run = _warned(run, agenda.warnings)
+            run = _with_warnings(run, agenda.warnings)
             if not is_last:
-                return _advanced(run, run.worth(0))
+                return _with_progress(run, run.worth(0))
             run = replace(
                 run, progress=1.0, statistics=finished.statistics, off_grid=self._off_grid
             )
@@ -202,7 +202,7 @@ class FencedRun:
 
     def warn(self, warning: str) -> None:
         """Add a sentence to the run's warnings, unless it is there already."""
-        self._commit(lambda run: _warned(run, [warning]))
+        self._commit(lambda run: _with_warnings(run, [warning]))
 
     def fail(self, reason: str) -> None:
         self._commit(lambda run: replace(ended(run, "failed"), error=reason))
@@ -246,7 +246,7 @@ class FencedRun:
             new = {key: value for key, value in new.items() if catalog.get(key) is None}
 
 
-def _warned(run: Run, warnings: Iterable[str]) -> Run:
+def _with_warnings(run: Run, warnings: Iterable[str]) -> Run:
     return replace(run, warnings=tuple(dict.fromkeys((*run.warnings, *warnings)))[-MAX_WARNINGS:])
 
 
@@ -262,11 +262,11 @@ def _finite(statistics: dict[str, float]) -> dict[str, float]:
     return {name: max(-largest, min(value, largest)) for name, value in statistics.items()}
 
 
-def _naming(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:
+def _with_checkpoints(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:
     share = run.worth(sum(each.done for each in checkpoints.values()) / facet_count)
     lost = max(run.progress - share, 0.0)
-    return _advanced(replace(run, checkpoints=checkpoints, lost_progress=lost), share)
+    return _with_progress(replace(run, checkpoints=checkpoints, lost_progress=lost), share)
 
 
-def _advanced(run: Run, share: float) -> Run:
+def _with_progress(run: Run, share: float) -> Run:
     return replace(run, progress=max(run.progress, min(share, NEARLY_COMPLETE)))

@@ -36,7 +36,7 @@ class Deletion:
 
     def delete_run(self, id: str, by: User) -> None:
         def attempt() -> Change:
-            run, version = self._runs.salvaged(id)
+            run, version = self._runs.versioned_or_placeholder(id)
             by.require(run.owner, f"Run {id}")
             if run.state in ACTIVE:
                 raise ConflictError(f"Run {id} has not ended: cancel it first.")

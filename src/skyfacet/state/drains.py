@@ -14,7 +14,7 @@ from skyfacet.state.records import Drain, Node, decode, encode, readable
 DRAINS = "drains/"
 
 
-def ask_drain(catalog: Catalog, node: str) -> None:
+def request_drain(catalog: Catalog, node: str) -> None:
     """Record that a node is to be drained of work. Asking again changes nothing."""
     catalog.commit({DRAINS + node: ABSENT}, {DRAINS + node: encode(Drain())})
 

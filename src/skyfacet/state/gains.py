@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import NotFoundError
 from skyfacet.planning.memory import GAIN_CACHE_BYTES
-from skyfacet.science.calibration import Flag, Solving
+from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.science.calibration.centring import centred
-from skyfacet.science.calibration.gain_table import SOLUTION, GainTable, solved_type
+from skyfacet.science.calibration.gain_table import SOLUTION, GainTable, solution_dtype
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -34,12 +34,12 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
     return name, gains
 
 
-def intervals_per_tile(solving: Solving) -> int:
+def intervals_per_tile(solving: GainSolveSetup) -> int:
     return TILE_BYTES // _row_bytes(solving)
 
 
-def _row_bytes(solving: Solving) -> int:
-    return len(solving.intervals.antennas) * solved_type(solving.centred).itemsize
+def _row_bytes(solving: GainSolveSetup) -> int:
+    return len(solving.intervals.antennas) * solution_dtype(solving.centred).itemsize
 
 
 def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:
@@ -48,7 +48,7 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     Gains are normalised and centred here, because that takes the fit of every shard. Normalising
     and centring wait until now: they take every shard's fit.
     """
-    solved = np.frombuffer(read(store, stored.tiles[index]), solved_type(stored.solving.centred))
+    solved = np.frombuffer(read(store, stored.tiles[index]), solution_dtype(stored.solving.centred))
     solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)
     if stored.solving.centred:
         solutions["gain"] = centred(solved["gain"], solved["place"], stored.summary.shift)

@@ -18,7 +18,7 @@ from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.records import Claim, decode, encode, readable
+from skyfacet.state.records import ModelClaim, decode, encode, readable
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing
 
@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 PixelType = Literal["float32", "float64"]
 
 _GIVEN_UP = b""
-_UNCLAIMED = Claim(CLUSTER.name)  # models from before there were users
+_UNCLAIMED = ModelClaim(CLUSTER.name)  # models from before there were users
 
 
 class Models:
@@ -85,21 +85,21 @@ class Models:
         entry = self._catalog.get(f"models/{model}")
         return decode(StoredImage, entry.value) if entry and entry.value != _GIVEN_UP else None
 
-    def all(self) -> dict[str, tuple[Claim, StoredImage]]:
+    def all(self) -> dict[str, tuple[ModelClaim, StoredImage]]:
         entries = self._catalog.scan("models/")
         kept = {key: entry for key, entry in entries.items() if entry.value != _GIVEN_UP}
-        claims = readable(self._catalog.scan("claims/"), partial(decode, Claim))
+        claims = readable(self._catalog.scan("claims/"), partial(decode, ModelClaim))
         found = {}
         for key, image in readable(kept, partial(decode, StoredImage)).items():
             model = key.removeprefix("models/")
             found[model] = claims.get(f"claims/{model}", _UNCLAIMED), image
         return found
 
-    def claims(self) -> dict[str, Claim]:
+    def claims(self) -> dict[str, ModelClaim]:
         """Return who owns each model id, including those of unfinished uploads and
         deleted models.
         """
-        claims = readable(self._catalog.scan("claims/"), partial(decode, Claim))
+        claims = readable(self._catalog.scan("claims/"), partial(decode, ModelClaim))
         return {key.removeprefix("claims/"): claim for key, claim in claims.items()}
 
     def is_claimed(self, model: str, by: User) -> bool:
@@ -108,7 +108,7 @@ class Models:
         Raises `ForbiddenError` if it is another user's.
         """
         if entry := self._catalog.get(f"claims/{model}"):
-            by.require(decode(Claim, entry.value).owner, f"The model {model}")
+            by.require(decode(ModelClaim, entry.value).owner, f"The model {model}")
         return entry is not None
 
     def uploaded_bytes(self, model: str) -> int:
@@ -132,7 +132,7 @@ class Models:
         key = f"claims/{model}"
         if (entry := self._catalog.get(key)) is None:
             free = dict.fromkeys([key, *_run_keys(model), f"models/{model}"], ABSENT)
-            self._catalog.commit(free, {key: encode(Claim(by.name, time.time()))})
+            self._catalog.commit(free, {key: encode(ModelClaim(by.name, time.time()))})
             if (entry := self._catalog.get(key)) is None:
                 self._require_no_run(model)
         by.require(_claim_in(entry).owner, f"The model {model}")
@@ -176,8 +176,8 @@ def _run_keys(id: str) -> list[str]:
     return [f"runs/{id}", f"deleted/runs/{id}/"]
 
 
-def _claim_in(entry: Entry | None) -> Claim:
-    return decode(Claim, entry.value) if entry else _UNCLAIMED
+def _claim_in(entry: Entry | None) -> ModelClaim:
+    return decode(ModelClaim, entry.value) if entry else _UNCLAIMED
 
 
 def _tile_ref(model: str, tile: int, dtype: PixelType, digest: str) -> Ref:

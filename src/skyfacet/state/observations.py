@@ -25,8 +25,8 @@ from numpy.typing import NDArray
 from skyfacet.catalog import ABSENT, Catalog, Entry, delete_all
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.data.contents import Contents
-from skyfacet.data.merging import Description
-from skyfacet.data.sky import Pointing, stokes_family
+from skyfacet.data.merging import FileSetDescription
+from skyfacet.data.sky import Pointing, stokes_sibling_names
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -38,8 +38,8 @@ from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
-from skyfacet.state.records import Observation, Recipe, StoredPage, decode, encode, readable
-from skyfacet.state.senders import MAX_CHUNKS, Deliveries, Delivery, Senders
+from skyfacet.state.records import Observation, SimulationSpec, StoredPage, decode, encode, readable
+from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, read, write
@@ -110,7 +110,7 @@ class Observations:
         owner: str,
         pointing: Pointing,
         fingerprint: str,
-        recipe: Recipe | None = None,
+        recipe: SimulationSpec | None = None,
         contents: Contents | None = None,
         senders: int = 0,
     ) -> Observation:
@@ -132,10 +132,10 @@ class Observations:
         name: str,
         sender: int,
         fingerprint: str,
-        description: Description,
+        description: FileSetDescription,
         observation_id: str | None = None,
         by: User = CLUSTER,
-    ) -> Delivery:
+    ) -> SenderFiles:
         """Give a sender's files their chunk indices. Declaring the same files again is harmless."""
         while True:
             observation, version = self.versioned(name, observation_id, by)
@@ -150,11 +150,11 @@ class Observations:
             if found:
                 return found
 
-    def deliveries(self, observation: Observation) -> Deliveries:
+    def deliveries(self, observation: Observation) -> DeclaredFiles:
         """Return the files that an observation's senders have declared so far."""
         return self._senders.deliveries(observation)
 
-    def require_own_family(self, name: str, owner: str) -> None:
+    def require_own_stokes_siblings(self, name: str, owner: str) -> None:
         """Raise if another user owns a different Stokes parameter (NAME.Q, ...) of the same name.
 
         Two users may still pass this at the same moment, so clients compare the owners as well.
@@ -162,7 +162,7 @@ class Observations:
         with suppress(NotFoundError):
             self.get(name)
             return  # it is being resumed
-        for relative in stokes_family(name):
+        for relative in stokes_sibling_names(name):
             with suppress(NotFoundError):
                 if (other := self.get(relative).owner) != owner:
                     raise ConflictError(
@@ -184,7 +184,7 @@ class Observations:
                 wanted = replace(wanted, contents=stored)
         self._create(replace(wanted, made_by=run, chunk_bytes=copy_bytes(source)))
 
-    def add_streamed(self, name: str, owner: str, recipe: Recipe) -> Observation:
+    def add_streamed(self, name: str, owner: str, recipe: SimulationSpec) -> Observation:
         """Create a sealed, simulated observation whose chunks are generated on demand."""
         recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
         simulation = simulation_of(recipe)
@@ -236,7 +236,7 @@ class Observations:
         if observation.made_by:
             raise ConflictError(f"{name} is a copy that the service makes: send to another name.")
         summaries = self._summaries(observation, chunks)
-        new = self._unnamed(observation.id, indices) if observation.state == "open" else []
+        new = self._not_yet_accepted(observation.id, indices) if observation.state == "open" else []
         if not new:
             return self._confirm(observation, chunks)
 
@@ -458,7 +458,7 @@ class Observations:
                 summaries[index] = chunk_table.summarise(chunk)
         return summaries
 
-    def _unnamed(self, observation_id: str, indices: Sequence[int]) -> list[int]:
+    def _not_yet_accepted(self, observation_id: str, indices: Sequence[int]) -> list[int]:
         """Return those of the chunk indices that have not been accepted yet."""
         keys = {index: _keys_naming(observation_id, index) for index in indices}
         present = self._catalog.get_many({key for pair in keys.values() for key in pair})
@@ -522,7 +522,7 @@ class Observations:
                 raise ConflictError(
                     f"Chunk {index} of {observation.name} already holds other data: use a new name."
                 )
-            stored.mend(self._store, data)
+            stored.repair(self._store, data)
 
     def _store_page_if_full(self, observation: Observation, version: int, number: int) -> None:
         """Move a full page's rows from the catalog to the store.

@@ -64,7 +64,7 @@ _Index = dict[int, dict[int, _Band]]  # by level, then by the row of viewer's ti
 
 
 @dataclass(frozen=True)
-class _Place:
+class _TilePosition:
     """The position and size of a stored tile within its image. The last ones overhang the image."""
 
     top: int
@@ -84,11 +84,11 @@ class _Place:
 
 
 @dataclass(frozen=True)
-class _Part:
+class _TilePyramid:
     """One stored tile's share of the zoom levels that the image viewer shows."""
 
     ref: Ref
-    place: _Place
+    place: _TilePosition
     dtype: str
     keep: Keep
 
@@ -138,14 +138,14 @@ class Pyramids:
         rows, columns = (range(at * side, (at + 1) * side) for at in (row, column))
         cells = np.full((side, side), np.nan, np.float32)
 
-        def add(part: _Part) -> bool:
+        def add(part: _TilePyramid) -> bool:
             """Merge one stored tile's cells into the result.
 
             Return False if they are missing or damaged.
             """
             y, x = (
-                _common(rows, part.place.rows(source)),
-                _common(columns, part.place.columns(source)),
+                _intersection(rows, part.place.rows(source)),
+                _intersection(columns, part.place.columns(source)),
             )
             try:
                 found = self._cells(part, source, y, x)
@@ -159,10 +159,12 @@ class Pyramids:
         if left := self._make([part for part in parts if not add(part)], add, seconds):
             raise NotReadyError(1 - left / len(parts))
         for _ in range(level - source):
-            cells = _halved(cells, 0, 0)
+            cells = _downsample_by_two(cells, 0, 0)
         return cells * _SIGNS[keep]
 
-    def _make(self, missing: list[_Part], add: Callable[[_Part], bool], seconds: float) -> int:
+    def _make(
+        self, missing: list[_TilePyramid], add: Callable[[_TilePyramid], bool], seconds: float
+    ) -> int:
         """Build the missing zoom levels of stored tiles until time runs out.
 
         Returns how many are left.
@@ -182,7 +184,7 @@ class Pyramids:
                 self._builders.release()
         return len(missing)
 
-    def _cells(self, part: _Part, level: int, y: range, x: range) -> Cells:
+    def _cells(self, part: _TilePyramid, level: int, y: range, x: range) -> Cells:
         if part.ref == _ZEROS:
             return np.zeros((len(y), len(x)), np.float32)
         bands, columns, pieces = self._index(part)[level], part.place.columns(level), []
@@ -195,14 +197,16 @@ class Pyramids:
             pieces.append(piece)
         return np.concatenate(pieces, dtype=np.float32)
 
-    def _read_index(self, part: _Part) -> _Index:
+    def _read_index(self, part: _TilePyramid) -> _Index:
         data = self._store.get(part.index_key)
         if bytes(data[:_CHECKSUM_BYTES]) != checksum(data[_CHECKSUM_BYTES:]).encode():
             raise DamagedError(f"The store has damaged {part.index_key}: it will be made again.")
         return decode(_Index, data[_CHECKSUM_BYTES:])
 
 
-def _parts(image: StoredImage, level: int, rows: range, columns: range, keep: Keep) -> list[_Part]:
+def _parts(
+    image: StoredImage, level: int, rows: range, columns: range, keep: Keep
+) -> list[_TilePyramid]:
     """List the stored tiles that lie under these cells of a zoom level."""
     size, tile = image.geometry.size, image.tile
     down, across = (
@@ -211,9 +215,9 @@ def _parts(image: StoredImage, level: int, rows: range, columns: range, keep: Ke
     )
     per_axis = -(-size // tile)
     return [
-        _Part(
+        _TilePyramid(
             image.tiles[y * per_axis + x] or _ZEROS,
-            _Place(y * tile, x * tile, tile, size),
+            _TilePosition(y * tile, x * tile, tile, size),
             image.dtype,
             keep,
         )
@@ -221,7 +225,7 @@ def _parts(image: StoredImage, level: int, rows: range, columns: range, keep: Ke
     ]
 
 
-def _build(store: Store, part: _Part) -> None:
+def _build(store: Store, part: _TilePyramid) -> None:
     place = part.place
     index: _Index = {0: {}}
     cells = _first_stored_level(store, part, index[0])
@@ -235,13 +239,13 @@ def _build(store: Store, part: _Part) -> None:
             index[level][band.start // SIDE] = _Band(ref, start)
             body.append(data)
             start += len(data)
-        cells = _halved(cells, rows.start, place.columns(level).start)
+        cells = _downsample_by_two(cells, rows.start, place.columns(level).start)
     store.put(part.key, *body)
     listing = encode(index)
     store.put(part.index_key, checksum(listing).encode(), listing)
 
 
-def _first_stored_level(store: Store, part: _Part, listed: dict[int, _Band]) -> Cells:
+def _first_stored_level(store: Store, part: _TilePyramid, listed: dict[int, _Band]) -> Cells:
     """Reduce a stored tile to the finest zoom level that is kept, in one checked read.
 
     The checksums of its bands of rows are added to `listed` on the way.
@@ -260,13 +264,13 @@ def _first_stored_level(store: Store, part: _Part, listed: dict[int, _Band]) -> 
         cells = part.pixels(data)[: place.image_size - band.start]
         cells = cells if part.keep == "peaks" else -cells
         for level in range(FIRST_STORED):
-            cells = _halved(cells, band.start >> level, place.left >> level)
+            cells = _downsample_by_two(cells, band.start >> level, place.left >> level)
         first = (band.start >> FIRST_STORED) - rows.start
         reduced[first : first + len(cells)] = cells
     return reduced
 
 
-def _halved(cells: NDArray[np.floating], top: int, left: int) -> Cells:
+def _downsample_by_two(cells: NDArray[np.floating], top: int, left: int) -> Cells:
     """Compute the next zoom level, as the maximum of each 2 by 2 cells.
 
     The cells begin at [top, left] of their level, and one with no partner stands alone. A cell with
@@ -286,7 +290,7 @@ def _bands(rows: range) -> Iterator[range]:
     return (range(*ends) for ends in pairwise([rows.start, *cuts, rows.stop]))
 
 
-def _common(one: range, other: range) -> range:
+def _intersection(one: range, other: range) -> range:
     return range(max(one.start, other.start), min(one.stop, other.stop))
 
 

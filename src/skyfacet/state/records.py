@@ -125,7 +125,7 @@ class Drain:
 
 
 @dataclass(frozen=True)
-class Recipe:
+class SimulationSpec:
     """The preset, seed and options from which a simulated observation can be generated again."""
 
     preset: str
@@ -145,7 +145,7 @@ class Observation:
     state: Literal["open", "sealed"] = "open"
     table: Ref | None = None  # each chunk's footprint and checksums; set by sealing
     accepted: Tally = field(default_factory=Tally)  # set by sealing
-    recipe: Recipe | None = None
+    recipe: SimulationSpec | None = None
     streamed: bool = False  # chunks are generated from the recipe when wanted, and not stored
     contents: Ref | None = None  # the encoded Contents, which may be too large for the catalog
     members: tuple["Observation", ...] = ()  # if it is a run's view of these: see `views`
@@ -166,7 +166,7 @@ class StoredPage:
 
 
 @dataclass(frozen=True)
-class Claim:
+class ModelClaim:
     """The record of who owns a model's id."""
 
     owner: str
@@ -286,7 +286,7 @@ class Run:
         return [*self.steps, *self.agenda.forecast]
 
     @property
-    def sound_steps(self) -> list[Step]:
+    def accepted_steps(self) -> list[Step]:
         """The steps that have finished, and have not been discarded for diverging."""
         finished = self.steps[: self.steps_done]
         return [each for each in finished if each.name not in self.agenda.discarded]
@@ -317,7 +317,7 @@ class Run:
         """Return the steps that have finished, and have made this kind of artifact."""
         return [each for each in self.steps[: self.steps_done] if artifact in each.makes]
 
-    def product_meant_by(self, name: str) -> str:
+    def resolve_product(self, name: str) -> str:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
         A predict or a solve has only one.

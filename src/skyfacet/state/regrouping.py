@@ -65,26 +65,28 @@ def _from_load(load: int) -> Iterator[None]:
 
 
 @dataclass(frozen=True)
-class Samples:
+class SampleChecksum:
     """The tally and checksum of a set of samples, used to prove that regrouping lost none."""
 
     tally: Tally = field(default_factory=Tally)
     digest: int = 0
 
-    def __add__(self, other: "Samples") -> "Samples":
-        return Samples(self.tally + other.tally, (self.digest + other.digest) % DIGEST_MODULUS)
+    def __add__(self, other: "SampleChecksum") -> "SampleChecksum":
+        return SampleChecksum(
+            self.tally + other.tally, (self.digest + other.digest) % DIGEST_MODULUS
+        )
 
 
 @dataclass(frozen=True)
-class Regrouped:
+class RegroupReceipt:
     """The receipt of one unit of regrouping: what it read and wrote.
 
     All of that is durable. All that it names is durable.
     """
 
     index: Ref  # a `_RANGE` for each bucket after scattering; otherwise rows of the chunk table
-    read: Samples  # of the accepted chunks; nothing for a bucket
-    written: Samples  # of the regrouped chunks; nothing after scattering
+    read: SampleChecksum  # of the accepted chunks; nothing for a bucket
+    written: SampleChecksum  # of the regrouped chunks; nothing after scattering
 
 
 @dataclass(frozen=True)
@@ -99,15 +101,15 @@ class Regrouper:
     threads: Executor  # for reading and writing
     check: Callable[[], None] = lambda: None  # raises if the unit is no longer wanted
 
-    def sort_load(self, load: int) -> Regrouped:
+    def sort_load(self, load: int) -> RegroupReceipt:
         """Sort one load (as many chunks as fit in memory) straight into the regrouped
         observation.
         """
         chunks, samples = self._read_load(load)
         index, written = self._write_groups(load, [chunks])
-        return Regrouped(index, samples, written)
+        return RegroupReceipt(index, samples, written)
 
-    def scatter_load(self, load: int) -> Regrouped:
+    def scatter_load(self, load: int) -> RegroupReceipt:
         """Read one load of chunks, and store its samples again in order of uv bucket."""
         chunks, samples = self._read_load(load)
         starts, bands = self.plan.buckets_of_load(load), self.plan.bands.joined()
@@ -122,7 +124,7 @@ class Regrouper:
             return [part for cut in cuts[bucket] for part in encode_chunk(cut())]
 
         ranges, bucket = np.zeros(len(starts), _RANGE), 0
-        with _Writes(self.store, self.threads) as writes:
+        with _BackgroundWrites(self.store, self.threads) as writes:
             for batch in _batches(map(encoded, range(len(starts))), _size_of, OBJECT_BYTES):
                 self.check()
                 own = ranges[bucket : bucket + len(batch)]
@@ -132,9 +134,11 @@ class Regrouper:
                 own["object"] = bytes.fromhex(checksum(own["checksum"].tobytes()))
                 writes.put(self._scattered_key(load, own[0]), [p for parts in batch for p in parts])
                 bucket += len(batch)
-        return Regrouped(self._write_index("scattered", load, ranges), samples, Samples())
+        return RegroupReceipt(
+            self._write_index("scattered", load, ranges), samples, SampleChecksum()
+        )
 
-    def gather_bucket(self, bucket: int, indices: Sequence[Ref]) -> Regrouped:
+    def gather_bucket(self, bucket: int, indices: Sequence[Ref]) -> RegroupReceipt:
         """Read one uv bucket's samples from every load, and sort them into the final chunks.
 
         One that is too full is sorted in batches.
@@ -166,17 +170,19 @@ class Regrouper:
                 yield [chunk for chunks in self.threads.map(chunks_in, batch) for chunk in chunks]
 
         index, written = self._write_groups(bucket, batches())
-        return Regrouped(index, Samples(), written)
+        return RegroupReceipt(index, SampleChecksum(), written)
 
-    def _read_load(self, load: int) -> tuple[list[Chunk], Samples]:
-        chunks, samples = [], Samples()
+    def _read_load(self, load: int) -> tuple[list[Chunk], SampleChecksum]:
+        chunks, samples = [], SampleChecksum()
         for chunk in self.threads.map(self.source.chunk, self.plan.load(load)):
             self.check()
             chunks.append(chunk)
-            samples += Samples(chunk.tally, sample_digest(chunk))
+            samples += SampleChecksum(chunk.tally, sample_digest(chunk))
         return chunks, samples
 
-    def _write_groups(self, unit: int, batches: Iterable[list[Chunk]]) -> tuple[Ref, Samples]:
+    def _write_groups(
+        self, unit: int, batches: Iterable[list[Chunk]]
+    ) -> tuple[Ref, SampleChecksum]:
         """Sort each batch, and store the chunks that result, and then their rows of the table."""
         plan = self.plan
         limits = plan.bands, plan.longest_baseline, plan.max_chunk_visibilities
@@ -187,7 +193,7 @@ class Regrouper:
             for chunk in cut_into_groups(merged, *limits)
         )
         tables, digest = [np.empty(0, ROW)], 0
-        with _Writes(self.store, self.threads) as writes:
+        with _BackgroundWrites(self.store, self.threads) as writes:
             for together in _batches(encoded, len, OBJECT_BYTES):
                 self.check()
                 rows, chunks = np.empty(len(together), ROW), list(map(decode_chunk, together))
@@ -197,7 +203,7 @@ class Regrouper:
                 writes.put(StoredChunk.at(self.result_id, rows["location"][0]).key, together)
                 tables.append(rows)
         table = np.concatenate(tables)
-        written = Samples(tally_of(table["summary"]), digest % DIGEST_MODULUS)
+        written = SampleChecksum(tally_of(table["summary"]), digest % DIGEST_MODULUS)
         return self._write_index("sorted", unit, table), written
 
     def _write_index(self, kind: str, unit: int, rows: NDArray[np.void]) -> Ref:
@@ -210,7 +216,7 @@ class Regrouper:
         return f"{self.scratch}buckets/{load // 100}/{load}-{where['object'].tobytes().hex()}"
 
 
-def require_same_samples(accepted: Tally, read: Samples, written: Samples) -> None:
+def require_same_samples(accepted: Tally, read: SampleChecksum, written: SampleChecksum) -> None:
     """Raise unless regrouping read every accepted sample once, and wrote exactly those."""
     if read.tally != accepted:
         raise DamagedError(f"Regrouping read {read.tally}, but ingest accepted {accepted}.")
@@ -233,7 +239,7 @@ def table_pages(store: Store, indices: Iterable[Ref]) -> Iterator[NDArray[np.voi
         yield waiting
 
 
-class _Writes:
+class _BackgroundWrites:
     """A context that writes objects in the background.
 
     On leaving, all are durable, or it raises.
@@ -248,7 +254,7 @@ class _Writes:
             self._begun.popleft().result()
         self._begun.append(self._threads.submit(self._store.put, key, *parts))
 
-    def __enter__(self) -> "_Writes":
+    def __enter__(self) -> "_BackgroundWrites":
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -119,7 +119,7 @@ def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
     return put, [f"queue/{run.id}", f"live/{run.id}"]
 
 
-def miscounts(step: Step, manifest: Manifest) -> list[str]:
+def count_mismatches(step: Step, manifest: Manifest) -> list[str]:
     """List the ways in which a manifest fails to show that every chunk was counted exactly once."""
     by_facet = "visibilities" not in step.makes
 
@@ -241,7 +241,7 @@ class Runs:
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         if self.catalog.get(f"runs/{id}") is None:
-            expect = self._vacancy(id, needs)
+            expect = self._submission_preconditions(id, needs)
             submission.require_room_to_grow()
             for ref, document in submission.documents.items():  # a refusal leaves none of them
                 self.store.put(ref.key, document)
@@ -250,7 +250,7 @@ class Runs:
             while self.catalog.commit(expect, put) is None:
                 if self.catalog.get(f"runs/{id}"):
                     break
-                expect = self._vacancy(id, needs)
+                expect = self._submission_preconditions(id, needs)
             else:
                 return new
         run = self.get(id)
@@ -258,7 +258,7 @@ class Runs:
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")
         return run
 
-    def _vacancy(self, id: str, needs: set[str]) -> dict[str, int]:
+    def _submission_preconditions(self, id: str, needs: set[str]) -> dict[str, int]:
         """Return the versions that a submission's commit must expect: see `deletion`.
 
         They ensure that the run's id is free, and that none of its inputs has been deleted.
@@ -289,7 +289,7 @@ class Runs:
     def cancel(self, id: str) -> Run:
         """Cancel a run. This changes the record's version, so no commit under way can follow it."""
         while True:
-            run, version = self.salvaged(id)
+            run, version = self.versioned_or_placeholder(id)
             if run.state == "cancelled":
                 return run
             if run.state not in ACTIVE:
@@ -330,7 +330,7 @@ class Runs:
         """
         return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, count)
 
-    def salvaged(self, id: str) -> tuple[Run, int]:
+    def versioned_or_placeholder(self, id: str) -> tuple[Run, int]:
         """Return a run and its version, with a placeholder if its record is unreadable.
 
         Only for ending a run.
@@ -371,14 +371,14 @@ class Runs:
         # The queue first, so that a run which ends meanwhile is not missed.
         queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
         runs = {run.id: run for run in readable(queued, self._decode_queued).values()}
-        if len(copies := self._copies()) >= RECENT:
+        if len(copies := self._recently_ended_keys()) >= RECENT:
             latest = self._ended(copies[-RECENT:])
         else:  # the history is short, or is older than the copies
             latest = [run for run in self.all() if run.state not in ACTIVE][-RECENT:]
         runs |= {run.id: run for run in latest}
         return sorted(runs.values(), key=lambda run: run.submitted)
 
-    def _copies(self) -> list[str]:
+    def _recently_ended_keys(self) -> list[str]:
         """List the catalog keys of the runs that ended recently, in the order that they ended."""
         versions = self.catalog.versions("recent/")
         return sorted(versions, key=versions.__getitem__)
@@ -392,7 +392,7 @@ class Runs:
         return list(kept.values())
 
     def trim_recent(self) -> None:
-        delete_all(self.catalog, self._copies()[: -2 * RECENT])
+        delete_all(self.catalog, self._recently_ended_keys()[: -2 * RECENT])
 
     def standing(self) -> Standing:
         return _standing(self.catalog.get("standing"))
@@ -406,7 +406,7 @@ class Runs:
 
     def manifest(self, run: Run, product: str = "image") -> Manifest:
         """Read a finished step's manifest, with one plane of its image: see `Run.products`."""
-        name, _, plane = run.product_meant_by(product).partition(":")
+        name, _, plane = run.resolve_product(product).partition(":")
         planes = {each.name: getattr(each, "planes", 1) for each in run.all_steps}
         if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
             names = ", ".join(each.name for each in run.all_steps if each.kind != "density")
@@ -478,7 +478,9 @@ class Runs:
         if "visibilities" in step.makes:
             tally = sum((receipt.tally for _, receipt in self.receipts(run, step)), Tally())
             manifest = replace(manifest, counted=(tally,))
-        for problem in miscounts(step, replace(manifest, accepted=step.observation.accepted)):
+        for problem in count_mismatches(
+            step, replace(manifest, accepted=step.observation.accepted)
+        ):
             yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
         yield from find_damage(self.store, self._artifacts(run, step, skip_damaged=True))
 

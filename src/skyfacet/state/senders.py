@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from functools import lru_cache
 
 from skyfacet.catalog import ABSENT, Catalog, delete_all
-from skyfacet.data.merging import Description, SourceFile
+from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.records import Observation, decode, encode
@@ -38,7 +38,7 @@ class _Declaration:
 
 
 @dataclass(frozen=True)
-class Delivery:
+class SenderFiles:
     """The files that one sender has declared, and the chunk indices that it was given."""
 
     sender: int
@@ -49,33 +49,35 @@ class Delivery:
 
 
 @dataclass(frozen=True)
-class Deliveries:
+class DeclaredFiles:
     """The files that all of an observation's senders have declared, in the order of
     their chunks.
     """
 
-    each: tuple[Delivery, ...] = ()
-    whole: Description | None = None
+    each: tuple[SenderFiles, ...] = ()
+    whole: FileSetDescription | None = None
     chunks: int = 0
 
-    def of(self, sender: int) -> Delivery | None:
+    def of(self, sender: int) -> SenderFiles | None:
         return next((each for each in self.each if each.sender == sender), None)
 
-    def extended(self, sender: int, fingerprint: str, description: Description) -> "Deliveries":
+    def extended(
+        self, sender: int, fingerprint: str, description: FileSetDescription
+    ) -> "DeclaredFiles":
         """Add a sender's files, or raise `BadInputError` if they do not fit the others."""
         if self.whole:
             whole, numbers = self.whole.merged(description)
         else:
             whole, numbers = description, {w.number: w.number for w in description.contents.windows}
-        delivery = Delivery(sender, fingerprint, self.chunks, description.files, numbers)
-        return Deliveries((*self.each, delivery), whole, self.chunks + description.chunks)
+        delivery = SenderFiles(sender, fingerprint, self.chunks, description.files, numbers)
+        return DeclaredFiles((*self.each, delivery), whole, self.chunks + description.chunks)
 
 
 class _Log:
     """This process's cached copy of one observation's log of declarations by senders."""
 
     def __init__(self) -> None:
-        self.deliveries = Deliveries()
+        self.deliveries = DeclaredFiles()
         self.lock = threading.Lock()
 
 
@@ -90,7 +92,7 @@ class Senders:
         self._store = store
         self._log = lru_cache(_CACHED_LOGS)(lambda observation_id: _Log())
 
-    def deliveries(self, observation: Observation, up_to_chunk: int = MAX_CHUNKS) -> Deliveries:
+    def deliveries(self, observation: Observation, up_to_chunk: int = MAX_CHUNKS) -> DeclaredFiles:
         """Read the senders' declarations, at least as far as the one that includes
         `up_to_chunk`.
         """
@@ -106,7 +108,7 @@ class Senders:
                     if key not in entries:
                         return log.deliveries
                     found = decode(_Declaration, entries[key].value)
-                    description = decode(Description, read(self._store, found.description))
+                    description = decode(FileSetDescription, read(self._store, found.description))
                     log.deliveries = log.deliveries.extended(
                         found.sender, found.fingerprint, description
                     )
@@ -118,8 +120,8 @@ class Senders:
         expect: dict[str, int],
         sender: int,
         fingerprint: str,
-        description: Description,
-    ) -> Delivery | None:
+        description: FileSetDescription,
+    ) -> SenderFiles | None:
         """Append a sender's declaration, or find the one that it made before.
 
         Args:
@@ -183,7 +185,7 @@ class Senders:
         return {key: decode(_Declaration, entry.value) for key, entry in entries.items()}
 
 
-def _require_within_limits(deliveries: Deliveries) -> None:
+def _require_within_limits(deliveries: DeclaredFiles) -> None:
     assert deliveries.whole
     files, windows = deliveries.whole.files, deliveries.whole.contents.windows
     if not all(file.chunks > 0 for file in files):

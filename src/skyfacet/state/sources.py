@@ -23,7 +23,7 @@ from skyfacet.state.chunk_format import (
 )
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.chunk_table import ChunkTable
-from skyfacet.state.records import Observation, Recipe, decode
+from skyfacet.state.records import Observation, SimulationSpec, decode
 from skyfacet.store import Bytes, Store, read
 
 if TYPE_CHECKING:
@@ -155,17 +155,17 @@ def whole_source(store: Store, observation: Observation) -> WholeSource:
     if observation.state != "sealed":
         raise ConflictError(f"{observation.name} is not all here yet: finish its ingest first.")
     if observation.recipe and observation.streamed:
-        return _Generated(simulation_of(observation.recipe))
-    return _Stored(store, observation)
+        return _GeneratedChunkSource(simulation_of(observation.recipe))
+    return _StoredChunkSource(store, observation)
 
 
-def simulation_of(recipe: Recipe) -> "Simulation":
+def simulation_of(recipe: SimulationSpec) -> "Simulation":
     from skyfacet.simulate import Simulation  # slow to import, and only streaming needs it
 
     return Simulation(recipe.preset, recipe.seed, **recipe.options)
 
 
-def require_cheap_to_add(recipe: Recipe) -> None:
+def require_affordable_tally(recipe: SimulationSpec) -> None:
     """Raise if a streamed simulation is so large that adding up its weights would take hours."""
     from skyfacet.simulate.presets import configure
 
@@ -220,7 +220,7 @@ def _frequencies(encoded: bytes) -> NDArray[np.float64]:
     return np.frombuffer(encoded, "<f8")
 
 
-class _Stored(WholeSource):
+class _StoredChunkSource(WholeSource):
     def __init__(self, store: Store, observation: Observation) -> None:
         self._store, self._observation = store, observation
 
@@ -251,7 +251,7 @@ class _Stored(WholeSource):
         return ChunkTable(self._store, self._observation.table)
 
 
-class _Generated(WholeSource):
+class _GeneratedChunkSource(WholeSource):
     def __init__(self, simulation: "Simulation") -> None:
         self._simulation = simulation
 

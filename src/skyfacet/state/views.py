@@ -17,11 +17,11 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally, tally_of
 from skyfacet.data.contents import Contents, band
-from skyfacet.data.cuts import Cut
+from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.thinning import staggered
+from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.records import Observation, encode
 from skyfacet.state.sources import ChunkSource, OpenChunk, WholeSource, whole_source
 from skyfacet.store import Store, checksum, read
@@ -65,7 +65,7 @@ class View(ChunkSource):
         for member, source in zip(members, sources, strict=True):
             before = accepted
             if selection:
-                cut = Cut(selection, source.contents)
+                cut = ChunkSelector(selection, source.contents)
                 for summaries in source.summaries():
                     picks.append(cut.touches(summaries))
                     accepted += tally_of(summaries.compress(picks[-1]))
@@ -96,7 +96,11 @@ class View(ChunkSource):
         for member, summaries in self._pages():
             blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
         antennas = len(self._sources[0].contents.antennas)
-        kept = [staggered(np.concatenate(each), bands, antennas, most) for each in blocks if each]
+        kept = [
+            choose_thinned_chunks(np.concatenate(each), bands, antennas, most)
+            for each in blocks
+            if each
+        ]
         picks = self._unpacked()
         picks[picks.copy()] = np.concatenate(kept)
         bits = _packed(picks)
@@ -137,25 +141,27 @@ class View(ChunkSource):
     def _unpacked(self) -> NDArray[np.bool_]:
         return np.unpackbits(np.frombuffer(zlib.decompress(self.picks), np.uint8)).view(bool)
 
-    def _locate(self, index: int) -> tuple[WholeSource, Cut | None, int]:
+    def _locate(self, index: int) -> tuple[WholeSource, ChunkSelector | None, int]:
         place = self._places[index]
         member = bisect_right(self._starts, place) - 1
         return self._sources[member], self._cuts[member], place - self._starts[member]
 
     @cached_property
-    def _places(self) -> "_Ones":
-        return _Ones(zlib.decompress(self.picks))
+    def _places(self) -> "_SetBitIndex":
+        return _SetBitIndex(zlib.decompress(self.picks))
 
     @cached_property
-    def _cuts(self) -> list[Cut | None]:
+    def _cuts(self) -> list[ChunkSelector | None]:
         selection = self.observation.selection
-        return [Cut(selection, each.contents) if selection else None for each in self._sources]
+        return [
+            ChunkSelector(selection, each.contents) if selection else None for each in self._sources
+        ]
 
 
 @dataclass(frozen=True)
 class _OpenCutChunk(OpenChunk):
     whole: OpenChunk
-    cut: Cut
+    cut: ChunkSelector
     sampling: Sampling
 
     def read(self, visibilities: bool = True) -> Chunk:
@@ -166,7 +172,7 @@ class _OpenCutChunk(OpenChunk):
         return self.whole.max_bytes(visibilities) + 4 * rows * channels  # a copy of the weights
 
 
-class _Ones:
+class _SetBitIndex:
     """An index of the positions of the 1 bits in a bitmap.
 
     A list of them would take 64 times the memory.

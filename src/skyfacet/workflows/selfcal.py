@@ -15,7 +15,7 @@ from skyfacet.science.calibration.selfcal import (
     WANTED_SNR,
     Cycle,
     hurried,
-    pooling_for,
+    intervals_to_join,
 )
 from skyfacet.science.calibration.thinning import thermal_noise
 from skyfacet.science.deconvolution import Cleaning
@@ -280,7 +280,9 @@ class SelfCalibrator(Cleaner):
         """Set the intervals by a solve's signal to noise. Return whether they have grown."""
         found, before = solve.statistics, self.pooling
         if stage.cycle.adaptive:
-            self.pooling = min(pooling_for(found["snr"], before), before * int(found["times"]))
+            self.pooling = min(
+                intervals_to_join(found["snr"], before), before * int(found["times"])
+            )
         return self.pooling > before
 
     # Going back. Each of these returns whether the present cycle goes on.

@@ -22,7 +22,7 @@ from skyfacet.client.options import (
 )
 from skyfacet.data.quantities import Written
 from skyfacet.formats.fits import Role
-from skyfacet.science.suggestion import Suggestion
+from skyfacet.science.suggestion import ImageSuggestion
 
 Sky: TypeAlias = Run | Model | Path | str
 """A complete run or its id, a model, or the path of a FITS file."""
@@ -66,7 +66,7 @@ class Cluster:
 
     def suggest(
         self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
-    ) -> Suggestion:
+    ) -> ImageSuggestion:
         """The size and scale that suit the data, and why. Give one to have the other fit it."""
         return self.client.suggest(names, size, wording.pixel(scale))
 

@@ -7,7 +7,7 @@ import xxhash
 
 from skyfacet.data.contents import Window
 from skyfacet.formats.archive import Field
-from skyfacet.formats.correlations import Setup
+from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
 CORRELATIONS = dict(
@@ -18,7 +18,7 @@ CORRELATIONS = dict(
 _IDENTIFYING_ROWS = 64
 
 
-def read_setup(main: Table, description: int) -> Setup:
+def read_setup(main: Table, description: int) -> SpectralSetup:
     with open_subtable(main, "DATA_DESCRIPTION") as descriptions:
         number = descriptions.getcell("SPECTRAL_WINDOW_ID", description)
         polarisation = descriptions.getcell("POLARIZATION_ID", description)
@@ -30,7 +30,7 @@ def read_setup(main: Table, description: int) -> Setup:
         widths = windows.getcell("CHAN_WIDTH", number) if has_widths else 0.0
     widths = np.resize(np.abs(widths), len(frequencies))
     window = Window(number, tuple(frequencies.tolist()), tuple(widths.tolist()))
-    return Setup(window, tuple(CORRELATIONS.get(code, str(code)) for code in types))
+    return SpectralSetup(window, tuple(CORRELATIONS.get(code, str(code)) for code in types))
 
 
 def identity(main: Table) -> str:

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Sampling
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
-from skyfacet.formats.correlations import Setup
+from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup
 from skyfacet.formats.ms.swap import open_for_swap, swapping
 from skyfacet.formats.ms.tables import (
@@ -41,7 +41,7 @@ _COLUMN = "MODEL_DATA"
 Predicted = tuple[Sampling, NDArray[np.complex64]]
 
 
-class _Places(NamedTuple):
+class _RowMetadata(NamedTuple):
     """The uvw, field and data description of some rows of a Measurement Set."""
 
     uvw: NDArray[np.float64]
@@ -49,7 +49,7 @@ class _Places(NamedTuple):
     descriptions: NDArray[np.int32]
 
     @classmethod
-    def read(cls, main: Table, rows: Rows) -> "_Places":
+    def read(cls, main: Table, rows: Rows) -> "_RowMetadata":
         view = select(main, rows)
         return cls(*map(view.getcol, ("UVW", "FIELD_ID", "DATA_DESC_ID")))
 
@@ -63,7 +63,7 @@ def identify(path: str | Path) -> str:
 def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> None:
     """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples."""
     with open_for_swap(Path(path)) as main:
-        target = _Target(main)
+        target = _TargetMeasurementSet(main)
         for sampling in samplings:
             target.check(sampling)
 
@@ -75,8 +75,8 @@ def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
     """
     with open_for_swap(Path(path)) as main, swapping(main, _COLUMN) as (draft, scratch):
-        target = _Target(main)
-        slabs = _Slabs(main, scratch, target.most_channels)
+        target = _TargetMeasurementSet(main)
+        slabs = _RowSorter(main, scratch, target.most_channels)
         for sampling, visibilities in predicted:
             if target.field is None:
                 target.check(sampling)  # the others are checked in row order, which is far quicker
@@ -87,7 +87,7 @@ def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None
             target.fill(draft, span, slabs.take(span))
 
 
-class _Slabs:
+class _RowSorter:
     """Scratch files through which predicted chunks are sorted back into ranges of whole rows."""
 
     def __init__(self, main: Table, folder: Path, channels: int) -> None:
@@ -128,7 +128,7 @@ class _Slabs:
         self._samples = 0
 
 
-class _Target:
+class _TargetMeasurementSet:
     """The Measurement Set that predicted visibilities are written to.
 
     The samples' rows say which field is meant.
@@ -148,13 +148,13 @@ class _Target:
 
     def check(self, sampling: Sampling) -> None:
         self.check_numbers(sampling.rows)
-        self._compare(sampling, _Places.read(self._main, sampling.rows))
+        self._compare(sampling, _RowMetadata.read(self._main, sampling.rows))
 
     def check_numbers(self, rows: Rows) -> None:
         if rows.min() < 0 or rows.max() >= self._rows:
             raise self._mismatch("has fewer rows than")
 
-    def _compare(self, sampling: Sampling, places: _Places) -> None:
+    def _compare(self, sampling: Sampling, places: _RowMetadata) -> None:
         if self.field is None:
             self.field = int(places.fields[0])
         if (places.fields != self.field).any() or not np.array_equal(places.uvw, sampling.uvw):
@@ -173,12 +173,12 @@ class _Target:
         self._main.addcols(maketabdesc(column), tiled_manager(name, max(shapes)))
 
     def fill(self, draft: str, span: range, parts: Iterable[Predicted]) -> None:
-        places = _Places.read(self._main, np.arange(span.start, span.stop))
+        places = _RowMetadata.read(self._main, np.arange(span.start, span.stop))
         values = np.zeros((len(span), self.most_channels), np.complex64)
         given = np.zeros(values.shape, bool)
         for sampling, visibilities in parts:
             rows, first = sampling.rows - span.start, sampling.first_channel
-            self._compare(sampling, _Places._make(column[rows] for column in places))
+            self._compare(sampling, _RowMetadata._make(column[rows] for column in places))
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
         ours, located = places.fields == self.field, np.isfinite(places.uvw).all(axis=1)
@@ -196,7 +196,7 @@ class _Target:
                 cells[kept] = select(view, kept).getcol(_COLUMN)
             view.putcol(draft, cells)
 
-    def _pieces(self, descriptions: NDArray[np.int32]) -> Iterator[tuple[Setup, Rows]]:
+    def _pieces(self, descriptions: NDArray[np.int32]) -> Iterator[tuple[SpectralSetup, Rows]]:
         """Yield batches of rows that have one shape, nearly in the file's order.
 
         Casacore is slow to shape cells out of order.

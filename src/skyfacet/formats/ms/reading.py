@@ -11,15 +11,15 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import (
-    Archive,
     Field,
     Rows,
     ScatteredReads,
+    VisibilityReader,
     choose_field,
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup
-from skyfacet.formats.ms.stokes import Cells, read_labels, read_stokes
+from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
     file_stamps,
@@ -31,7 +31,7 @@ from skyfacet.formats.ms.tables import (
     select,
 )
 from skyfacet.formats.ms.tiles import TiledColumn, find_tiled_columns, is_empty
-from skyfacet.formats.sorting import Recording
+from skyfacet.formats.sorting import ChunkedFile
 
 _SEARCH_ROWS = 2**14
 _REQUIRED_COLUMNS = [
@@ -40,7 +40,7 @@ _REQUIRED_COLUMNS = [
 ]
 
 
-class MeasurementSet(Recording):
+class MeasurementSet(ChunkedFile):
     def __init__(
         self,
         path: str | Path,
@@ -51,7 +51,7 @@ class MeasurementSet(Recording):
         super().__init__(_MainTable(Path(path).absolute(), column, field), stokes)
 
 
-class _MainTable(Archive):
+class _MainTable(VisibilityReader):
     """The reader of a Measurement Set's main table, whose setups are keyed by DATA_DESC_ID."""
 
     probe_runs = 64
@@ -138,7 +138,7 @@ class _MainTable(Archive):
         channels: slice,
     ) -> list[Samples]:
         with self._open() as main:
-            cells = Cells(main, rows, self.setups[setup], channels, self._quick_columns(setup))
+            cells = CellReader(main, rows, self.setups[setup], channels, self._quick_columns(setup))
             return read_stokes(cells, self.column, stokes, excluded)
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
@@ -163,7 +163,7 @@ class _MainTable(Archive):
     def _open(self) -> Iterator[Table]:
         with open_main(self.path) as main:
             if file_stamps(main) != self._stamps:
-                raise self.written_to()
+                raise self.modified_error()
             yield main
 
 

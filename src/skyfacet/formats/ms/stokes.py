@@ -8,21 +8,21 @@ from numpy.typing import DTypeLike, NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
-from skyfacet.formats.correlations import Samples, Setup, empty_samples
+from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
 from skyfacet.formats.ms.tables import Table, filled, read_rows, select
 from skyfacet.formats.ms.tiles import TiledColumn
 
 _PIECE_SAMPLES = 2**16
 
 
-class Cells:
+class CellReader:
     """A reader of some channels of some rows, from any of a table's array columns."""
 
     def __init__(
         self,
         main: Table,
         rows: Rows,
-        setup: Setup,
+        setup: SpectralSetup,
         channels: slice,
         tiled: Mapping[str, TiledColumn],
     ) -> None:
@@ -57,7 +57,7 @@ class Cells:
 
 
 def read_stokes(
-    cells: Cells, column: str, stokes: Sequence[Stokes], excluded: NDArray[np.bool_]
+    cells: CellReader, column: str, stokes: Sequence[Stokes], excluded: NDArray[np.bool_]
 ) -> list[Samples]:
     """Read a data column, and form the visibilities and weights of each Stokes parameter.
 

@@ -27,7 +27,7 @@ _NUMBERED = re.compile(r"(.*)_(\d{1,9})")
 
 
 @contextmanager
-def plain_errors(path: Path) -> Iterator[None]:
+def translating_zarr_errors(path: Path) -> Iterator[None]:
     """Turn the many errors that Zarr raises for a damaged file into one `BadInputError`."""
     try:
         yield

@@ -13,9 +13,14 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.formats.archive import LABEL, Archive, Field, Rows, choose_field, split
-from skyfacet.formats.correlations import Samples, Setup, empty_samples
-from skyfacet.formats.msv4.partitions import Partition, chunk_bytes, numbered, plain_errors
+from skyfacet.formats.archive import LABEL, Field, Rows, VisibilityReader, choose_field, split
+from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
+from skyfacet.formats.msv4.partitions import (
+    Partition,
+    chunk_bytes,
+    numbered,
+    translating_zarr_errors,
+)
 
 _SEGMENT_ROWS = 2**21
 _MAX_SAMPLES = 2**22  # read at once, even if a Zarr chunk must then be decompressed many times
@@ -23,7 +28,7 @@ _DECODING_BYTES = 2**27  # of Zarr chunks that are decompressed at once, if they
 _PIECE_SAMPLES = 2**16
 
 
-class _Grid(NamedTuple):
+class _PartitionRows(NamedTuple):
     """The first row number of an MSv4 partition, and its numbers of dumps and baselines."""
 
     first_row: int
@@ -31,14 +36,14 @@ class _Grid(NamedTuple):
     baselines: int
 
 
-class ProcessingSet(Archive):
+class ProcessingSet(VisibilityReader):
     """The reader of an MSv4 processing set, with one setup for each partition, in order of name."""
 
     probe_runs = 2
 
     def __init__(self, path: Path, column: str, wanted_field: int | str | None) -> None:
         self.path, self.column = path, column
-        with plain_errors(path):
+        with translating_zarr_errors(path):
             self._partitions = partitions = Partition.find_all(path, column)
             self._stamp = self._file_stamp()
             names = [each.values("field_name").tolist() for each in partitions]
@@ -51,7 +56,7 @@ class ProcessingSet(Archive):
             shapes = [each.array("correlated_data").shape[:2] for each in partitions]
             firsts = accumulate(map(math.prod, shapes), initial=0)
             self._grids = [
-                _Grid(first, *shape) for shape, first in zip(shapes, firsts, strict=False)
+                _PartitionRows(first, *shape) for shape, first in zip(shapes, firsts, strict=False)
             ]
             self.row_counts = {
                 key: own.count(self._field) * self._grids[key].baselines
@@ -63,7 +68,7 @@ class ProcessingSet(Archive):
             self._antennas = tuple(dict.fromkeys(name for own in antennas for name in own))
 
     def field(self) -> Field:
-        with plain_errors(self.path):
+        with translating_zarr_errors(self.path):
             partitions = [self._partitions[key] for key in self.setups]
             centres = {each.phase_centre(self._field) for each in partitions}
             telescope = partitions[0].attributes("antenna_xds").get("overall_telescope_name", "")
@@ -86,7 +91,7 @@ class ProcessingSet(Archive):
         A baseline that is missing from a dump is padded with NaN, and is left out.
         """
         rows = np.arange(span.start, span.stop)
-        with plain_errors(self.path):
+        with translating_zarr_errors(self.path):
             ours = self._partitions[setup].values("field_name") == self._field
         rows = rows[ours[self._places(setup, rows)[0]]]
         return rows[~np.isnan(self.uvw(setup, rows)).all(axis=1)] if len(rows) else rows
@@ -96,7 +101,7 @@ class ProcessingSet(Archive):
         return np.asarray(cells[places], np.float64)
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
-        with plain_errors(self.path):
+        with translating_zarr_errors(self.path):
             return self._partitions[setup].times()[self._places(setup, rows)[0]]
 
     def samples(
@@ -122,25 +127,25 @@ class ProcessingSet(Archive):
         return out
 
     def least_read(self, setup: int) -> int:
-        with plain_errors(self.path):
+        with translating_zarr_errors(self.path):
             dumps, baselines, *_ = self._partitions[setup].array("correlated_data").chunks
         return min(dumps * baselines * self.setups[setup].cell_shape[0], _MAX_SAMPLES)
 
     def channels_read_together(self, setup: int) -> int:
-        with plain_errors(self.path):
+        with translating_zarr_errors(self.path):
             return self._partitions[setup].array("correlated_data").chunks[2]
 
     def check_unchanged(self) -> None:
         if self._file_stamp() != self._stamp:
-            raise self.written_to()
+            raise self.modified_error()
 
-    def _read_setups(self) -> dict[int, Setup]:
+    def _read_setups(self) -> dict[int, SpectralSetup]:
         numbers, setups = numbered(each.window_name() for each in self._partitions), {}
         for key in self.row_counts:
             partition = self._partitions[key]
             partition.check_shapes()
             window = partition.window(numbers[partition.window_name()][0])
-            setups[key] = Setup(window, tuple(partition.values("polarization").tolist()))
+            setups[key] = SpectralSetup(window, tuple(partition.values("polarization").tolist()))
         windows = {setup.window for setup in setups.values()}
         if len({window.number for window in windows}) < len(windows):
             raise BadInputError(
@@ -156,7 +161,7 @@ class ProcessingSet(Archive):
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         partition, (dumps, baselines) = self._partitions[setup], self._places(setup, rows)
         labels = np.empty(len(rows), LABEL)
-        with plain_errors(self.path):
+        with translating_zarr_errors(self.path):
             labels["time"] = partition.times()[dumps]
             ends = (partition.values(f"baseline_antenna{end}_name")[baselines] for end in (1, 2))
             for end, names in enumerate(ends):
@@ -168,8 +173,10 @@ class ProcessingSet(Archive):
         """Read a block of an array that includes these rows, as [cell, ...], and each row's index
         in it.
         """
-        (dumps, at_dump), (baselines, at_baseline) = map(_cover, self._places(setup, rows))
-        with plain_errors(self.path):
+        (dumps, at_dump), (baselines, at_baseline) = map(
+            _covering_selection, self._places(setup, rows)
+        )
+        with translating_zarr_errors(self.path):
             array = self._partitions[setup].array(role)
             at_once = max(1, _DECODING_BYTES // chunk_bytes(array))
             with zarr.config.set({"async.concurrency": min(at_once, 8)}):
@@ -195,7 +202,7 @@ def _numbers(names: NDArray[np.str_], antennas: tuple[str, ...]) -> Rows:
     return np.array([numbers[name] for name in distinct.tolist()])[places]
 
 
-def _cover(indices: Rows) -> tuple[slice | Rows, Rows]:
+def _covering_selection(indices: Rows) -> tuple[slice | Rows, Rows]:
     """Choose what to read along an axis to cover `indices`, and give their places in the result.
 
     A slice is far quicker.

@@ -75,7 +75,7 @@ class Flag(IntEnum):
 
 
 @dataclass(frozen=True)
-class Intervals:
+class SolutionIntervals:
     """The solution intervals of a table of gains, in time and frequency, and its antennas.
 
     Intervals are numbered by band, and within that by time.
@@ -109,11 +109,11 @@ class Intervals:
 
 
 @dataclass(frozen=True)
-class Solving:
+class GainSolveSetup:
     """The settings of a gain solve, with the solution intervals that they give on some data."""
 
     calibration: Calibration
-    intervals: Intervals
+    intervals: SolutionIntervals
     centred: bool = False  # the model need not lie where the sky does: see `centring`
 
     @classmethod
@@ -131,12 +131,14 @@ class Solving:
             )
         parts = selection.split(contents, calibration.bands)
         bands = tuple(part.frequencies for part in parts if part.frequencies)
-        intervals = Intervals(_times(calibration.seconds, contents, selection), bands, antennas)
+        intervals = SolutionIntervals(
+            _times(calibration.seconds, contents, selection), bands, antennas
+        )
         if len(intervals) > MAX_INTERVALS:
-            raise _too_many()
+            raise _too_many_intervals_error()
         return cls(calibration, intervals)
 
-    def pooled(self, count: int) -> Self:
+    def with_joined_intervals(self, count: int) -> Self:
         """Return this solve with about `count` solution intervals in time joined into each."""
         times = self.intervals.times
         parts = math.ceil(len(times) / count)
@@ -225,12 +227,12 @@ def _dumps(times: Sequence[float]) -> list[Span]:
 def _even_times(seconds: float, contents: Sequence[Contents]) -> tuple[Span, ...]:
     first, last = min(each.times[0] for each in contents), max(each.times[1] for each in contents)
     if last - first >= seconds * MAX_INTERVALS:
-        raise _too_many()
+        raise _too_many_intervals_error()
     edges = (first + seconds * index for index in range(int((last - first) / seconds) + 2))
     return tuple(pairwise(edges))
 
 
-def _too_many() -> BadInputError:
+def _too_many_intervals_error() -> BadInputError:
     return BadInputError(
         f"A solve can have at most {MAX_INTERVALS:,} intervals: make them longer or broader."
     )

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import linalg
 
-from skyfacet.science.calibration.gain_sums import Sums
+from skyfacet.science.calibration.gain_sums import BaselineSums
 
 LEAST_EXPLAINED = 0.5
 """Of the slopes' power. If a shift explains less, they are noise or the antennas' own delays."""
@@ -30,7 +30,7 @@ _RIDGE = 1e-9  # only differences between antennas are measured
 Floats = NDArray[np.float64]
 
 
-class Slopes(NamedTuple):
+class PhaseSlopeSums(NamedTuple):
     """Sums for fitting a shift of the sky to the antennas' slopes of phase across the band.
 
     They are weighted products over baselines, and add from one solution interval to the next.
@@ -56,7 +56,7 @@ class Slopes(NamedTuple):
         return float(turns[0] / math.tau), float(turns[1] / math.tau)
 
 
-def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
+def measure(sums: BaselineSums, gains: NDArray[np.complex128]) -> tuple[Floats, PhaseSlopeSums]:
     """Estimate each antenna's position, as [antenna, (u, v)], and fit the phase slopes to it.
 
     Unused gains must be 0.
@@ -66,7 +66,7 @@ def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
     products, moments = gains[first] * gains[second].conj(), sums.moments
     squares = np.abs(products) ** 2
 
-    def by_antenna(weights: Floats, pulls: Floats) -> Floats:
+    def solve_per_antenna(weights: Floats, pulls: Floats) -> Floats:
         """Solve by least squares for a value x at each antenna, from the differences x_p - x_q.
 
         `weights` are the baselines' weights, and `pulls` are the weights times the differences.
@@ -82,12 +82,12 @@ def measure(sums: Sums, gains: NDArray[np.complex128]) -> tuple[Floats, Slopes]:
     # Gains of phase alone leave out how much brighter the data are than the model.
     brightness = np.vdot(products, sums.cross).real / (squares @ sums.power or 1)
     weights = abs(brightness) * squares * moments["breadth"]
-    places = by_antenna(squares * sums.power, squares[:, None] * moments["place"])
-    slopes = by_antenna(weights, (moments["tilt"] * products.conj()).imag[:, None])
+    places = solve_per_antenna(squares * sums.power, squares[:, None] * moments["place"])
+    slopes = solve_per_antenna(weights, (moments["tilt"] * products.conj()).imag[:, None])
     both = np.hstack([places, slopes])
     differences = both[first] - both[second]
     gram = (differences.T * weights) @ differences
-    return places, Slopes._make(map(float, [*gram[np.triu_indices(3)], weights.sum()]))
+    return places, PhaseSlopeSums._make(map(float, [*gram[np.triu_indices(3)], weights.sum()]))
 
 
 def centred(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:

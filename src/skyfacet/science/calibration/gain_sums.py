@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration import Intervals, Solving
+from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals
 
 TERM = np.dtype([("cross", "<c16"), ("power", "<f8"), ("interval", "<u4"), ("baseline", "<u4")])
 MOMENTS = np.dtype([("tilt", "<c16"), ("breadth", "<f8"), ("place", "<f8", 2)])
@@ -27,7 +27,7 @@ BLOCK_SAMPLES = 2**15
 Terms = NDArray[np.void]
 
 
-class Sums(NamedTuple):
+class BaselineSums(NamedTuple):
     """The sums for each baseline in one solution interval, from which gains are solved.
 
     They are packed as BLAS packs an upper triangle: p <= q is at p + q (q + 1) / 2.
@@ -37,12 +37,12 @@ class Sums(NamedTuple):
     power: NDArray[np.float64]  # Y
     moments: NDArray[np.void] | None = None
 
-    def weighted(self, factors: NDArray[np.float64]) -> "Sums":
+    def weighted(self, factors: NDArray[np.float64]) -> "BaselineSums":
         """Return these sums with each baseline multiplied by its factor."""
         moments = self.moments
         if moments is not None:
             moments = (_numbers(moments) * factors[:, None]).view(MOMENTS)[:, 0]
-        return Sums(self.cross * factors, self.power * factors, moments)
+        return BaselineSums(self.cross * factors, self.power * factors, moments)
 
 
 def _numbers(moments: NDArray[np.void]) -> NDArray[np.float64]:
@@ -50,25 +50,25 @@ def _numbers(moments: NDArray[np.void]) -> NDArray[np.float64]:
     return moments[:, None].view(np.float64)
 
 
-def term_type(centred: bool) -> np.dtype[np.void]:
+def term_dtype(centred: bool) -> np.dtype[np.void]:
     return np.dtype([*TERM.descr, ("moments", MOMENTS)]) if centred else TERM
 
 
-def triangle(antennas: int) -> int:
+def packed_triangle_size(antennas: int) -> int:
     return antennas * (antennas + 1) // 2
 
 
 def interval_bytes(antennas: int, centred: bool) -> int:
-    return (24 + centred * MOMENTS.itemsize) * triangle(antennas)
+    return (24 + centred * MOMENTS.itemsize) * packed_triangle_size(antennas)
 
 
-class Locator:
+class IntervalLocator:
     """A lookup of the solution interval that each sample falls in.
 
     It gives -1 for those that are in none.
     """
 
-    def __init__(self, intervals: Intervals) -> None:
+    def __init__(self, intervals: SolutionIntervals) -> None:
         self._times, self._bands = np.transpose(intervals.times), np.transpose(intervals.bands)
 
     def times(self, sampling: Sampling) -> NDArray[np.intp]:
@@ -89,13 +89,13 @@ def _find(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np
     return np.where(values <= spans[1].take(found), found, -1)
 
 
-class UnitSums:
+class UnitGainSums:
     """One work unit's contributions to the sums of a gain solve, sorted by receiving shard."""
 
-    def __init__(self, solving: Solving, shards: int) -> None:
-        self._solving, self._locator = solving, Locator(solving.intervals)
+    def __init__(self, solving: GainSolveSetup, shards: int) -> None:
+        self._solving, self._locator = solving, IntervalLocator(solving.intervals)
         self._each = len(solving.intervals.dealt(shards)[0])
-        self._type = term_type(solving.centred)
+        self._type = term_dtype(solving.centred)
         self._terms: list[list[Terms]] = [[] for _ in range(shards)]
 
     @property
@@ -127,7 +127,7 @@ class UnitSums:
                 moments["place"] = sampling.uvw[:, :2] * factors[:, None]
             terms["interval"] = band * len(self._solving.intervals.times) + times
             terms["baseline"] = baselines
-            self._deal(terms[wanted & (terms["power"] > 0)])
+            self._sort_terms_by_shard(terms[wanted & (terms["power"] > 0)])
 
     def _middle(self, band: int) -> float:
         """Return the central frequency of a solution band, in wavelengths per metre."""
@@ -149,15 +149,15 @@ class UnitSums:
             weights, data = all_weights[rows], chunk.visibilities[rows, channels]
             if least:
                 weights = weights * (np.outer(np.hypot(*sampling.uvw[rows, :2].T), waves) >= least)
-            cross, power = _along_rows(data, model[rows, channels], weights)
+            cross, power = _sum_over_channels(data, model[rows, channels], weights)
             terms["cross"][rows] += cross
             terms["power"][rows] += power
             if self._solving.centred:
-                tilt, breadth = _along_rows(data, model[rows, channels] * offsets, weights)
+                tilt, breadth = _sum_over_channels(data, model[rows, channels] * offsets, weights)
                 terms["moments"]["tilt"][rows] += tilt
                 terms["moments"]["breadth"][rows] += breadth
 
-    def _deal(self, terms: Terms) -> None:
+    def _sort_terms_by_shard(self, terms: Terms) -> None:
         shards = terms["interval"] // self._each
         terms["interval"] %= self._each
         terms = terms.take(np.argsort(shards, kind="stable"))
@@ -167,7 +167,7 @@ class UnitSums:
                 parts.append(part)
 
 
-def _along_rows(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
+def _sum_over_channels(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
     """Sum W V conj(M) and W |M|^2 over the channels of each row.
 
     Single precision is enough, unless it overflows or a flagged sample is NaN.
@@ -193,10 +193,10 @@ class GainShard:
     """
 
     def __init__(
-        self, solving: Solving, intervals: int, sums: NDArray[np.float64] | None = None
+        self, solving: GainSolveSetup, intervals: int, sums: NDArray[np.float64] | None = None
     ) -> None:
         antennas = len(solving.intervals.antennas)
-        self.intervals, self._baselines = intervals, triangle(antennas)
+        self.intervals, self._baselines = intervals, packed_triangle_size(antennas)
         count, size = intervals * self._baselines, interval_bytes(antennas, solving.centred)
         self._sums = np.zeros(intervals * size // 8) if sums is None else sums.flatten()
         cross, self._power, moments = np.split(self._sums, [2 * count, 3 * count])
@@ -221,7 +221,7 @@ class GainShard:
         """
         return self._sums
 
-    def interval(self, index: int) -> Sums:
+    def interval(self, index: int) -> BaselineSums:
         own = slice(index * self._baselines, (index + 1) * self._baselines)
         moments = None if self._moments is None else self._moments[own]
-        return Sums(self._cross[own], self._power[own], moments)
+        return BaselineSums(self._cross[own], self._power[own], moments)

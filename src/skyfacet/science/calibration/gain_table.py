@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.science.calibration import Flag, Intervals
-from skyfacet.science.calibration.gain_sums import Locator
+from skyfacet.science.calibration import Flag, SolutionIntervals
+from skyfacet.science.calibration.gain_sums import IntervalLocator
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 """Of one antenna in one interval. A flagged gain is 1."""
@@ -19,7 +19,7 @@ _SOLUTIONS_AT_ONCE = 2**18
 _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
 
 
-def solved_type(centred: bool) -> np.dtype[np.void]:
+def solution_dtype(centred: bool) -> np.dtype[np.void]:
     """Return the dtype of a stored gain solution.
 
     One that is yet to be centred has its antenna's place.
@@ -30,10 +30,12 @@ def solved_type(centred: bool) -> np.dtype[np.void]:
 class GainTable:
     """A table of antenna gains that corrects chunks, loading only the intervals that it needs."""
 
-    def __init__(self, intervals: Intervals, row: Callable[[int], NDArray[np.void]]) -> None:
+    def __init__(
+        self, intervals: SolutionIntervals, row: Callable[[int], NDArray[np.void]]
+    ) -> None:
         """Take the table's axes, and a function `row` that loads one interval's solutions."""
         self.intervals, self.row = intervals, row
-        self._locator = Locator(intervals)
+        self._locator = IntervalLocator(intervals)
         kept = max(1, _SOLUTIONS_AT_ONCE // len(intervals.antennas))
         self._inverses = lru_cache(kept)(self._invert)
 

@@ -85,7 +85,7 @@ def hurried(cycle: Cycle) -> Cycle:
     return replace(cycle, cleaning=cleaning, fused=True)
 
 
-def pooling_for(snr: float, pooling: int) -> int:
+def intervals_to_join(snr: float, pooling: int) -> int:
     """Return how many solution intervals to join to reach the wanted signal to noise.
 
     `snr` is the signal to noise that was measured with `pooling` intervals joined.

@@ -16,9 +16,9 @@ from numpy.typing import NDArray
 from scipy.linalg.blas import dspmv, zhpmv
 
 from skyfacet.science.calibration import Calibration, Flag, GainSummary
-from skyfacet.science.calibration.centring import Slopes, measure
-from skyfacet.science.calibration.gain_sums import Sums
-from skyfacet.science.calibration.gain_table import solved_type
+from skyfacet.science.calibration.centring import PhaseSlopeSums, measure
+from skyfacet.science.calibration.gain_sums import BaselineSums
+from skyfacet.science.calibration.gain_table import solution_dtype
 
 MAX_ITERATIONS = 1000
 SETTLED = 1e-9  # a relative step that ends the iteration
@@ -29,7 +29,7 @@ WEAKEST = 1 / 3
 Gains = NDArray[np.complex128]
 
 
-class Fit(NamedTuple):
+class SolveStatistics(NamedTuple):
     """Statistics of a gain solve, as sums over good solutions that add across intervals."""
 
     solutions: float = 0
@@ -44,13 +44,13 @@ class Fit(NamedTuple):
     misfit_phases: float = 0  # with the gains' phases alone
     measurements: float = 0  # two for each baseline, less one for each interval's scale
     unknowns: float = 0  # phases; there are as many amplitudes again, if those are solved for
-    slopes: Slopes = Slopes()
+    slopes: PhaseSlopeSums = PhaseSlopeSums()
 
     @classmethod
-    def total(cls, fits: Iterable["Fit"]) -> "Fit":
+    def total(cls, fits: Iterable["SolveStatistics"]) -> "SolveStatistics":
         *numbers, slopes = zip(cls(), *fits, strict=True)
-        total = cls._make([*map(math.fsum, numbers), Slopes()])
-        return total._replace(slopes=Slopes(*map(math.fsum, zip(*slopes, strict=True))))
+        total = cls._make([*map(math.fsum, numbers), PhaseSlopeSums()])
+        return total._replace(slopes=PhaseSlopeSums(*map(math.fsum, zip(*slopes, strict=True))))
 
     def summary(self) -> GainSummary:
         good, power = self.good or 1, self.power or 1
@@ -77,15 +77,17 @@ class Fit(NamedTuple):
         )
 
 
-def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray[np.void], Fit]:
+def solve(
+    sums: BaselineSums, calibration: Calibration, reference: int
+) -> tuple[NDArray[np.void], SolveStatistics]:
     """Solve for each antenna's gain in one interval, and return the solutions and their fit.
 
     If the reference antenna is flagged, the next good one takes its place. The next good one stands
     in for a flagged reference.
     """
     if calibration.balanced:
-        sums = _balanced(sums)
-    flags, baselines = _connected(sums, calibration.min_baselines)
+        sums = _cap_baseline_weights(sums)
+    flags, baselines = _flag_poorly_connected(sums, calibration.min_baselines)
     used = flags == Flag.GOOD
     gains, steps = _iterate(sums, used, calibration.mode == "phase")
     misfit = _Misfit(sums)
@@ -94,8 +96,8 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
     # and sky that the model lacks counts as noise.
     unknowns = used.sum() if calibration.mode == "phase" else 2 * used.sum() - 1
     noise = math.sqrt(misfit(gains, used) / max(2 * baselines - unknowns, 1))
-    spread = noise * np.abs(gains) * np.sqrt(_real_times(sums.power, np.abs(gains) ** 2))
-    snr = _ratio((gains.conj() * _times(sums.cross, gains)).real, spread)
+    spread = noise * np.abs(gains) * np.sqrt(_real_packed_matvec(sums.power, np.abs(gains) ** 2))
+    snr = _safe_divide((gains.conj() * _packed_matvec(sums.cross, gains)).real, spread)
 
     weakest = WEAKEST * np.median(np.abs(gains[used])) if used.any() else 0
     flags[used & (np.abs(gains) <= weakest)] = Flag.WEAK
@@ -103,16 +105,19 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
     flags[used & (steps > CONVERGED)] = Flag.NOT_CONVERGED
     good = flags == Flag.GOOD
     reference = int(reference + np.roll(good, -reference).argmax()) % len(gains)
-    gains *= _unit(gains[reference]).conj()
+    gains *= _unit_modulus(gains[reference]).conj()
 
-    solutions, slopes = np.empty(len(gains), solved_type(sums.moments is not None)), Slopes()
+    solutions, slopes = (
+        np.empty(len(gains), solution_dtype(sums.moments is not None)),
+        PhaseSlopeSums(),
+    )
     if sums.moments is not None:
         places, slopes = measure(sums, gains * good)
         solutions["place"] = (places - places[reference]) * good[:, None]
     solutions["gain"], solutions["flag"] = np.where(good, gains, 1), flags
     solutions["snr"] = snr
     phases, logarithms = np.angle(gains[good] * gains[good].sum().conj()), np.log(abs(gains[good]))
-    return solutions, Fit(
+    return solutions, SolveStatistics(
         solutions=(flags != Flag.NO_DATA).sum(),
         good=good.sum(),
         power=misfit.fitted_power(gains, good),
@@ -122,14 +127,14 @@ def solve(sums: Sums, calibration: Calibration, reference: int) -> tuple[NDArray
         logarithms=logarithms.sum(),
         logarithm_squares=logarithms @ logarithms,
         snrs=float(snr.sum()),
-        misfit_phases=misfit(_unit(gains), good),
-        measurements=max(2 * _among((sums.power > 0).astype(float), good) - 1, 0),
+        misfit_phases=misfit(_unit_modulus(gains), good),
+        measurements=max(2 * _sum_over_baselines((sums.power > 0).astype(float), good) - 1, 0),
         unknowns=max(good.sum() - 1, 0),
         slopes=slopes,
     )
 
 
-def _balanced(sums: Sums) -> Sums:
+def _cap_baseline_weights(sums: BaselineSums) -> BaselineSums:
     """Cap each baseline's weight in the solve at the median baseline's.
 
     A baseline counts as the square of its flux, so the short ones of an extended sky would outweigh
@@ -138,37 +143,43 @@ def _balanced(sums: Sums) -> Sums:
     present = sums.power[sums.power > 0]
     if not present.size:
         return sums
-    return sums.weighted(_ratio(np.minimum(sums.power, np.median(present)), sums.power))
+    return sums.weighted(_safe_divide(np.minimum(sums.power, np.median(present)), sums.power))
 
 
-def _connected(sums: Sums, fewest: int) -> tuple[NDArray[np.uint8], float]:
+def _flag_poorly_connected(sums: BaselineSums, fewest: int) -> tuple[NDArray[np.uint8], float]:
     """Flag antennas until all the rest have enough baselines among them.
 
     Returns each antenna's flag, and the number of baselines that remain.
     """
     present = (sums.power > 0).astype(float)
-    counts = _real_times(present, np.ones(math.isqrt(2 * len(present))))
+    counts = _real_packed_matvec(present, np.ones(math.isqrt(2 * len(present))))
     flags = np.where(counts, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
     while (lacking := (flags == Flag.GOOD) & (counts < fewest)).any():
         flags[lacking] = Flag.FEW_BASELINES
-        counts = _real_times(present, flags == Flag.GOOD)
-    return flags, _among(present, flags == Flag.GOOD)
+        counts = _real_packed_matvec(present, flags == Flag.GOOD)
+    return flags, _sum_over_baselines(present, flags == Flag.GOOD)
 
 
-def _iterate(sums: Sums, used: NDArray[np.bool_], phase: bool) -> tuple[Gains, NDArray[np.float64]]:
+def _iterate(
+    sums: BaselineSums, used: NDArray[np.bool_], phase: bool
+) -> tuple[Gains, NDArray[np.float64]]:
     """Run StEFCal's iterations, and return the gains and the relative size of their last steps.
 
     The gain of an antenna that is not used is 0.
     """
     gains = used.astype(complex)
     for iteration in range(MAX_ITERATIONS):
-        best = _times(sums.cross, gains) * used
-        best = _unit(best) if phase else _ratio(best, _real_times(sums.power, np.abs(gains) ** 2))
-        steps = _ratio(np.abs(best - gains), np.maximum(np.abs(best), np.abs(gains)))
+        best = _packed_matvec(sums.cross, gains) * used
+        best = (
+            _unit_modulus(best)
+            if phase
+            else _safe_divide(best, _real_packed_matvec(sums.power, np.abs(gains) ** 2))
+        )
+        steps = _safe_divide(np.abs(best - gains), np.maximum(np.abs(best), np.abs(gains)))
         if steps.max() <= SETTLED:
             break
         if iteration % 2:  # or else it may swing between two answers for ever
-            best = _unit(best + gains) if phase else (best + gains) / 2
+            best = _unit_modulus(best + gains) if phase else (best + gains) / 2
         gains = best
     return gains, steps
 
@@ -180,40 +191,40 @@ class _Misfit:
     too faint, and that difference must not be taken for noise.
     """
 
-    def __init__(self, sums: Sums) -> None:
+    def __init__(self, sums: BaselineSums) -> None:
         self._sums, self._squares = sums, np.abs(sums.cross) ** 2
         np.divide(self._squares, sums.power, out=self._squares, where=sums.power > 0)
 
     def __call__(self, gains: Gains, antennas: NDArray[np.bool_]) -> float:
-        data = _among(self._squares, antennas)
+        data = _sum_over_baselines(self._squares, antennas)
         left = data - self.fitted_power(gains, antennas)
         return max(left, data * 1e-14)  # no less than its own rounding
 
     def fitted_power(self, gains: Gains, antennas: NDArray[np.bool_]) -> float:
         """Return the power in the model, once it has been multiplied by the gains and the scale."""
         gains = gains * antennas
-        shared = max(np.vdot(gains, _times(self._sums.cross, gains)).real / 2, 0)
-        model = _among(self._sums.power, np.abs(gains) ** 2)
+        shared = max(np.vdot(gains, _packed_matvec(self._sums.cross, gains)).real / 2, 0)
+        model = _sum_over_baselines(self._sums.power, np.abs(gains) ** 2)
         return float(shared / model * shared) if model else 0.0
 
 
-def _times(packed: NDArray[np.complex128], vector: Gains) -> Gains:
+def _packed_matvec(packed: NDArray[np.complex128], vector: Gains) -> Gains:
     return zhpmv(len(vector), 1, packed, vector)
 
 
-def _real_times(packed: NDArray[np.float64], vector: NDArray) -> NDArray[np.float64]:
+def _real_packed_matvec(packed: NDArray[np.float64], vector: NDArray) -> NDArray[np.float64]:
     return dspmv(len(vector), 1, packed, vector)
 
 
-def _among(packed: NDArray[np.float64], factors: NDArray) -> float:
+def _sum_over_baselines(packed: NDArray[np.float64], factors: NDArray) -> float:
     """Sum a packed matrix over baselines, each multiplied by the factors of its two antennas."""
-    return float(factors @ _real_times(packed, factors)) / 2
+    return float(factors @ _real_packed_matvec(packed, factors)) / 2
 
 
-def _ratio(top: NDArray, bottom: NDArray) -> NDArray:
+def _safe_divide(top: NDArray, bottom: NDArray) -> NDArray:
     """Divide two arrays, giving 0 where there is nothing to divide by."""
     return np.divide(top, bottom, out=np.zeros_like(top), where=bottom > 0)
 
 
-def _unit(values: NDArray) -> Gains:
-    return _ratio(values, np.abs(values))
+def _unit_modulus(values: NDArray) -> Gains:
+    return _safe_divide(values, np.abs(values))

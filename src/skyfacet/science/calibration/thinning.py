@@ -25,7 +25,7 @@ LEAST_PER_PIXEL = 8
 _GOLDEN = (1 + math.sqrt(5)) / 2
 
 
-def staggered(
+def choose_thinned_chunks(
     blocks: NDArray[np.float64], bands: Iterable[Span], antennas: int, most: int
 ) -> NDArray[np.bool_]:
     """Choose the chunks that thinned data keep, as a mask, given each one's first frequency.

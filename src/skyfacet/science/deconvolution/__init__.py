@@ -52,7 +52,7 @@ class Cleaning:
 
 
 @dataclass(frozen=True)
-class Survey:
+class ResidualStatistics:
     """The noise, peaks and model flux that were measured in one box of the residual image."""
 
     noise: float  # from the median absolute deviation
@@ -72,7 +72,7 @@ class Survey:
 
 
 @dataclass(frozen=True)
-class Orders:
+class MinorCycleLimits:
     """The threshold and limits for one round of minor cycles.
 
     They are the same for every box of the image, so that no facet cleans another's sidelobes.
@@ -87,17 +87,17 @@ class Orders:
     refits: bool = False  # bright points may be moved between pixels, for an iteration a box
 
 
-def noise_of(surveys: Sequence[Survey]) -> float:
+def median_noise(surveys: Sequence[ResidualStatistics]) -> float:
     return median(each.noise for each in surveys)
 
 
-def orders_for(
+def choose_minor_cycle_limits(
     cleaning: Cleaning,
-    surveys: Sequence[Survey],
+    surveys: Sequence[ResidualStatistics],
     sidelobe: float,
     iterations_done: int,
     noise_before: float,
-) -> Orders:
+) -> MinorCycleLimits:
     """Choose the threshold and limits of the next round of minor cycles.
 
     Args:
@@ -107,7 +107,7 @@ def orders_for(
         iterations_done: The minor iterations of earlier rounds.
         noise_before: The previous major cycle's noise, in Jy/beam.
     """
-    noise = noise_of(surveys)
+    noise = median_noise(surveys)
     mask_level = (cleaning.auto_mask or 0) * noise
     peaks = [each.cleanable_peak(mask_level) for each in surveys]
     peak = max(peaks)
@@ -124,4 +124,4 @@ def orders_for(
     if left < 2 * boxes:  # so the brightest box alone goes on
         threshold = max(threshold, sorted([0.0, *peaks])[-2])
         boxes, last = 1, True
-    return Orders(noise, peak, threshold, mask_level, left // max(boxes, 1), last, refits)
+    return MinorCycleLimits(noise, peak, threshold, mask_level, left // max(boxes, 1), last, refits)

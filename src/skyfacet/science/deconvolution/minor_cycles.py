@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 from scipy import fft
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.deconvolution import Cleaning, Orders, Survey
-from skyfacet.science.deconvolution.subpixel import refitted
+from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, ResidualStatistics
+from skyfacet.science.deconvolution.subpixel import refit_bright_points
 
 Pixels = NDArray[np.float32]
 Region = tuple[slice, slice]
@@ -92,7 +92,7 @@ def damping(image: ImageGeometry) -> float:
 
 
 @dataclass(frozen=True)
-class Scene:
+class BoxImages:
     """The residual, model and mask of one box that is being cleaned, with its margin."""
 
     box: Box
@@ -104,7 +104,7 @@ class Scene:
     @cached_property
     def noise(self) -> float:
         residual = self.residual[self.box.inner]
-        return _SIGMAS_PER_DEVIATION * _middle(np.abs(residual - _middle(residual)))
+        return _SIGMAS_PER_DEVIATION * _median(np.abs(residual - _median(residual)))
 
     @property
     def modelled(self) -> NDArray[np.bool_]:
@@ -115,18 +115,20 @@ class Scene:
         """
         return np.abs(self.model) * self.beam**2 > self.noise
 
-    def survey(self, negative: bool) -> Survey:
+    def survey(self, negative: bool) -> ResidualStatistics:
         inner = self.box.inner
-        heights = self._heights(negative)[inner]
-        return Survey(
+        heights = self._masked_heights(negative)[inner]
+        return ResidualStatistics(
             noise=self.noise,
             peak=float(heights.max(initial=0)),
-            modelled_peak=float(heights.max(initial=0, where=_grown(self.modelled)[inner])),
+            modelled_peak=float(heights.max(initial=0, where=_dilate(self.modelled)[inner])),
             model_flux=float(self.model[inner].sum(dtype=np.float64)),
             squares=float(np.square(self.residual[inner], dtype=np.float64).sum()),
         )
 
-    def clean(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:
+    def clean(
+        self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
+    ) -> tuple[Pixels, int, bool]:
         """Run minor cycles in this box.
 
         Returns the new components in its core, the number of iterations, and whether the threshold
@@ -134,26 +136,26 @@ class Scene:
 
         `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
         """
-        change = self._refitting(psf, orders)
+        change = self._subpixel_correction(psf, orders)
         # Iterations were shared among the boxes that the survey found above the threshold. A box
         # that only a refit, or a neighbour's mask, lifts above it must wait for the next round.
         if self.survey(cleaning.negative).cleanable_peak(orders.mask_level) <= orders.threshold:
             orders = replace(orders, iterations=0)
         if change is None:
             return self._cleaned(psf, cleaning, orders)
-        model, residual = self.model + change, self.residual - _dirtied(change, psf)
+        model, residual = self.model + change, self.residual - _convolve_with_psf(change, psf)
         scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
         found, iterations, reached = scene._cleaned(psf, cleaning, orders)
         return found + own, max(iterations, int(own.any())), reached
 
-    def _refitting(self, psf: Pixels, orders: Orders) -> Pixels | None:
+    def _subpixel_correction(self, psf: Pixels, orders: MinorCycleLimits) -> Pixels | None:
         """Return the change that moves the model's bright points to positions between pixels.
 
         It is None except in deep rounds of Hogbom cleaning.
         """
         if not (orders.refits and orders.iterations):
             return None
-        points = list(refitted(self.model, self.residual, psf, self.mask, orders.noise))
+        points = list(refit_bright_points(self.model, self.residual, psf, self.mask, orders.noise))
         if not points or far_sidelobe(psf) > _SPARSE:
             return None
         change = np.zeros_like(self.model)
@@ -161,16 +163,22 @@ class Scene:
             change[patch] = point - self.model[patch]
         return change
 
-    def _cleaned(self, psf: Pixels, cleaning: Cleaning, orders: Orders) -> tuple[Pixels, int, bool]:
-        inner, heights = self.box.inner, self._heights(cleaning.negative)
+    def _cleaned(
+        self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
+    ) -> tuple[Pixels, int, bool]:
+        inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
         allowed = self.mask
         if orders.mask_level:
-            allowed = _grown(self.modelled | (heights >= orders.mask_level))
+            allowed = _dilate(self.modelled | (heights >= orders.mask_level))
             allowed &= True if self.mask is None else self.mask
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:
             return np.zeros_like(self.model[inner]), 0, True
-        image = self.residual + _dirtied(self.model, psf) if cleaning.afresh else self.residual
+        image = (
+            self.residual + _convolve_with_psf(self.model, psf)
+            if cleaning.afresh
+            else self.residual
+        )
         found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
         own = float(np.abs(found[inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
         reached = iterations < orders.iterations
@@ -178,12 +186,12 @@ class Scene:
             found = found - self.model if reached else np.zeros_like(found)
         return found[inner], math.ceil(own * iterations), reached
 
-    def _heights(self, negative: bool) -> Pixels:
+    def _masked_heights(self, negative: bool) -> Pixels:
         heights = np.abs(self.residual) if negative else self.residual
         return heights if self.mask is None else heights * self.mask
 
 
-def _middle(pixels: Pixels) -> float:
+def _median(pixels: Pixels) -> float:
     """Return the upper median of the pixels.
 
     NumPy's selects three values, and takes four times as long.
@@ -193,7 +201,7 @@ def _middle(pixels: Pixels) -> float:
     return float(values[len(values) // 2])
 
 
-def _grown(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
+def _dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Dilate a mask by a few pixels.
 
     Shifting the array takes a quarter of the time of SciPy's maximum filter.
@@ -203,7 +211,7 @@ def _grown(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
     return reduce(or_, (tall[:, shift : shift + mask.shape[1]] for shift in shifts))
 
 
-def _dirtied(model: Pixels, psf: Pixels) -> Pixels:
+def _convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     """Convolve a model with the PSF, which gives what minor cycles subtract from the residual."""
     half = len(psf) // 2
     shape = [fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
@@ -218,7 +226,7 @@ def _deconvolve(
     psf: Pixels,
     beam: float,
     cleaning: Cleaning,
-    orders: Orders,
+    orders: MinorCycleLimits,
 ) -> tuple[Pixels, int]:
     """Run radler's minor cycles, and return the components and the number of iterations.
 

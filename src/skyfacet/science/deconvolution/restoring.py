@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from scipy import fft, ndimage
 
 from skyfacet.data.sky import HALF_POWER, Beam
-from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, Region, Scene
+from skyfacet.science.deconvolution.minor_cycles import MARGIN, BoxImages, Pixels, Region
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 
@@ -27,7 +27,7 @@ def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
     return np.exp(-HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
 
 
-def restore(scene: Scene, beam: Beam, pixel: float) -> Pixels:
+def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
     beam.
     """
@@ -56,7 +56,7 @@ def _patches(model: Pixels, reach: int) -> Iterator[Region]:
         yield from ((rows, columns) for columns in runs(model[rows].T))
 
 
-def find_sources(scene: Scene, restored: Pixels, noise: float) -> NDArray[np.void]:
+def find_sources(scene: BoxImages, restored: Pixels, noise: float) -> NDArray[np.void]:
     """Find the sources in a box, by joining components within about a beam of each other.
 
     A source belongs to the box whose core has its peak. Its flux is that of its components, and

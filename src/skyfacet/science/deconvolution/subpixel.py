@@ -23,7 +23,7 @@ Floats = NDArray[np.floating]
 Patch = tuple[slice, slice]
 
 
-def refitted(
+def refit_bright_points(
     model: Floats, residual: Floats, psf: Floats, mask: NDArray[np.bool_] | None, noise: float
 ) -> Iterator[tuple[Patch, Floats]]:
     """Yield bright patches of the model, each with a point source that fits the data better.

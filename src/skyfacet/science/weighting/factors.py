@@ -32,7 +32,7 @@ class Density(NamedTuple):
     tile: Callable[[int], NDArray[np.float32]]
 
 
-class Factors:
+class WeightFactors:
     """The factor by which each uv cell's weights are multiplied, computed and cached by tile."""
 
     def __init__(
@@ -60,13 +60,13 @@ class Factors:
         tiles.sort(key=self._kept.__contains__, reverse=True)  # or they would be pushed out
         for first in range(0, len(tiles), len(self._pool)):
             for tile in tiles[first : first + len(self._pool)]:
-                self._keep(tile)
+                self._cache_tile(tile)
             self._cells.scale(*samples, self._slots, self._pool, out)
         return out
 
-    def _keep(self, tile: int) -> None:
+    def _cache_tile(self, tile: int) -> None:
         if tile not in self._kept:
-            factors, slot = self._grid.in_rows(self._of_tile(tile)), len(self._kept) + 1
+            factors, slot = self._grid.in_rows(self._factors_of_tile(tile)), len(self._kept) + 1
             if slot > len(self._pool):
                 oldest, _ = self._kept.popitem(last=False)
                 slot, self._slots[oldest] = int(self._slots[oldest]), 0
@@ -74,7 +74,7 @@ class Factors:
             self._kept[tile] = None
         self._kept.move_to_end(tile)
 
-    def _of_tile(self, tile: int) -> NDArray[np.float64]:
+    def _factors_of_tile(self, tile: int) -> NDArray[np.float64]:
         weighting, squares = self._weighting, self._grid.squared_distances(tile)
         least, most = weighting.uv_range
         factors = ((least * least <= squares) & (squares <= most * most)).astype(np.float64)

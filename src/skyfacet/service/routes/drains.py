@@ -12,7 +12,7 @@ from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.state.drains import all_drains, ask_drain, end_drain, heirs
+from skyfacet.state.drains import all_drains, end_drain, heirs, request_drain
 from skyfacet.state.nodes import all_nodes, leader_of, live_nodes
 from skyfacet.state.records import Node
 
@@ -72,7 +72,7 @@ def _drain(context: Context, name: str, force: bool) -> DrainInfo:
     objections = list(_objections(context, roll, name))
     if objections and not force:
         raise ConflictError(f"Without {name}, {objections[0]}: add a node, or give --force.")
-    ask_drain(context.catalog, name)
+    request_drain(context.catalog, name)
     warnings = [f"Without {name}, {objection}." for objection in objections]
     return DrainInfo(node=name, state="draining", warnings=warnings)
 

@@ -8,7 +8,7 @@ from fastapi import APIRouter
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import ConflictError
-from skyfacet.science.suggestion import Extent
+from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.sources import WholeSource
 
@@ -18,21 +18,21 @@ router = APIRouter(prefix="/observations", tags=["observations"])
 
 
 @router.get("/{name}/extent")
-async def get_extent(context: Shared, name: str) -> Extent:
+async def get_extent(context: Shared, name: str) -> ImagingLimits:
     """The longest baseline, the widest channel and the smallest dish of a sealed observation."""
     return await context.planning.run(partial(context.killable, partial(_measure, context, name)))
 
 
-def _measure(context: Context, name: str) -> Extent:
+def _measure(context: Context, name: str) -> ImagingLimits:
     observation = context.observations.get(name)
     source = context.source(observation)
     try:
         contents = source.contents
     except ConflictError:  # it was stored without them
-        return Extent(_reach(source), 0.0, 0.0, 0.0)
+        return ImagingLimits(_reach(source), 0.0, 0.0, 0.0)
     channels = [channel for window in contents.windows for channel in window.channels]
     widest = max(width / frequency for frequency, width in channels)
-    return Extent(_reach(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish)
+    return ImagingLimits(_reach(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish)
 
 
 def _reach(source: WholeSource) -> float:

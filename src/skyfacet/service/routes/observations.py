@@ -35,9 +35,9 @@ from skyfacet.service.transfers import (
     upload,
 )
 from skyfacet.service.views import observation_info
-from skyfacet.state.records import Observation, Recipe, encode
+from skyfacet.state.records import Observation, SimulationSpec, encode
 from skyfacet.state.senders import RECORD_BYTES
-from skyfacet.state.sources import require_cheap_to_add
+from skyfacet.state.sources import require_affordable_tally
 from skyfacet.state.users import User
 from skyfacet.store import Bytes
 
@@ -66,8 +66,8 @@ def open_observation(
     context: Shared, caller: Caller, name: str, new: NewObservation
 ) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
-    recipe = Recipe(**new.recipe.model_dump()) if new.recipe else None
-    context.observations.require_own_family(name, caller.owner(new.owner))
+    recipe = SimulationSpec(**new.recipe.model_dump()) if new.recipe else None
+    context.observations.require_own_stokes_siblings(name, caller.owner(new.owner))
     record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
     record += new.senders * RECORD_BYTES
     _require_room_if_new(context, caller, name, Usage(len(encode(new.contents)), record))
@@ -149,12 +149,12 @@ async def add_streamed_observation(
     context: Shared, caller: Caller, name: str, new: NewStreamedObservation
 ) -> ObservationInfo:
     """Add a simulation that is generated whenever a run wants it, and is never stored."""
-    recipe = Recipe(**new.recipe.model_dump())
+    recipe = SimulationSpec(**new.recipe.model_dump())
     owner = caller.owner(new.owner)
 
     def add() -> Observation:
-        require_cheap_to_add(recipe)
-        context.observations.require_own_family(name, owner)
+        require_affordable_tally(recipe)
+        context.observations.require_own_stokes_siblings(name, owner)
         record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
         _require_room_if_new(context, caller, name, Usage(catalog=record))
         return context.killable(partial(_add_streamed, context, name, owner, recipe))
@@ -162,7 +162,7 @@ async def add_streamed_observation(
     return observation_info(await context.planning.run(add))
 
 
-def _add_streamed(context: Context, name: str, owner: str, recipe: Recipe) -> Observation:
+def _add_streamed(context: Context, name: str, owner: str, recipe: SimulationSpec) -> Observation:
     return context.observations.add_streamed(name, owner, recipe)
 
 

@@ -26,7 +26,7 @@ Product = Annotated[str, Query(max_length=64, description="One of the run's `pro
 def step_named(context: Context, id: str, product: str) -> str:
     """The step that `product` means now. While a run cleans, `residual` and `model` move on."""
     run = context.runs.get(id)
-    return run.product_meant_by(product)
+    return run.resolve_product(product)
 
 
 def kept_manifest(context: Context, id: str, product: str) -> Manifest:

@@ -80,4 +80,4 @@ def prioritise_run(
 
 def _require_owner(context: Context, caller: User, id: str) -> None:
     """An id never passes to another owner, so this needs no place in the commit that follows."""
-    caller.require(context.runs.salvaged(id)[0].owner, f"Run {id}")
+    caller.require(context.runs.versioned_or_placeholder(id)[0].owner, f"Run {id}")
