@@ -34,7 +34,11 @@ from skyfacet.errors import BadInputError, SkyfacetError
 
 
 class _Command(TyperCommand):
-    """A command with plain help. A table cuts examples short, and takes brackets for markup."""
+    """A command whose help is plain text.
+
+    A table would cut examples short, and take brackets for markup. A table cuts examples short, and
+    takes brackets for markup.
+    """
 
     def __init__(self, *arguments: Any, **settings: Any) -> None:
         super().__init__(*arguments, **settings)

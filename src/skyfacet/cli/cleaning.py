@@ -18,7 +18,7 @@ Mask = Annotated[
 
 
 def beside(image: Path, product: str, suffix: str | None = None) -> Path:
-    """OUT.fits or OUT-image.fits gives OUT-model.fits."""
+    """Return the path of another product beside an image: OUT.fits gives OUT-model.fits."""
     stem, own = outputs.split_name(image)
     return image.with_name(f"{stem.removesuffix('-image')}-{product}{suffix or own}")
 
@@ -36,7 +36,7 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
 
 
 def write_outputs(client: Client, run: str, image: Path) -> None:
-    """The restored image, and all that goes beside it."""
+    """Write a cleaned run's restored image, and its other images and source lists beside it."""
     from skyfacet.formats.sources import write_catalogue
 
     outputs.write_image(client, run, image)

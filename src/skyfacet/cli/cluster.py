@@ -174,7 +174,9 @@ def node(
 
 
 def _start_no_blas_threads() -> None:
-    """Importing NumPy would start a spinning thread for each core, and nothing here computes."""
+    """Keep NumPy from starting a spinning BLAS thread for each core, in a process that
+    needs none.
+    """
     from skyfacet.node.processes import ONE_BLAS_THREAD
 
     os.environ.update(ONE_BLAS_THREAD)

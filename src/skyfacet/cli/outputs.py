@@ -26,7 +26,10 @@ ToMs = Annotated[
 
 
 def split_name(path: Path) -> tuple[str, str]:
-    """What the names of several images begin and end with. A bare name gives FITS files."""
+    """Split an output's name into its stem and its suffix, which is .fits if it has none.
+
+    A bare name gives FITS files.
+    """
     is_known = path.suffix.lower() in (".fits", ".zarr")
     return (path.stem, path.suffix) if is_known else (path.name, ".fits")
 
@@ -48,7 +51,7 @@ def check_ms_output(client: Client, observation: str, patterns: list[Path]) -> N
 
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
-    """Of several images, or PSFs, each gets WSClean's name: OUT.fits gives OUT-0000-image.fits."""
+    """Write a run's image to a file. Several get WSClean's names, such as OUT-0000-image.fits."""
     steps = client.status(run).steps
     cleaned = steps[-1].kind == "restored"  # its many images are cycles, and not sub-bands
     names = [step.name for step in steps if step.kind == product and not cleaned]
@@ -73,7 +76,7 @@ def write_ms(client: Client, run: str, patterns: list[Path]) -> None:
 
 
 def _matching(patterns: list[Path]) -> list[Path]:
-    """A pattern that matches nothing stays, to be reported as a missing file."""
+    """Expand file patterns. One that matches nothing stays, to be reported as a missing file."""
     matches = (
         [each] if each.exists() else sorted(glob.glob(str(each))) or [each]  # noqa: PTH207
         for each in patterns

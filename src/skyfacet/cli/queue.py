@@ -1,4 +1,4 @@
-"""Commands that change a run's turn, and that clear old work away."""
+"""Commands that pause, resume and prioritise runs, and that delete old work."""
 
 import sys
 import time
@@ -86,7 +86,10 @@ def _named(
 
 
 def _old(client: Client, before: float, owner: str | None, observations: bool) -> Iterator[Target]:
-    """An observation is as young as the last run that is kept of it."""
+    """Yield the runs and other data that are old enough for `delete --older-than`.
+
+    An observation counts as being as recent as the last run of it that is kept.
+    """
     me = client.users.me().name
     owners = {owner} if owner else {me, client.owner} if me == "cluster" else {me}
 

@@ -31,7 +31,7 @@ def cluster_exists() -> bool:
 
 
 def service_exists() -> bool:
-    """Whether there is a cluster that will outlast this command."""
+    """Return whether a cluster is running that will outlast this command."""
     home = default_home()
     if os.environ.get("SKYFACET_URL"):
         return True
@@ -41,7 +41,9 @@ def service_exists() -> bool:
 
 @contextmanager
 def connect() -> Iterator[Client]:
-    """For a command that needs no workers."""
+    """Yield a client for a command that needs no workers, serving the API itself if no cluster is
+    up.
+    """
     with ExitStack() as stack:
         address = None if service_exists() else stack.enter_context(_own_api(default_home()))
         yield stack.enter_context(Client(locate=address))
@@ -49,7 +51,10 @@ def connect() -> Iterator[Client]:
 
 @contextmanager
 def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
-    """Also gives a function that makes sure of workers. Call it before a submit, and in a wait."""
+    """Yield a client, and a function that starts temporary workers if no cluster is running.
+
+    Call it before a submit, and in a wait.
+    """
     if service_exists():
         with Client() as client:
             yield client, lambda: None

@@ -28,7 +28,7 @@ _RENAMED = {
 
 
 def _load(context: typer.Context, path: Path | None) -> None:
-    """The file's values become the options' defaults, so flags overrule them, and check them."""
+    """Load a TOML file of settings as the command's defaults, so that flags override them."""
     if path is None:
         return
     try:
@@ -88,7 +88,7 @@ def as_options(request: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def _options(command: Any) -> dict[str, str]:
-    """The parameter that each key sets."""
+    """Map each key of a settings file to the command's parameter that it sets."""
     return {
         flag[2:]: parameter.name
         for parameter in command.params
@@ -102,13 +102,13 @@ def _as_typed(value: object) -> str | list[str]:
 
 
 def _angle(radians: float) -> str:
-    """In arcseconds, unless that would lose the last digit."""
+    """Format an angle in arcseconds, or in radians if arcseconds would lose the last digit."""
     text = quantities.angle.text(radians, "asec")
     return text if quantities.angle(text) == radians else f"{radians!r}rad"
 
 
 def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
-    """A field has its option's name and value, unless it is singled out here."""
+    """Yield the name and value of the command's option for each field of a stored request."""
     for name, value in group.items():
         if value is None or name in _NOT_OPTIONS or (name == "residual" and not value):
             continue

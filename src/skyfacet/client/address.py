@@ -15,7 +15,9 @@ class Address:
     token: str = field(repr=False)
 
     def __call__(self) -> "Address":
-        """An address that never changes is its own locator."""
+        """Return this address, so that a fixed address can stand where a lookup function is
+        expected.
+        """
         return self
 
 
@@ -36,7 +38,10 @@ def default_home() -> Path:
 
 @dataclass(frozen=True)
 class LocalCluster:
-    """A locator that reads the cluster's home afresh, because a restart may change the ports."""
+    """A function that finds a local cluster's address in its home folder.
+
+    It reads the folder afresh each time, because a restart may change the ports.
+    """
 
     home: Path
     token: str | None = field(default=None, repr=False)
@@ -54,7 +59,10 @@ class LocalCluster:
 
 
 def locator(url: str | None, token: str | None, home: Path | None) -> Locator:
-    """What is given comes first, then SKYFACET_URL, then the cluster in SKYFACET_HOME."""
+    """Return a function that finds the service's URLs and token.
+
+    The arguments come first, then SKYFACET_URL, then the cluster in SKYFACET_HOME.
+    """
     url = url or (None if home else os.environ.get("SKYFACET_URL"))
     exported = os.environ.get("SKYFACET_TOKEN", "").strip()
     if not url:

@@ -49,20 +49,24 @@ _PLANNING_SECONDS = 6e-5  # for each chunk, on a slow machine
 
 
 def new_id() -> str:
-    """For a run or a model, such as 0k3f9xq-m2d7a: the time in seconds, then chance."""
+    """Make a unique id for a run or a model, such as 0k3f9xq-m2d7a, from the time and random
+    letters.
+    """
     seconds = int(time.time() - datetime(2020, 1, 1, tzinfo=UTC).timestamp())
     when = "".join(_SYMBOLS[seconds >> shift & 31] for shift in range(30, -1, -5))
     return f"{when}-{''.join(secrets.choice(_SYMBOLS) for _ in range(5))}"
 
 
 class Api:
+    """A typed client of the HTTP API, with one method for each route."""
+
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self._request = connection.request
         self.users = Users(connection)
 
     def nodes(self) -> list[NodeInfo]:
-        """The live nodes. From now on, requests may go to any of them."""
+        """List the cluster's live nodes. From now on, requests may go to any of them."""
         nodes = [NodeInfo(**each) for each in self._get("/nodes")]
         self.connection.learn(node.url for node in nodes if node.url)
         return nodes
@@ -85,7 +89,7 @@ class Api:
         return ObservationInfo(**self._get(_observation(name)))
 
     def contents(self, name: str) -> Contents:
-        """The spectral windows, times and antennas of a sealed observation."""
+        """Fetch the spectral windows, times and antennas of a sealed observation."""
         answer = self._request("GET", f"{_observation(name)}/contents", LABORIOUS)
         return TypeAdapter(Contents).validate_json(answer.content)
 
@@ -99,12 +103,16 @@ class Api:
         return ObservationInfo(**answer.json())
 
     def declare(self, observation: ObservationInfo, sender: int, new: NewDelivery) -> DeliveryInfo:
-        """Say what files one sender has, and learn how to number their chunks and windows."""
+        """Declare the files that one sender will ingest, and learn how to number their chunks and
+        windows.
+        """
         path = f"{_observation(observation.name)}/senders/{sender}?id={observation.id}"
         return DeliveryInfo(**self._request("PUT", path, _PATIENT, json=new.model_dump()).json())
 
     def ingest_progress(self, observation: ObservationInfo) -> IngestProgress:
-        """What all its senders have declared, and which chunks are durable."""
+        """Fetch the files that an observation's senders have declared, and which chunks are
+        durable.
+        """
         path = f"{_observation(observation.name)}/progress?id={observation.id}"
         return IngestProgress(**self._request("GET", path, _PATIENT).json())
 
@@ -113,14 +121,16 @@ class Api:
         return ObservationInfo(**self._request("PUT", path, _PATIENT, json=new.model_dump()).json())
 
     def put_chunk(self, observation: ObservationInfo, index: int, chunk: "Chunk") -> None:
-        """Returns once the chunk is durable."""
+        """Upload one chunk of an observation, and return once it is durable."""
         from skyfacet.state.chunk_format import encode_chunk
 
         path = f"{_observation(observation.name)}/chunks/{index}?id={observation.id}"
         self._request("PUT", path, BULK, body=encode_chunk(chunk))
 
     def put_chunks(self, observation: ObservationInfo, chunks: Mapping[int, "Chunk"]) -> None:
-        """As `put_chunk`, for up to `MAX_CHUNKS_AT_ONCE` small ones."""
+        """Upload up to `MAX_CHUNKS_AT_ONCE` chunks in one request, and return once they are
+        durable.
+        """
         from skyfacet.state.chunk_format import encode_chunk
 
         indices = "".join(f"&index={index}" for index in chunks)
@@ -177,12 +187,15 @@ class Api:
         return self._request("POST", "/plans", manner, json=request.model_dump()).json()
 
     def submit(self, id: str, new: NewRun, chunks: int = 0) -> RunStatus:
-        """Say how many `chunks` a large observation has, to leave time for planning."""
+        """Queue a run.
+
+        Give the observation's number of `chunks`, to allow time for planning a large one.
+        """
         manner = _planning(chunks)
         return RunStatus(**self._request("PUT", _run(id), manner, json=new.model_dump()).json())
 
     def runs(self, recent: bool = False) -> list[RunStatus]:
-        """All, oldest first. With `recent`, only the queue and the last 100 to end."""
+        """List all runs, oldest first. With `recent`, only the queue and the last 100 to end."""
         answer = self._request("GET", f"/runs?recent={recent}", QUICK if recent else LABORIOUS)
         return _RUNS.validate_json(answer.content)
 
@@ -193,7 +206,10 @@ class Api:
         return RunStatus(**self._request("POST", f"{_run(run)}/cancel").json())
 
     def pause(self, run: str) -> RunStatus:
-        """Returns at once. The run then saves its work, and frees its workers."""
+        """Ask a run to pause, and return at once.
+
+        The run then saves its work, and frees its workers.
+        """
         return RunStatus(**self._request("POST", f"{_run(run)}/pause").json())
 
     def resume(self, run: str) -> RunStatus:
@@ -211,7 +227,7 @@ class Api:
         return ManifestInfo(**self._request("GET", path, LABORIOUS).json())
 
     def verify(self, run: str) -> list[str]:
-        """What is wrong with a run's results: nothing, if every checksum and count is right."""
+        """Check a run's results, and list any problems with their checksums and counts."""
         return Verdict(
             **self._request("POST", f"{_run(run)}/verify", _WHOLE_RESULT).json()
         ).problems
@@ -224,13 +240,15 @@ class Api:
         return self._request("GET", f"{_run(run)}/sources/{facet}", BULK).content
 
     def patch(self, run: str, row: int, column: int, product: str = "image") -> bytes | None:
-        """A tile of the finest level of the image's pyramid, or None if it is still being made."""
+        """Fetch a small tile of an image at full resolution, or None if it is still
+        being prepared.
+        """
         path = f"{_run(run)}/pyramid/0/{row}/{column}?product={escape(product)}"
         answer = self._request("GET", path, BULK)
         return None if answer.status_code == HTTPStatus.ACCEPTED else answer.content
 
     def gains_info(self, run: str, product: str | None = None) -> GainsInfo:
-        """Of one of the run's `gain_tables`, by default the last."""
+        """Fetch the axes and statistics of one of a run's tables of gains, by default the last."""
         query = f"?product={escape(product)}" if product else ""
         return GainsInfo(**self._request("GET", f"{_run(run)}/gains{query}", LABORIOUS).json())
 
@@ -239,11 +257,14 @@ class Api:
         return self._request("GET", path, BULK).content
 
     def predicted(self, run: str) -> list[int]:
-        """The chunks of a predict that can be read, also while it is going."""
+        """List the predicted chunks that can be read, even while the run is going."""
         return self._request("GET", f"{_run(run)}/predicted", LABORIOUS).json()
 
     def predicted_chunk(self, run: str, index: int) -> "Chunk | None":
-        """The whole chunk with its sampling, or None if it is absent. Its weights are all 1."""
+        """Fetch a predicted chunk with its coordinates, or None if it is not written yet.
+
+        Its weights are all 1.
+        """
         try:
             return self._chunk(f"{_run(run)}/predicted/{index}")
         except AbsentError:
@@ -259,7 +280,10 @@ class Api:
 
 
 def _planning(chunks: int) -> RetryPolicy:
-    """Giving up too soon would only start the same long calculation on another node."""
+    """Return timeouts long enough for the service to plan a run of this many chunks.
+
+    Giving up too soon would only start the same long calculation on another node.
+    """
     longer = 1 + chunks * _PLANNING_SECONDS / LABORIOUS.timeout
     return RetryPolicy(longer * LABORIOUS.timeout, longer * LABORIOUS.patience)
 

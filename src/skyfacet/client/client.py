@@ -180,7 +180,7 @@ class Client(Jobs):
         timeout: float | None = None,
         watch: Callable[[RunStatus | None], None] | None = None,
     ) -> RunStatus:
-        """Return once the run is complete, however long the cluster is away meanwhile.
+        """Wait until a run is complete, through any outage of the cluster, and return its status.
 
         Raises `RunEndedError` if it ends otherwise. `watch` sees each status, or None in an outage.
         """
@@ -203,32 +203,36 @@ class Client(Jobs):
             time.sleep(min(max(waited / 100, 0.03), 2.0))  # at most 1% is added to a long run
 
     def image(self, run: str, product: str = "image") -> NDArray[np.floating]:
-        """The whole [y, x] image of a complete invert run, in Jy/beam."""
+        """Download the whole [y, x] image of a complete invert run, in Jy/beam."""
         from skyfacet.client.results import RemoteImage
 
         return RemoteImage(self, run, product).region(slice(None), slice(None))
 
     def open_image(self, run: str, product: str = "image") -> xarray.Dataset:
-        """The image, lazily: only the parts that are used are fetched."""
+        """Open a run's image as a lazy xarray dataset, of which only the parts that are used are
+        fetched.
+        """
         from skyfacet.client.lazy import lazy_dataset
         from skyfacet.client.results import RemoteImage
 
         return lazy_dataset(RemoteImage(self, run, product))
 
     def gains(self, run: str, product: str | None = None) -> xarray.Dataset:
-        """One of the run's `gain_tables`, by default the last, as [time, frequency, antenna]."""
+        """Download one of a run's tables of gains, by default the last, as [time, frequency,
+        antenna].
+        """
         from skyfacet.client.results import fetch_gains
 
         return fetch_gains(self, run, product)
 
     def visibilities(self, run: str) -> Iterator[Chunk]:
-        """Every chunk of a complete predict run, in order."""
+        """Download every chunk of a complete predict run, in order."""
         from skyfacet.client.results import all_predicted, require_visibilities
 
         return all_predicted(self, run, range(require_visibilities(self, run)))
 
     def sources(self, run: str) -> QTable:
-        """The catalogue of sources of a run that has cleaned, brightest first."""
+        """Download the catalogue of sources of a run that has cleaned, brightest first."""
         from skyfacet.client.results import fetch_sources
 
         return fetch_sources(self, run)
@@ -236,7 +240,10 @@ class Client(Jobs):
     def export_image(
         self, run: str, path: str | Path, progress: Progress | None = None, product: str = "image"
     ) -> None:
-        """Write a FITS file, or a Zarr group if the path ends in .zarr. It appears only whole."""
+        """Write a run's image as a FITS file, or as a Zarr group if the path ends in .zarr.
+
+        It appears only whole.
+        """
         from skyfacet.client.parallel import reporting
         from skyfacet.client.results import RemoteImage
         from skyfacet.formats import fits

@@ -36,7 +36,9 @@ _MALFORMED = (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolEr
 
 @dataclass(frozen=True)
 class RetryPolicy:
-    """How a kind of request is made."""
+    """The timeout of one kind of request, how long it is retried, and whether it is spread over
+    nodes.
+    """
 
     timeout: float  # for an answer to begin; it doubles each time that it runs out
     patience: float  # seconds of trying, in multiples of the connection's patience
@@ -49,7 +51,7 @@ BULK = RetryPolicy(timeout=10, patience=120, spread=True)
 
 
 class NoAnswerError(UnavailableError):
-    """This node gave no answer; another may."""
+    """The node that was asked did not answer, but another node may."""
 
 
 class ServiceFaultError(NoAnswerError):
@@ -57,7 +59,10 @@ class ServiceFaultError(NoAnswerError):
 
 
 class Connection:
-    """Safe to share between threads."""
+    """An HTTP connection to a cluster that retries on other nodes.
+
+    Safe to share between threads.
+    """
 
     def __init__(
         self, locate: Locator, patience: float, transport: httpx.BaseTransport | None = None
@@ -79,7 +84,10 @@ class Connection:
             client.close()
 
     def learn(self, urls: Iterable[str]) -> None:
-        """A token that was given for TLS is never sent without it."""
+        """Add other nodes' URLs to those that requests may go to.
+
+        If the given URLs use TLS, so must these, so that the token is never sent in the clear.
+        """
         given = self._choose(spread=False)[0].urls
         secure = all(url.startswith("https://") for url in given)
         self._learnt = [url for url in urls if url.startswith("https://") or not secure]
@@ -93,7 +101,10 @@ class Connection:
         json: Any = None,
         body: Sequence[Bytes] | None = None,
     ) -> httpx.Response:
-        """Try until some node answers, or patience runs out. A refusal is raised as its error."""
+        """Send a request, retrying on other nodes until one answers or the time allowed runs out.
+
+        A refusal is raised as its error.
+        """
         parts = [memoryview(part).cast("B") for part in body or ()]
         headers = {}
         if parts:
@@ -140,7 +151,10 @@ class Connection:
         )(attempt)
 
     def _client(self, url: str) -> httpx.Client:
-        """Loading the trusted certificates takes 50 ms, so only TLS pays."""
+        """Return the HTTP client for a URL.
+
+        Only TLS pays the 50 ms of loading trusted certificates.
+        """
         secure = not url.startswith("http://")
         with self._lock:
             if secure not in self._clients:
@@ -167,7 +181,11 @@ class Connection:
             self._address = self.locate()  # the cluster may have moved
 
     def _pause(self, state: tenacity.RetryCallState) -> float:
-        """As long as the service asked; after silence, little, since the next try is elsewhere."""
+        """Return the seconds to wait before a retry.
+
+        That is as long as the service asked, or very little after silence, as the next try is
+        elsewhere.
+        """
         error = state.outcome.exception() if state.outcome else None
         if isinstance(error, UnavailableError) and not isinstance(error, NoAnswerError):
             return error.retry_after + tenacity.wait_random_exponential(0.1, max=2)(state)
@@ -175,14 +193,17 @@ class Connection:
 
 
 def escape(name: str) -> str:
-    """Servers and proxies take slashes and dots for parts of the path, however they are written."""
+    """Quote a name for use in a URL's path.
+
+    Slashes and bare dots are refused, because servers and proxies treat them as parts of the path.
+    """
     if "/" in name or not name.strip("."):
         raise BadInputError(f"{name!r} cannot be a name: use letters and digits, and no slash.")
     return quote(name, errors="replace")
 
 
 def _trust() -> ssl.SSLContext:
-    """The authorities in SKYFACET_CA_FILE, or else the system's."""
+    """Build a TLS context that trusts the authorities in SKYFACET_CA_FILE, or else the system's."""
     path = os.environ.get("SKYFACET_CA_FILE") or None
     try:
         return ssl.create_default_context(cafile=path)
@@ -198,14 +219,19 @@ def _worth_retrying(state: tenacity.RetryCallState) -> bool:
 
 
 def _pieces(parts: list[memoryview]) -> Iterator[memoryview]:
-    """The HTTP library copies each piece, and what is left of it after each partial write."""
+    """Cut a request's body into small pieces.
+
+    The HTTP library copies each piece, and what is left of it after each partial write.
+    """
     for part in parts:
         for start in range(0, len(part), _PIECE):
             yield part[start : start + _PIECE]
 
 
 def _printable(response: httpx.Response) -> httpx.Response:
-    """The answer with spaces for control characters, since its text may be another user's."""
+    """Replace control characters in a JSON response by spaces, since its text may be another
+    user's.
+    """
     is_json = response.headers.get("Content-Type") == "application/json"
     if not (is_json and _CONTROL.search(response.content)):
         return response

@@ -33,7 +33,10 @@ def cycles(
     texts: Iterable[str] = (),
     done: int = 0,
 ) -> list[Cycle]:
-    """The defaults, changed by `final`'s method and by `solving`, and then by each text.
+    """Build the settings of each cycle of self-calibration from the user's options.
+
+    The defaults are changed by `final`'s method of cleaning and by `solving`, and then by each
+    text.
 
     A branch has `done` cycles behind it, and goes on counting from there.
     """
@@ -50,7 +53,10 @@ def cycles(
 
 
 def parent_named(api: Api, text: str) -> Parent:
-    """From RUN:CYCLE, or from RUN for its last good cycle."""
+    """Parse RUN:CYCLE as the point that a new run branches from.
+
+    RUN alone means its last good cycle.
+    """
     run, _, cycle = text.partition(":")
     found = api.status(run).cycles
     good = [each.name for each in found if each.name.isdigit() and each.ended and not each.diverged]
@@ -62,13 +68,16 @@ def parent_named(api: Api, text: str) -> Parent:
 
 
 def image_of(api: Api, parent: Parent, size: int | None, pixel: float | None) -> ImageGeometry:
-    """A branch takes whichever it is not given from its parent."""
+    """Return a branched run's image geometry, taking a missing size or pixel from its parent."""
     own = ImageGeometry(**api.status(parent.run).provenance.settings["image"])
     return ImageGeometry(own.size if size is None else size, own.pixel if pixel is None else pixel)
 
 
 def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
-    """An interval that is asked for is kept, unless `adaptive` is asked for too."""
+    """Return a cycle with these settings applied.
+
+    A solution interval that is asked for is kept, unless `adaptive` is asked for too.
+    """
     values = asdict(cycle)
     values["adaptive"] &= "seconds" not in settings
     for name, value in settings.items():
@@ -86,7 +95,7 @@ def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
 
 
 def cycle_text(number: int, cycle: Mapping[str, Any]) -> str:
-    """All the settings of a cycle, from its JSON."""
+    """Format all the settings of a cycle, given as JSON, in the form that `--cycle` takes."""
     cycle = asdict(TypeAdapter(Cycle).validate_python(cycle))  # an older run's lacks some
     values = {name: (cycle[group] if group else cycle)[name] for name, group in _GROUPS.items()}
     pairs = (f"{name}={'none' if value is None else value}" for name, value in values.items())

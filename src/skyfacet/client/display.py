@@ -34,7 +34,10 @@ def aside(sentence: str) -> None:
 
 @contextmanager
 def progress_bar(title: str) -> Iterator[Callable[..., None]]:
-    """Gives `update(done, total, note="")`. The bar, and its thread, start at the first update."""
+    """Show a progress bar, and yield its function `update(done, total, note="")`.
+
+    The bar, and its thread, start at the first update.
+    """
     if not (sys.stderr.isatty() or "ipykernel" in sys.modules):
         yield lambda *_: None
         return
@@ -57,7 +60,7 @@ def progress_bar(title: str) -> Iterator[Callable[..., None]]:
 
 @contextmanager
 def watching(run: str) -> Iterator[Callable[[RunStatus | None], None]]:
-    """Gives a `watch` for `Client.wait`, which shows the run's progress."""
+    """Yield a callback for `Client.wait` that shows the run's progress in a bar."""
     with progress_bar(f"Run {run}: saved") as update:
 
         def watch(seen: RunStatus | None) -> None:
@@ -92,7 +95,7 @@ def print_table(headings: Sequence[str], rows: Iterable[Sequence[object]]) -> No
 
 
 def print_cycles(status: RunStatus) -> None:
-    """Of a run that cleans, those that have begun."""
+    """Print a table of the cycles of cleaning that a run has begun."""
     cycles = [cycle for cycle in status.cycles if cycle.passes or cycle.ended]
     columns = {"cycle": [cycle.name for cycle in cycles]}
     for heading, (name, style) in _CYCLE_COLUMNS.items():
@@ -104,7 +107,7 @@ def print_cycles(status: RunStatus) -> None:
 
 
 def print_figures(figures: Mapping[str, object]) -> None:
-    """A line for each figure, whose name says how to write it."""
+    """Print named figures, one to a line, each in the unit that its name implies."""
     names = [re.sub("_bytes.*", "", name).replace("_", " ") for name in figures]
     width = max(map(len, names))
     for label, (name, value) in zip(names, figures.items(), strict=True):
@@ -140,7 +143,7 @@ def saved(run: RunStatus | StepInfo) -> str:
 
 
 def activity(status: RunStatus) -> str:
-    """What an unfinished run is doing."""
+    """Describe in a few words what an unfinished run is doing."""
     live = status.live
     if live is None:
         return state(status)
@@ -149,7 +152,7 @@ def activity(status: RunStatus) -> str:
 
 
 def outcome(status: RunStatus) -> str:
-    """What a complete run did."""
+    """Describe in one sentence what a complete run has done, and how fast."""
     text = f"Run {status.id} is complete: {status.visibilities:,} visibilities"
     text += f" ({status.off_grid or 0:,} off the grid)"
     if status.seconds:

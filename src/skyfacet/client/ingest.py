@@ -68,7 +68,7 @@ _PROGRESS_STEPS = 10**6
 
 
 class Share(NamedTuple):
-    """One of several senders, counted from 0."""
+    """One sender's place among several, as number i of n, counted from 0."""
 
     number: int = 0
     of: int = 1
@@ -79,13 +79,16 @@ class Share(NamedTuple):
             raise BadInputError(f"Number {self.of} {word} from 0/{self.of} to {last}.")
 
     def take(self, count: int) -> range:
-        """Its run of so many chunks. Only runs let pages of the chunk table leave the catalog."""
+        """Return this sender's range of chunk indices, out of `count` chunks.
+
+        Only runs let pages of the chunk table leave the catalog.
+        """
         return range(count * self.number // self.of, count * (self.number + 1) // self.of)
 
 
 @dataclass(frozen=True)
 class Numbering:
-    """How to renumber chunks and their spectral windows, from a file's own to a larger whole's."""
+    """A mapping from a file's own chunk and window numbers to those of the whole observation."""
 
     first_chunk: int = 0
     windows: Mapping[int, int] = field(default_factory=dict)  # those not listed stay as they are
@@ -116,7 +119,7 @@ def _read_renumbered(
 
 
 class Job(NamedTuple):
-    """What a sending process does at a time."""
+    """A batch of chunks for one sending process, with the indices to send and those to compare."""
 
     observation: ObservationInfo
     batch: Batch
@@ -126,7 +129,10 @@ class Job(NamedTuple):
 
 @dataclass(frozen=True)
 class Source:
-    """Where chunks come from. `batches` prepares them in lots, using the `map` it is given.
+    """The chunks that one ingest sends, from files or from a simulation.
+
+    `batches` prepares them a few at a time, using the `map` function that it is given. `batches`
+    prepares them in lots, using the `map` it is given.
 
     Its chunks are numbered from 0. If it is of files, the service says where they belong.
     """
@@ -175,12 +181,14 @@ class Source:
 
     @property
     def machines(self) -> int:
-        """About how many senders and shards there are in all."""
+        """The approximate number of machines that send to this observation, senders and shards
+        alike.
+        """
         return self.sender.of * round(self.chunk_count / max(1, len(self.indices)))
 
     @property
     def is_whole(self) -> bool:
-        """Whether nobody else has anything to send."""
+        """Whether this source holds the whole observation, so that no other sender is needed."""
         return self.sender.of == 1 and len(self.indices) == self.chunk_count
 
 
@@ -190,7 +198,7 @@ def _generate(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, C
 
 
 def simulation_of(recipe: SimulationRecipe) -> Simulation:
-    """The last is kept, because laying out its chunks takes longer than making a batch of them."""
+    """Return the simulation for a recipe. The last is cached, because setting it up is slow."""
     return _simulation(recipe.preset, recipe.seed, tuple(sorted(recipe.options.items())))
 
 
@@ -202,7 +210,10 @@ def _simulation(preset: str, seed: int, options: tuple[tuple[str, float], ...]) 
 
 
 def suitable_processes(visibilities: int) -> int:
-    """More than there are cores, since each waits while the service makes its chunks durable."""
+    """Choose how many processes should send this many visibilities from this machine.
+
+    It may be more than there are cores, since each waits while the service stores its chunks.
+    """
     by_cores = len(os.sched_getaffinity(0)) * 3 // 2
     by_memory = psutil.virtual_memory().available // 2 // PROCESS_BYTES
     by_work = visibilities // VISIBILITIES_PER_PROCESS
@@ -267,7 +278,9 @@ def observations_of(
 
 @dataclass(frozen=True)
 class _Destination:
-    """An observation, where our chunks go in it, and what it had when we began."""
+    """An observation that is being sent to, with our numbering in it and the chunks it
+    already had.
+    """
 
     observation: ObservationInfo
     numbering: Numbering
@@ -275,7 +288,7 @@ class _Destination:
 
 
 class _Received:
-    """The indices of the chunks that are durable."""
+    """The set of chunk indices that the service has stored durably, held as ranges."""
 
     def __init__(self, progress: IngestProgress) -> None:
         self._runs = progress.received
@@ -345,7 +358,7 @@ def _is_this_machine(host: str) -> bool:
 
 
 def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) -> ObservationInfo:
-    """Whoever sends the last chunk finds that all are there."""
+    """Seal the observation if every sender's chunks have arrived, and return it either way."""
     if source.is_whole:
         return api.seal(observation, source.chunk_count)
     found = api.ingest_progress(observation)
@@ -356,7 +369,9 @@ def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) ->
 
 
 class _Reporter:
-    """Follows a whole ingest: our own chunks as they go, and the others' by asking now and then."""
+    """A reporter of a whole ingest's progress, which polls the service for other
+    senders' chunks.
+    """
 
     def __init__(
         self, api: Api, destinations: list[_Destination], source: Source, progress: Progress | None
@@ -385,7 +400,10 @@ class _Reporter:
         return self._progress(round(share * _PROGRESS_STEPS), _PROGRESS_STEPS)
 
     def _sent_by_others(self, destination: _Destination) -> float:
-        """Each sender weighs the same, since the size of one that has not begun is unknown."""
+        """Return the fraction of the observation that other senders have delivered.
+
+        Each sender weighs the same, since the size of one that has not begun is unknown.
+        """
         found, source = self._api.ingest_progress(destination.observation), self._source
         received = _Received(found)
         deliveries = [each.indices for each in found.deliveries] or [range(source.chunk_count)]
@@ -399,7 +417,10 @@ def _shifted(indices: range, by: int) -> range:
 
 
 def _freed_if_empty(api: Api, observation: ObservationInfo) -> bool:
-    """Free the name if no chunk has been accepted. Returns whether it is known to be free."""
+    """Free an observation's name if it has accepted no chunk.
+
+    Returns whether it is known to be free.
+    """
     try:
         api.abandon_if_empty(observation)
         api.observation(observation.name)
@@ -411,7 +432,9 @@ def _freed_if_empty(api: Api, observation: ObservationInfo) -> bool:
 def _open_all(
     api: Api, wanted: Mapping[str, NewObservation], source: Source
 ) -> list[ObservationInfo]:
-    """None is opened if the name of any is taken. An earlier try may have sealed some.
+    """Open the observation of each Stokes parameter, or none of them if any name is taken.
+
+    An earlier try may have sealed some.
 
     One of several senders may find them all sealed: it was stopped after its last chunk.
     """
@@ -428,7 +451,10 @@ def _open_all(
 def _declare_all(
     api: Api, observations: list[ObservationInfo], source: Source
 ) -> list[_Destination]:
-    """Senders may reach the observations in different orders, so the first numbers all windows."""
+    """Declare our files to each Stokes parameter's observation, and return where their chunks go.
+
+    Senders may reach the observations in different orders, so the first one numbers all windows.
+    """
     destinations, windows = [], dict[int, int]()
     for observation in observations:
         numbering = Numbering()
@@ -456,7 +482,7 @@ def _send_all(
     processes: int,
     nearby: tuple[str, ...],
 ) -> Generator[int, None, None]:
-    """Yields how many more chunks have been dealt with."""
+    """Send every missing chunk, and yield after each batch how many chunks it has dealt with."""
     by_stokes = {each.observation.pointing.stokes: each for each in destinations}
 
     def jobs(lots: Iterable[list[Batch]]) -> Iterator[Job]:
@@ -500,7 +526,7 @@ def _send(api: Api, job: Job) -> int:
 
 
 def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
-    """Small chunks travel together, and large ones alone."""
+    """Group chunks into requests: small ones travel together, and large ones alone."""
     parcel: dict[int, Chunk] = {}
     samples = 0
     for index, chunk in chunks:
@@ -520,7 +546,9 @@ def _send_apart(locate: Locator, patience: float, nearby: tuple[str, ...], job: 
 
 @lru_cache(maxsize=1)
 def _api_of_this_process(locate: Locator, patience: float, nearby: tuple[str, ...]) -> Api:
-    """Kept from batch to batch, with its connections and its knowledge of which nodes ail."""
+    """Return this sending process's client, cached so that it keeps its connections between
+    batches.
+    """
     api = Api(Connection(locate, patience))
     api.connection.preferred = nearby
     with suppress(UnavailableError):  # uploads are more patient

@@ -43,6 +43,8 @@ if TYPE_CHECKING:
 
 
 class Jobs(Api):
+    """The client's methods for queueing runs: invert, predict, solve, selfcal and regroup."""
+
     owner: str
     """Written on what is submitted, if the token is the cluster's own."""
 
@@ -53,7 +55,9 @@ class Jobs(Api):
         pixel: float | None = None,
         stokes: str | None = None,
     ) -> ImageSuggestion:
-        """An image that suits the observations, with whichever of `size` and `pixel` is given."""
+        """Suggest an image's size and scale for the observations, keeping whichever of them is
+        given.
+        """
         if size is not None and pixel is not None:
             return ImageSuggestion(ImageGeometry(size, pixel), ())
         return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
@@ -67,7 +71,9 @@ class Jobs(Api):
         weighting: Weighting = NATURAL,
         subtracting: bool = False,
     ) -> dict[str, float]:
-        """What the last pass of such an invert would need, without running it."""
+        """Return the memory and time that the last pass of an invert would need, without running
+        it.
+        """
         request = PlanRequest(
             observation=name,
             image=image,
@@ -161,7 +167,9 @@ class Jobs(Api):
             return self._queue(new)
 
     def find(self, names: str | Sequence[str], stokes: str | None = None) -> list[ObservationInfo]:
-        """The observations of these names, or else those that hold these parameters of them."""
+        """Look up observations by name, or with `stokes`, those that hold those
+        parameters of each.
+        """
         if not names:
             raise BadInputError("Name at least one observation.")
         names = [names] if isinstance(names, str) else names
@@ -239,7 +247,9 @@ class Jobs(Api):
         return self._queue(new)
 
     def _holders(self, name: str, parameters: Sequence[Stokes]) -> list[ObservationInfo]:
-        """A name alone does not show that NAME.Q belongs with NAME: its owner and source do."""
+        """Find the observation of each Stokes parameter of `name`, checking they share owner and
+        source.
+        """
         holders = [self._holder(name, each) for each in parameters]
         first = holders[0]
         with suppress(NotFoundError):
@@ -267,7 +277,9 @@ class Jobs(Api):
         progress: Progress | None,
         image: ImageGeometry | None = None,
     ) -> Iterator[Callable[[Model | str], str]]:
-        """Gives a function from a model, which must have the pixels of any `image`, to its id.
+        """Yield a function that uploads a model and returns its id.
+
+        The model must have the pixels of `image`, if that is given.
 
         What it uploads is deleted again if the run is refused.
         """

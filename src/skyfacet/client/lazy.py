@@ -11,7 +11,7 @@ from skyfacet.formats.zarr import blank_dataset
 
 
 def lazy_dataset(image: RemoteImage) -> xarray.Dataset:
-    """What xarray would make of the image if it were exported as Zarr."""
+    """Build a lazy xarray dataset of a run's image, the same as if it had been exported as Zarr."""
     info = image.info
     dataset = blank_dataset(info.geometry, info.pointing, info.tile, info.dtype, image.label())
     blank = dataset["image"]
@@ -30,7 +30,7 @@ class _Pixels(BackendArray):
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
 
     def _read(self, key: tuple[int | slice, ...]) -> NDArray[np.floating]:
-        """xarray gives only indices of 0 or more, and slices that ascend."""
+        """Fetch the pixels that xarray asks for, by indices of 0 or more and ascending slices."""
         spans = (each if isinstance(each, slice) else slice(each, each + 1) for each in key)
         kept = tuple(slice(None) if isinstance(each, slice) else 0 for each in key)
         return np.asarray(self._image.region(*spans)[kept])

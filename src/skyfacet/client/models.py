@@ -27,7 +27,10 @@ _TILES_AT_ONCE = 4
 
 @dataclass(frozen=True)
 class Model:
-    """A sky in Jy/pixel. `read(y, x)` gives the pixels of two slices, or None if all are zero."""
+    """A model image in Jy/pixel, to be uploaded.
+
+    `read(y, x)` gives the pixels of two slices, or None if all are zero.
+    """
 
     geometry: ImageGeometry
     read: Callable[[slice, slice], NDArray[np.floating] | None]
@@ -36,7 +39,9 @@ class Model:
 
     @classmethod
     def from_array(cls, pixels: NDArray[np.floating], pixel: Written) -> Self:
-        """From a square [y, x] array, and a pixel's width: with a unit, or else in radians."""
+        """Make a model from a square [y, x] array and a pixel's width, with a unit or
+        in radians.
+        """
         if pixels.ndim != 2 or pixels.shape[0] != pixels.shape[1] or np.iscomplexobj(pixels):
             raise BadInputError("Give the model as a real, square [y, x] array.")
         _require_finite(pixels)
@@ -53,14 +58,16 @@ class Model:
 
 
 def model_named(name: str | Path, role: "Role" = "model") -> Model | str:
-    """That in a FITS file; or else the name itself, if it can be the id of a run or a model."""
+    """Open the model in a FITS file, or return the name itself if it can be a run's or
+    model's id.
+    """
     if isinstance(name, str) and name.replace("-", "").isalnum() and not Path(name).exists():
         return name
     return Model.from_fits(name, role)
 
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:
-    """Returns the id under which the service now keeps the model."""
+    """Upload a model a tile at a time, and return the id under which the service keeps it."""
     id, size = new_id(), model.geometry.size
     tile = math.ceil(size / math.ceil(size / LARGEST_TILE))
     spans = [slice(start, min(start + tile, size)) for start in range(0, size, tile)]

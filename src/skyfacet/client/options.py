@@ -27,7 +27,7 @@ T = TypeVar("T")
 
 @dataclass(frozen=True, eq=False)
 class Group:
-    """Some options by name, and the function that makes one value from them."""
+    """A group of related options, and the function that builds one settings object from them."""
 
     options: Mapping[str, inspect.Parameter]
     make: Callable[..., object]
@@ -55,14 +55,21 @@ class Group:
 
 
 def _cleaning_if_asked(niter: int | None, **method: Any) -> Cleaning | None:
-    """There is no cleaning without `niter`. Only an explicit 0 sets the other options aside."""
+    """Build the settings of cleaning, or return None if `niter` does not ask for any.
+
+    Other options of cleaning are refused without `niter`, unless it is an explicit 0. Only an
+    explicit 0 sets the other options aside.
+    """
     if Cleaning(**method) != Cleaning() and niter is None:
         raise BadInputError("The options of cleaning do nothing by themselves: give --niter too.")
     return Cleaning(niter=niter, **method) if niter else None
 
 
 def _of_every_cycle() -> Group:
-    """Each cycle chooses its own mode, and `min_uv` already means the limit of the image."""
+    """Return the options of gain solving that all cycles of self-calibration share.
+
+    Each cycle chooses its own mode, and `min_uv` already means the limit of the image.
+    """
     options = dict(Group.of(Calibration, seconds=None).options)
     options["solve_min_uv"] = options.pop("min_uv")
     own = "mode", "normalise", "balanced"
@@ -79,7 +86,9 @@ SolvingInCycles = Annotated[dict[str, Any], _of_every_cycle()]
 
 
 def with_options(job: Callable[..., T]) -> Callable[..., T]:
-    """Return the job with a keyword for each option, in the place of each of its groups."""
+    """Wrap a function so that it takes a keyword for each option, in place of each
+    group of them.
+    """
     groups: dict[str, Group] = {}
     flat: dict[str, inspect.Parameter] = {}
     for name, parameter in inspect.signature(job).parameters.items():

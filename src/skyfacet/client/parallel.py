@@ -27,7 +27,10 @@ _forking_allowed = threading.Event()
 
 
 def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
-    """`map`, with at most `width` items under way. The items are drawn in the caller's thread."""
+    """Map `work` over items in threads, in order, with at most `width` items under way.
+
+    The items are drawn in the caller's thread.
+    """
     under_way: deque[Future[R]] = deque()
     for item in items:
         under_way.append(_in_daemon_thread(work, item))
@@ -38,7 +41,7 @@ def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterat
 
 
 def one_ahead(items: Iterable[A]) -> Iterator[A]:
-    """The same items, each drawn in a thread while the caller works on the one before."""
+    """Yield the same items, fetching the next in a thread while the caller works on this one."""
 
     def draw(rest: Iterator[A]) -> list[A]:
         return list(islice(rest, 1))
@@ -51,7 +54,7 @@ def one_ahead(items: Iterable[A]) -> Iterator[A]:
 
 
 def _in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
-    """A pool's threads would outlive Ctrl-C for as long as they were retrying."""
+    """Start `work(item)` in a daemon thread, which unlike a pool's does not outlive Ctrl-C."""
     future: Future[R] = Future()
 
     def run() -> None:
@@ -65,13 +68,18 @@ def _in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
 
 
 def in_processes(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
-    """`map`, in any order. The processes end with the iterator, or with this process."""
+    """Map `work` over items in `width` processes, and yield the results in any order.
+
+    The processes end with the iterator, or with this process.
+    """
     with process_pool(width) as pool:
         yield from in_pool(pool, work, items, 2 * width)
 
 
 def in_pool(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
-    """`map`, in any order, with at most `width` items in the pool, so that others can share it."""
+    """Map `work` over items in a shared pool, in any order, with at most `width` of
+    them submitted.
+    """
     under_way: dict[Future[R], A] = {}  # an item may own files that its work needs
 
     def finish_one() -> R:
@@ -89,7 +97,7 @@ def in_pool(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: i
 
 @contextmanager
 def process_pool(width: int) -> Iterator[Executor]:
-    """The processes end at once if the block fails, or if this process dies."""
+    """Yield a pool of processes that end at once if the block fails, or if this process dies."""
     context = multiprocessing.get_context("fork" if _may_fork() else "spawn")
     far_end, lifeline = context.Pipe(duplex=False)
     ends = far_end, lifeline
@@ -108,12 +116,17 @@ def process_pool(width: int) -> Iterator[Executor]:
 
 
 def allow_forking() -> None:
-    """For a program that keeps no table open: a fork would share its files' positions."""
+    """Let process pools fork rather than spawn.
+
+    Call it only if no casacore table is open, since a fork would share its files' positions.
+    """
     _forking_allowed.set()
 
 
 def _may_fork() -> bool:
-    """A fork need not import everything again, but it would inherit other threads' locks."""
+    """Return whether forking is allowed and safe: with other threads, a fork would
+    inherit locks.
+    """
     return _forking_allowed.is_set() and psutil.Process().num_threads() == 1
 
 

@@ -33,7 +33,7 @@ _PATCH_COST = 8  # of a pixel in a patch, against one in a whole tile
 
 
 class RemoteImage:
-    """One image that a run has made, left where it is.
+    """A reader of one image of a run, which fetches tiles from the service as they are needed.
 
     `residual` and `model` mean those that are the latest when it is opened, and go on doing so.
     """
@@ -59,7 +59,7 @@ class RemoteImage:
         )
 
     def tile(self, row: int, column: int) -> NDArray[np.floating]:
-        """Padded with zeros beyond the image's edge."""
+        """Download and check one tile of the image, padded with zeros beyond the image's edge."""
         index, side = row * self.tiles_per_side + column, self.info.tile
         if self.info.tiles[index] is None:
             return np.zeros((side, side), self._dtype)
@@ -69,7 +69,7 @@ class RemoteImage:
         return np.frombuffer(data, self._dtype).reshape(side, side)
 
     def pieces(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
-        """Every tile, as (y, x, pixels)."""
+        """Download every tile of the image, and yield each as (y, x, pixels)."""
         size, side = self.info.geometry.size, self.info.tile
 
         def piece(index: int) -> tuple[int, int, NDArray[np.floating]]:
@@ -80,7 +80,7 @@ class RemoteImage:
         return in_threads(piece, range(len(self.info.tiles)), self._at_once(side))
 
     def region(self, y: slice, x: slice) -> NDArray[np.floating]:
-        """What `pixels[y, x]` would give, for slices that ascend.
+        """Download the region [y, x] of the image, given ascending slices.
 
         A stored tile may have 256 MB, so a small region is made of the viewer's patches instead.
         Those are float32, and so are exact for all that runs make.
@@ -105,7 +105,7 @@ class RemoteImage:
         return region
 
     def _patch(self, row: int, column: int) -> NDArray[np.floating]:
-        """Each request that is put off has done some of the work."""
+        """Download one small tile of the viewer, asking again until the service has built it."""
         while (data := self._api.patch(self._run, row, column, self.product)) is None:
             pass
         return np.frombuffer(data, "<f4").reshape(SIDE, SIDE)
@@ -145,7 +145,10 @@ def fetch_sources(api: Api, run: str) -> "QTable":
 
 
 def require_visibilities(api: Api, run: str) -> int:
-    """Raise, unless it is a complete predict run. Returns the number of its chunks."""
+    """Return the number of chunks of a complete predict run, or raise if it is another kind of run.
+
+    Returns the number of its chunks.
+    """
     manifest = api.manifest(run)
     if manifest.image:
         raise BadInputError(f"Run {run} made an image, not visibilities: use -o IMAGE.fits.")

@@ -5,18 +5,23 @@ from skyfacet.client.connection import LABORIOUS, Connection, escape
 
 
 class Users:
+    """The client's methods for managing users and their tokens."""
+
     def __init__(self, connection: Connection) -> None:
         self._request = connection.request
 
     def me(self) -> UserInfo:
-        """The holder of this client's token. For the cluster's own, that is `cluster`."""
+        """Fetch the user who holds this client's token.
+
+        For the cluster's own, that is `cluster`.
+        """
         return UserInfo(**self._request("GET", "/whoami").json())
 
     def all(self) -> list[UserInfo]:
         return [UserInfo(**each) for each in self._request("GET", "/users").json()]
 
     def holdings(self) -> dict[str, int]:
-        """The bytes that count against each owner's quota."""
+        """Fetch the bytes that count against each owner's quota."""
         return self._request("GET", "/holdings", LABORIOUS).json()
 
     def add(self, name: str, settings: UserSettings | None = None) -> UserInfo:
@@ -33,7 +38,10 @@ class Users:
         return [TokenInfo(**each) for each in self._request("GET", f"{_user(name)}/tokens").json()]
 
     def issue(self, name: str, label: str = "") -> IssuedToken:
-        """If an answer is lost, the repeat leaves behind a token that nobody holds."""
+        """Create a token for a user.
+
+        If a response is lost, the retry leaves an unused token behind.
+        """
         answer = self._request("POST", f"{_user(name)}/tokens", json={"label": label})
         return IssuedToken(**answer.json())
 

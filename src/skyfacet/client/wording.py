@@ -76,7 +76,7 @@ def selection(
 
 
 def date_text(seconds: float) -> str:
-    """From seconds since MJD 0."""
+    """Format a time in seconds since MJD 0 as an ISO 8601 date and time."""
     time = _MJD_ZERO + timedelta(seconds=round(seconds, 3))
     return time.replace(tzinfo=None).isoformat(timespec="milliseconds")
 
@@ -98,7 +98,7 @@ def _ends(pair: Sequence[Any] | None, read: Callable[[Any], T]) -> tuple[T, T] |
 
 
 def _windows(spw: str | int | Sequence[int]) -> tuple[int, ...]:
-    """A range includes its end, as in CASA."""
+    """Parse a list of spectral windows, such as `0,2~4`. A range includes its end, as in CASA."""
     parts = spw if isinstance(spw, Iterable) and not isinstance(spw, str) else [spw]
     text = ",".join(map(str, parts))
     spans = [re.fullmatch(r"\s*(\d{1,4})(?:[~-](\d{1,4}))?\s*", part) for part in text.split(",")]
@@ -112,7 +112,10 @@ def _windows(spw: str | int | Sequence[int]) -> tuple[int, ...]:
 
 
 def _seconds(written: object) -> float:
-    """Since MJD 0, from ISO 8601, CASA's 2024/03/21/02:30:00, a datetime or astropy's Time."""
+    """Parse a time as seconds since MJD 0.
+
+    It may be ISO 8601, CASA's 2024/03/21/02:30:00, a datetime or astropy's Time.
+    """
     text = str(written.utc.isot if hasattr(written, "utc") else written)
     try:
         time = datetime.fromisoformat(re.sub(r"^(\d{4})/(\d\d)/(\d\d)/", r"\1-\2-\3T", text))

@@ -15,7 +15,10 @@ from skyfacet.store import Ref
 
 @dataclass(frozen=True, kw_only=True)
 class Average(PerFacet):
-    """Make the image of all the samples of `images`. It counts whatever they counted."""
+    """The operation that averages several images, weighting each by its sum of weights.
+
+    It counts whatever they counted.
+    """
 
     images: tuple[Input, ...]
     of_psfs: bool = False  # if so, a beam is fitted to the mean

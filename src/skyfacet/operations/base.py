@@ -38,7 +38,7 @@ PIXEL_BYTES = 4
 
 @dataclass(frozen=True)
 class Input:
-    """The result of an earlier step, of another run or of an upload."""
+    """A reference to an operation's input: the result of an earlier step or run, or an upload."""
 
     step: str | None  # its name, if it is a step of the same run
     manifest: Ref
@@ -65,7 +65,10 @@ class Dataset:
 
 @dataclass(frozen=True)
 class Job:
-    """What workers need to know of a pass. Every call carries it, so none has to come first."""
+    """The description of a pass that goes with every call to a worker, so none has to come first.
+
+    Every call carries it, so none has to come first.
+    """
 
     id: str  # new each time that the run is admitted, but kept by a coordinator that adopts it
     run: str
@@ -83,7 +86,7 @@ class Job:
 
 @dataclass(frozen=True)
 class Gathered:
-    """All that the workers have returned by the end of a pass."""
+    """The results and reports that the workers have returned by the end of a pass."""
 
     job: Job
     store: Store
@@ -97,12 +100,12 @@ class Gathered:
         return Manifest(self.job.observation.accepted, self.counted, **artifacts)
 
     def manifest_like(self, source: Input, **artifacts: Any) -> Manifest:
-        """Return a manifest of artifacts that were made from `source`, with its counts."""
+        """Return a manifest of artifacts that were made from `source`, with that one's counts."""
         found = source.read(self.store)
         return Manifest(found.accepted, found.counted[:1] * len(self.parts), **artifacts)
 
     def image(self, *planes: Iterable[Ref | None]) -> StoredImage:
-        """Return the image of which each plane is given as one tile from each facet."""
+        """Assemble a stored image from its planes, each given as one tile from each facet."""
         layout, tiles = self.job.layout, tuple(tile for plane in planes for tile in plane)
         pointing = self.job.observation.pointing
         return StoredImage(layout.image, pointing, layout.facet_size, "float32", tiles)
@@ -117,7 +120,10 @@ class Result(NamedTuple):
 
 @dataclass(frozen=True, kw_only=True)
 class Operation(ABC):
-    """Derive from `Reduce`, `Map`, `Rewrite` or `PerFacet`, and not from this."""
+    """The base of everything that a step of a run can do.
+
+    Derive from `Reduce`, `Map`, `Rewrite` or `PerFacet`, and not directly from this.
+    """
 
     KIND: ClassVar[str]
     """What users see the step called, and how workflows find its result."""
@@ -135,25 +141,30 @@ class Operation(ABC):
 
     @property
     def inputs(self) -> dict[str, str]:
-        """The names of the earlier steps that it reads, by the field that refers to each."""
+        """The names of the earlier steps that this operation reads, by the field that refers to
+        each.
+        """
         values = ((each.name, getattr(self, each.name)) for each in fields(self))
         return {role: each.step for role, each in values if isinstance(each, Input) and each.step}
 
     def effort(self, data: Dataset) -> float:
-        """Estimate its core-seconds. This sets its share of the run's progress."""
+        """Estimate the operation's cost in core-seconds.
+
+        This sets its share of the run's progress.
+        """
         return data.seconds
 
     def result_bytes(self, data: Dataset) -> int:
-        """Return what its artifacts count for against their owner's quota."""
+        """Return the bytes that the operation's results count for against their owner's quota."""
         return PIXEL_BYTES * data.pixels
 
     @abstractmethod
     def result(self, gathered: Gathered) -> Result:
-        """On the coordinator: describe the artifacts that the workers have written."""
+        """Describe what the workers have written, as the step's result. Runs on the coordinator."""
 
 
 class Facet(Protocol):
-    """What an operation can use on a facet worker, for one facet."""
+    """The services that a facet worker offers to an operation, for one facet."""
 
     job: Job
     index: int
@@ -163,7 +174,7 @@ class Facet(Protocol):
 
     @property
     def spread(self) -> Spread:
-        """Shares out the blocks of an FFT among the worker's threads."""
+        """A function that shares out the blocks of an FFT among the worker's threads."""
 
     def read(self, image: StoredImage, region: Region, cache_as: CachedAs) -> Pixels:
         """Return [y, x] pixels, from the workers' memory where possible and else from the store."""
@@ -175,7 +186,10 @@ class Facet(Protocol):
         """Store an object in the run's folder `name`, and return once it has been read back."""
 
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
-        """Apply `work` on as many threads as the plan has slots. It stops if `wanted` is False."""
+        """Apply `work` to each item, on as many threads as the plan allows.
+
+        It stops if `wanted` is False.
+        """
 
     def wanted(self) -> bool:
         """Return whether the coordinator still waits for this facet."""
@@ -186,7 +200,7 @@ class Facet(Protocol):
 
 @dataclass(frozen=True)
 class Piece:
-    """Some consecutive subgrids of a gridding, cut for some facets."""
+    """One message from a gridder: the contributions of some consecutive subgrids to some facets."""
 
     subgrids: list[Subgrid]
     contributions: list[Any]  # each is indexed by the facet's place among those that were asked for
@@ -196,7 +210,7 @@ class Piece:
 
 @dataclass(frozen=True)
 class SubgridImages:
-    """What the transform makes of a unit."""
+    """The subgrid images that gridding one work unit produces."""
 
     layout: Layout
     subgrids: list[Subgrid]
@@ -206,7 +220,10 @@ class SubgridImages:
 
 @dataclass(frozen=True)
 class Gridding:
-    """What a gridder has made of a unit. It waits in the outbox until every facet has its part."""
+    """The result of gridding one work unit, which the gridder keeps until every facet has its part.
+
+    It waits in the outbox until every facet has its part.
+    """
 
     cut: Callable[[Sequence[int], int], Piece]
     """Given some facets and a first subgrid, returns about one message of their contributions."""
@@ -218,7 +235,9 @@ class Gridding:
     images: SubgridImages | None = None  # if all of it is cut from these, which can then be logged
 
     def with_terms(self, terms: Callable[[int], Any], size: int, facet_bytes: int) -> "Gridding":
-        """Add a last contribution, `terms(facet)`, of `size` bytes in all."""
+        """Return this result with one more contribution to each facet, `terms(facet)`, of `size` in
+        all.
+        """
 
         def cut(facets: Sequence[int], start: int) -> Piece:
             piece = self.cut(facets, start)
@@ -231,12 +250,15 @@ class Gridding:
 
     @classmethod
     def empty(cls, tally: Tally) -> "Gridding":
-        """Return a gridding with no subgrids, to which terms can be added."""
+        """Return a result of gridding that has no subgrids, to which other terms can be added."""
         return cls(lambda *_: Piece([], [], tally, last=True), tally, 0, 0)
 
 
 class Unit(Protocol):
-    """What an operation can use on a gridder, for one unit. Chunks always come in one order."""
+    """The data and services that a gridder offers to an operation, for one work unit.
+
+    Chunks always come in one order.
+    """
 
     job: Job
     chunks: Iterator[Chunk]
@@ -246,14 +268,16 @@ class Unit(Protocol):
         """Grid the unit's chunks, which may have been given other values and weights."""
 
     def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
-        """Take `chunks`, each with the [row, channel] visibilities of the operation's `model`."""
+        """Yield each of the unit's chunks with the model's predicted [row, channel]
+        visibilities.
+        """
 
     def cached(self, make: Callable[[Job, Store], T]) -> T:
         """Return `make(job, store)`, which is kept until the gridder works for another job."""
 
 
 class Accumulator(Protocol):
-    """One facet's sums. Its worker sees to it that each unit is added exactly once."""
+    """The running sums of one facet. Its worker sees to it that each unit is added exactly once."""
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None: ...
 
@@ -266,7 +290,10 @@ class Accumulator(Protocol):
 
 @dataclass(frozen=True, kw_only=True)
 class Reduce(Operation):
-    """Gridders turn units into contributions, which facets add up. Sums are checkpointed."""
+    """An operation in which gridders turn work units into contributions, and facets add them up.
+
+    Sums are checkpointed.
+    """
 
     READS_VISIBILITIES: ClassVar[bool] = True
     """If not, the chunks have only their coordinates and weights."""
@@ -276,16 +303,18 @@ class Reduce(Operation):
 
     @abstractmethod
     def grid(self, unit: Unit) -> Gridding:
-        """On a gridder: make one unit's contributions."""
+        """Turn one work unit into its contributions to the facets. Runs on a gridder."""
 
     @abstractmethod
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        """On a facet worker: make a facet's sums, empty or from a checkpoint's snapshot."""
+        """Create a facet's running sums, empty or from a checkpoint. Runs on a facet worker."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class Map(Operation):
-    """Facets serve a model, and gridders write new visibilities for each chunk, unit by unit."""
+    """An operation in which gridders write new visibilities for each chunk, from a
+    model in facets.
+    """
 
     MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("visibilities",)
 
@@ -293,12 +322,16 @@ class Map(Operation):
 
     @abstractmethod
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
-        """On a gridder: yield each chunk's [row, channel] array, after changing it in place."""
+        """Yield the [row, channel] visibilities to store for each chunk, given the model's
+        prediction.
+
+        This runs on a gridder, and may change the arrays in place.
+        """
 
 
 @dataclass(frozen=True)
 class RewriteUnit:
-    """What a `Rewrite` can use on a gridder, for one unit."""
+    """The data and services that a gridder offers to a `Rewrite` operation, for one work unit."""
 
     job: Job
     index: int
@@ -316,7 +349,7 @@ class RewriteUnit:
 
 
 class Rewritten(NamedTuple):
-    """The `materials` that the `result` of a `Rewrite` is given."""
+    """The receipts and the catalog from which a `Rewrite` operation builds its result."""
 
     receipts: Callable[[], list[Receipt]]  # reads every unit's from the catalog, in order
     catalog: Catalog
@@ -324,7 +357,8 @@ class Rewritten(NamedTuple):
 
 @dataclass(frozen=True, kw_only=True)
 class Rewrite(Operation):
-    """A map that needs no image: each unit reads objects, writes others, and gives a receipt.
+    """An operation that needs no image: each unit reads objects, writes others, and gives a
+    receipt.
 
     What a unit is, is the operation's own affair. Its plan comes from `planning.task_plan`.
     """
@@ -333,12 +367,14 @@ class Rewrite(Operation):
 
     @abstractmethod
     def rewrite(self, unit: RewriteUnit) -> Receipt:
-        """On a gridder: do one unit, and return once all that it has written is durable."""
+        """Do one work unit on a gridder, and return once all that it has written is durable."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class PerFacet(Operation):
-    """Each facet works on earlier results, and no visibilities are read. Nothing is checkpointed.
+    """An operation that works on earlier images facet by facet, and reads no visibilities.
+
+    Nothing is checkpointed.
 
     The methods are called in the order below. No facet finishes until all have been surveyed, so
     that one decision, such as a threshold, can hold for the whole image.
@@ -353,15 +389,18 @@ class PerFacet(Operation):
         return 1e-8 * data.pixels
 
     def prepare(self, job: Job, store: Store) -> Any:
-        """On the coordinator: return the materials that every facet needs."""
+        """Return the inputs that every facet needs. Runs once, on the coordinator."""
 
     def survey(self, facet: Facet, materials: Any) -> tuple[Any, Any]:
-        """On a facet worker: return a state to keep for `finish`, and a small report."""
+        """Measure one facet, and return a state to keep for `finish` and a small report."""
         return materials, None
 
     def decide(self, job: Job, materials: Any, reports: list[Any]) -> Any:
-        """On the coordinator: return the orders for all facets, given each one's report."""
+        """Make the one decision that all facets follow, from their reports.
+
+        Runs on the coordinator.
+        """
 
     @abstractmethod
     def finish(self, facet: Facet, state: Any, orders: Any) -> Any:
-        """On a facet worker: write the facet's part of the result, and describe it."""
+        """Write one facet's part of the result, and describe it. Runs on a facet worker."""

@@ -10,7 +10,10 @@ from skyfacet.store import Ref, Store, read
 
 @dataclass(frozen=True, kw_only=True)
 class Copy(PerFacet):
-    """Copy an artifact's tiles into this run. They are dealt out among the facets in turn."""
+    """The operation that copies another run's image, density or gains into this run.
+
+    They are dealt out among the facets in turn.
+    """
 
     original: Input
     artifact: ArtifactKind

@@ -41,7 +41,7 @@ NOTHING_TO_IMAGE = (
 
 @dataclass(frozen=True, kw_only=True)
 class Density(Reduce):
-    """Sum the weights of the samples that the weighting keeps, cell by cell."""
+    """The operation that sums the weights in each cell of the uv plane."""
 
     KIND = "density"
     MAKES = ("density",)

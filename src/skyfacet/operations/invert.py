@@ -32,7 +32,9 @@ from skyfacet.transform import FacetAccumulator, Subgrid
 
 @dataclass(frozen=True, kw_only=True)
 class Invert(Reduce):
-    """Make the image I = sum W Re(V exp(-i phase)) / sum W, in Jy/beam."""
+    """The operation that makes the dirty image, I = sum W Re(V exp(-i phase)) / sum W,
+    in Jy/beam.
+    """
 
     KIND = "image"
     CACHED_AS: ClassVar[CachedAs | None] = "residual"
@@ -47,7 +49,10 @@ class Invert(Reduce):
         return unit.invert(map(unit.cached(self.preparation), unit.chunks))
 
     def preparation(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
-        """Return a function that corrects and weights a chunk. It still counts as it was stored."""
+        """Return a function that corrects a chunk by the gains and gives it imaging weights.
+
+        The chunk keeps the tally that it was stored with.
+        """
         correct = gain_correction(self.gains, store)
         if self.weighting == NATURAL:
             return correct
@@ -91,7 +96,7 @@ class Psf(Invert):
 
 
 class ImageSums:
-    """The `Accumulator` of one facet's pixels."""
+    """The running sums of one facet's pixels during an invert."""
 
     def __init__(self, facet: Facet, sums: NDArray[np.float64] | None, may_be_empty: bool) -> None:
         self._facet, self._may_be_empty, job = facet, may_be_empty, facet.job

@@ -60,7 +60,11 @@ class MinorCycle(Surveying):
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
 
     def prepare(self, job: Job, store: Store) -> Materials:
-        """The PSF errs by the far sidelobes that it lacks, or by a wide field's shear."""
+        """Store the PSF's central part for the facets, and find the sidelobe that limits a round's
+        depth.
+
+        That part errs by the far sidelobes that it lacks, or by a wide field's shear.
+        """
         materials, layout = super().prepare(job, store), job.layout
         side = widest_box(layout.facet_size, layout.image.size)
         psf, sidelobe = _cut_out(store, job.run, self.psf, side)  # type: ignore[arg-type]
@@ -123,7 +127,10 @@ class MinorCycle(Surveying):
 
 @lru_cache(maxsize=32)
 def _cut_out(store: Store, run: str, psf: Input, side: int) -> tuple[Ref, float]:
-    """Store the PSF's middle, and find its far sidelobe. Every round of a run wants the same."""
+    """Store the middle of the PSF, and return its reference and its highest far sidelobe.
+
+    Every round of a run wants the same.
+    """
     image = psf.image(store)
     middle = slice((image.geometry.size - side) // 2, (image.geometry.size + side) // 2)
     pixels = read_region(store, image, middle, middle)

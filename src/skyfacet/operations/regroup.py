@@ -28,7 +28,7 @@ from skyfacet.store import Ref, Store, read
 
 @dataclass(frozen=True)
 class _ScatteredBlock:
-    """What the loads of one block have read, and where each has put it."""
+    """The samples that one block of loads has read in regrouping, and where it has stored them."""
 
     indices: tuple[Ref, ...]
     read: SampleChecksum
@@ -52,7 +52,9 @@ class _Regrouping(Rewrite):
         return RegroupPlan.decode(bytes(read(store, self.plan)))
 
     def _sealed(self, gathered: Gathered, samples_read: SampleChecksum) -> Result:
-        """Seal the copy, if what the step's units wrote is exactly what was accepted."""
+        """Seal the regrouped observation, if the samples written are exactly those that were
+        accepted.
+        """
         units, accepted = _reports(gathered), gathered.job.observation.accepted
         written = sum((each.written for each in units), SampleChecksum())
         require_same_samples(accepted, samples_read, written)
@@ -65,7 +67,7 @@ class _Regrouping(Rewrite):
 
 @dataclass(frozen=True, kw_only=True)
 class SortLoads(_Regrouping):
-    """Sort each load by itself into chunks of the copy."""
+    """The operation that regroups without a shuffle, by sorting each load of chunks by itself."""
 
     KIND = "sort"
 
@@ -80,7 +82,7 @@ class SortLoads(_Regrouping):
 
 @dataclass(frozen=True, kw_only=True)
 class Scatter(_Regrouping):
-    """Store each load again in the order of its buckets, until the run has ended."""
+    """The first half of regrouping's shuffle: store each load of chunks in order of uv bucket."""
 
     KIND = "scatter"
 
@@ -99,14 +101,18 @@ class Scatter(_Regrouping):
 
 @dataclass(frozen=True, kw_only=True)
 class Gather(_Regrouping):
-    """Sort each bucket into chunks of the copy."""
+    """The second half of regrouping's shuffle: sort each uv bucket into the new observation's
+    chunks.
+    """
 
     KIND = "gather"
 
     scattered: Input
 
     def rewrite(self, unit: RewriteUnit) -> Receipt:
-        """Scatter a load again if the store has lost or damaged what was scattered from it."""
+        """Sort one bucket, first scattering a load again if the store has lost or
+        damaged its part.
+        """
         regrouper, mended = self._regrouper(unit), set[int]()
         block = unit.cached(self._blocks)[regrouper.plan.block_of_bucket(unit.index)]
         indices = decode(_ScatteredBlock, read(unit.store, block)).indices

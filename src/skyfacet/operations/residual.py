@@ -38,7 +38,9 @@ class Residual(Invert):
 
 
 def thermal_noise_of(gathered: Gathered) -> dict[str, float]:
-    """Return the statistic `thermal_noise`, unless an earlier coordinator got every report."""
+    """Return the image's thermal noise as a statistic, or nothing if no unit's report
+    has arrived.
+    """
     weight_sum = float(gathered.counted[0].gridded_weight)
     thermal = NoiseSums.total(gathered.reports).image_noise(weight_sum) if weight_sum else None
     return {"thermal_noise": thermal} if thermal else {}

@@ -21,7 +21,10 @@ from skyfacet.store import Ref
 
 @dataclass(frozen=True, kw_only=True)
 class Restore(Surveying):
-    """Make the restored image in Jy/beam. It has the mask, so its peak compares with a round's."""
+    """The operation that makes the restored image, in Jy/beam, and lists its sources.
+
+    It is given the mask, so that its peak can be compared with a round of cleaning's.
+    """
 
     KIND = "restored"
     MAKES = ("image", "sources")

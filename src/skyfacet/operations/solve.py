@@ -55,7 +55,7 @@ class Solver:
         return solving.with_joined_intervals(self.pooling) if self.pooling > 1 else solving
 
     def gains(self, gathered: Gathered, shards: list["_Solved"]) -> StoredGains:
-        """Return the table of which each facet has written a part."""
+        """Assemble the stored table of gains from the part that each facet has solved."""
         solving = self.read(gathered.job, gathered.store)
         summary = SolveStatistics.total(shard.fit for shard in shards).summary()
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
@@ -132,7 +132,10 @@ def _new_sums(unit: Unit, solver: Solver) -> UnitGainSums:
 
 
 def _summing(unit: Unit, sums: UnitGainSums) -> Iterator[tuple[Chunk, Visibilities]]:
-    """The sums are of the data as stored: new gains replace the old, and do not add to them."""
+    """Yield each chunk with its model visibilities, adding both to the solve's sums on the way.
+
+    The sums are of the data as stored: new gains replace the old, and do not add to them.
+    """
     for chunk, model in unit.with_model():
         sums.add(chunk, model)
         yield chunk, model
@@ -151,7 +154,7 @@ class _Solved(NamedTuple):
 
 
 class _GainSums:
-    """The `Accumulator` of one facet's solution intervals."""
+    """The running sums for the solution intervals that one facet solves."""
 
     def __init__(self, facet: Facet, solver: Solver, sums: NDArray[np.float64] | None) -> None:
         self._facet, self._solving = facet, solver.read(facet.job, facet.store)
@@ -180,7 +183,10 @@ class _GainSums:
 
 @dataclass(frozen=True)
 class _Both:
-    """One ledger and one checkpoint cover the pixels and the gains, so they never disagree."""
+    """One facet's running sums of both pixels and gain terms.
+
+    One ledger and one checkpoint cover the two, so they never disagree.
+    """
 
     image: Accumulator
     gains: Accumulator

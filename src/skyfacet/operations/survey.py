@@ -29,7 +29,7 @@ T = TypeVar("T")
 
 @dataclass(frozen=True)
 class Materials:
-    """The images that every facet works from."""
+    """The residual, model, mask and beam that every facet is cleaned or restored from."""
 
     residual: StoredImage
     model: StoredImage | None
@@ -40,7 +40,7 @@ class Materials:
 
 
 class Report(NamedTuple):
-    """One facet's measurements."""
+    """The statistics of the residual in each box of one facet."""
 
     boxes: list[ResidualStatistics]
     tiles_read: int  # of the residual and model, because no worker had kept them
@@ -83,7 +83,10 @@ class FacetBoxes:
 
 @dataclass(frozen=True, kw_only=True)
 class Surveying(PerFacet):
-    """An operation on a residual and its model. Its statistics describe those two, as they came."""
+    """The base of operations that begin by measuring a residual and its model.
+
+    Its statistics describe those two, as they came.
+    """
 
     READS_CACHED_TILES = True
 
@@ -117,7 +120,7 @@ class Surveying(PerFacet):
     def manifest_of(
         self, gathered: Gathered, tiles: Iterable[Ref | None], **labels: object
     ) -> Manifest:
-        """Return the manifest of a new image, which counts what the residual counted."""
+        """Return the manifest of a new image made from the residual, with the residual's counts."""
         side = gathered.job.layout.facet_size
         image = replace(gathered.materials.residual, tile=side, tiles=tuple(tiles), **labels)
         return gathered.manifest_like(self.residual, image=image)
@@ -129,7 +132,7 @@ def surveys_in(reports: list[Report]) -> list[ResidualStatistics]:
 
 
 def statistics_of(job: Job, reports: list[Report]) -> dict[str, float]:
-    """Return the figures of the whole image, in Jy/beam, and the flux of its model in Jy."""
+    """Return the whole residual's statistics, in Jy/beam, and the flux of its model in Jy."""
     surveys = surveys_in(reports)
     noise, brightest = median_noise(surveys), max(each.brightest for each in surveys)
     return {

@@ -57,7 +57,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
 def _submit_regrouping(
     context: Context, new: NewRegroup, submission: Submission, caller: User
 ) -> Run:
-    """Reserve the copy's name and its room in the quota, and then queue the run that makes it."""
+    """Reserve the regrouped copy's name and quota, and then queue the run that makes it."""
     run, observations = submission.run, context.observations
     observations.require_own_stokes_siblings(new.name, new.owner)
     usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
@@ -110,7 +110,9 @@ def require_entitled(caller: User, priority: Priority) -> None:
 
 
 def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
-    """The figures of the plan for one image of all that an invert reads, and its estimate here."""
+    """Plan an invert without running it, and return the plan's figures and an estimate
+    of its time.
+    """
     observation, chunks, _ = Inputs(context, request).whole
     image, duties = request.image, duties_of(request)
     plan, resources = _plan(context, request.options, chunks, image, duties)
@@ -127,7 +129,7 @@ def _plan(
     duties: Duties | None,
     facets: int | None = None,
 ) -> tuple[Plan, Resources]:
-    """Plan for the nodes that are here, or failing that, for those that may come back.
+    """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
     Who is here changes by the second, which is no ground for a final refusal. A predict has
     no `duties`. It fills flagged rows too, and so does an invert that subtracts.
@@ -159,7 +161,10 @@ def _known_nodes(context: Context) -> list[Node]:
 
 
 def _resources(nodes: list[Node]) -> Resources:
-    """Any work may go to any node, so the smallest caps hold for all."""
+    """Return the workers and memory that these nodes offer to a plan.
+
+    Any work may go to any node, so the smallest memory limits hold for all.
+    """
     return Resources(
         gridders=sum(node.cores for node in nodes),
         facet_workers=len(nodes),

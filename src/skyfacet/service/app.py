@@ -1,4 +1,4 @@
-"""The application: its routes, behind the gatekeeper."""
+"""Building the FastAPI application from its routes and middleware."""
 
 from fastapi import APIRouter, FastAPI
 
@@ -37,12 +37,12 @@ cluster = APIRouter(tags=["cluster"])
 
 @cluster.get("/health", status_code=204)
 async def check_health() -> None:
-    """Whether this process answers. It asks nothing of the catalog or the store."""
+    """Check that this API process answers. It asks nothing of the catalog or the store."""
 
 
 @cluster.get("/nodes")
 def list_nodes(context: Shared, silent: bool = False) -> list[NodeInfo]:
-    """The nodes that have reported lately, and with `silent` also those that have stopped.
+    """List the nodes that have reported lately, and with `silent` also those that have stopped.
 
     Any of their URLs serves this API.
     """
@@ -66,7 +66,10 @@ def create_app(
     limits: Limits | None = None,
     urls: BackendUrls | None = None,
 ) -> FastAPI:
-    """The API. Give the backends' `urls` too, so that it plans in processes that it can kill."""
+    """Build the HTTP API's application.
+
+    Give the backends' `urls` too, so that it plans in processes that it can kill.
+    """
     limits = limits or Limits()
     app = FastAPI(
         title="Skyfacet",
@@ -93,7 +96,9 @@ def create_app(
 
 
 def _document_token(app: FastAPI) -> None:
-    """The gatekeeper asks for it, where FastAPI cannot see."""
+    """Add the bearer token to the OpenAPI document, since FastAPI cannot see the middleware's
+    check.
+    """
     generate = app.openapi
 
     def openapi() -> dict:

@@ -1,4 +1,4 @@
-"""Who is asking: a user with one of their tokens, or the holder of the cluster's."""
+"""Authenticating requests, by a user's token or by the cluster's own."""
 
 import hmac
 import time
@@ -21,7 +21,7 @@ _LOOKUPS = 4  # at once, for each user; all tokens that are not yet known share 
 
 
 class Callers:
-    """Used only from the event loop."""
+    """A cache that maps a request's token to its user. It is used only from the event loop."""
 
     def __init__(self, users: Users, cluster_token: str) -> None:
         self._users = users

@@ -23,7 +23,10 @@ _FORK_SERVER = ForkServer("skyfacet.service.app", "skyfacet.simulate")
 
 
 class Children:
-    """Safe to share between threads. How many are busy is up to the callers' budgets."""
+    """A pool of killable child processes for the API's heavy work.
+
+    Safe to share between threads. How many are busy is up to the callers' budgets.
+    """
 
     def __init__(self, limits: Limits) -> None:
         self._limits = limits
@@ -31,7 +34,9 @@ class Children:
         _FORK_SERVER.start()
 
     def call(self, work: Callable[[], T], deadline: bool) -> T:
-        """See `Context.killable`."""
+        """Run `work` in a child process, which is killed at the deadline or if the client
+        disconnects.
+        """
         child, began, disconnected = self._child(), time.monotonic(), REQUESTER.get().disconnected
         seconds = self._limits.plan_seconds if deadline else math.inf
         try:

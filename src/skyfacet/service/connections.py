@@ -29,7 +29,11 @@ _MAX_ACCEPTED_AT_ONCE = 64
 
 
 class _Connection(HttpToolsProtocol):
-    """HTTP on one socket. Each request finds `state["disconnected"]`, a `threading.Event`."""
+    """One HTTP connection, which tells its requests when the client has disconnected.
+
+    Each request finds `state["disconnected"]`, a `threading.Event`. Each request finds
+    `state["disconnected"]`, a `threading.Event`.
+    """
 
     def __init__(self, server: uvicorn.Server) -> None:
         self._disconnected = threading.Event()
@@ -39,7 +43,7 @@ class _Connection(HttpToolsProtocol):
         self._head_bytes: int | None = 0  # None while a body arrives
 
     def user(self) -> str | None:
-        """The last user whose token the gatekeeper accepted here, or None for a stranger."""
+        """Return the last user who authenticated on this connection, or None if nobody has."""
         if self.scope and (user := self.scope.get("user")):
             self._user = user.name  # type: ignore[attr-defined]
         return self._user
@@ -72,7 +76,9 @@ class _Connection(HttpToolsProtocol):
 
 
 class Server(uvicorn.Server):
-    """Accepts connections itself, so that it also counts those that never finish a TLS greeting."""
+    """A uvicorn server that limits its open connections, counting those still in a TLS
+    handshake.
+    """
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup([])
@@ -89,7 +95,9 @@ class Server(uvicorn.Server):
         await super().shutdown(sockets)
 
     def _accept(self) -> None:
-        """Take one, so that sibling processes get their turns, or more while a backlog lasts."""
+        """Accept one connection, so that sibling processes get their turns, or more during a
+        backlog.
+        """
         for _ in range(self._batch):
             try:
                 peer, _ = self._listener.accept()
@@ -105,7 +113,9 @@ class Server(uvicorn.Server):
         self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._backlog() else 1
 
     def _backlog(self) -> bool:
-        """Whether more connections wait than a few clients open at once. Linux only."""
+        """Return whether more connections wait to be accepted than a few clients would open at
+        once. Linux only.
+        """
         info = self._listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
         return int.from_bytes(info[24:28], sys.byteorder) > _MAX_ACCEPTED_AT_ONCE  # tcpi_unacked
 
@@ -126,7 +136,10 @@ class Server(uvicorn.Server):
         peer.close()
 
     def _make_room(self) -> None:
-        """Close a tenth, always the oldest of the user who has most. Strangers count as one."""
+        """Close a tenth of the connections, always the oldest of the user who has the most.
+
+        All unauthenticated clients count as one user. Strangers count as one.
+        """
         by_user = defaultdict[str | None, list[asyncio.Task[None]]](list)
         for task, connection in reversed(self._open.items()):
             by_user[connection.user()].append(task)
@@ -137,7 +150,7 @@ class Server(uvicorn.Server):
 
 
 def _raise_file_limit() -> int:
-    """Allow as many open files as the site does, and return that number."""
+    """Raise this process's limit on open files as far as is allowed, and return the new limit."""
     _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     return limit

@@ -37,10 +37,15 @@ BackendUrls = tuple[str, str]
 
 
 class Context:
+    """The backends, limits and caches that the routes of one API process share."""
+
     def __init__(
         self, catalog: Catalog, store: Store, limits: Limits, urls: BackendUrls | None = None
     ) -> None:
-        """Without `urls`, no other process can open the backends, so no work can be killed."""
+        """Take the backends and the limits.
+
+        Without the backends' `urls`, no child process can open them, so no work can be killed.
+        """
         self._urls = urls
         self._children = Children(limits) if urls else None
         self.catalog = catalog
@@ -78,7 +83,10 @@ class Context:
         return _context_in_child, (self._urls, self.limits)
 
     def source(self, observation: Observation) -> WholeSource:
-        """The last few are kept: a sealed observation never changes, and its table is large."""
+        """Return a reader of a sealed observation's chunks.
+
+        The last few are cached, because a sealed observation never changes and its table is large.
+        """
         source = self._sources.get(observation.id)
         if source is None:
             source = whole_source(self.store, observation)

@@ -1,4 +1,4 @@
-"""What each cycle of a run that cleans has cost and reached."""
+"""Summaries, for users, of the cost and result of each cycle of cleaning or self-calibration."""
 
 from itertools import groupby, takewhile
 
@@ -7,7 +7,10 @@ from skyfacet.state.records import Forecast, Run, Step
 
 
 def cycle_infos(run: Run) -> list[CycleInfo]:
-    """Describe each cycle. The dirty image, with all that it needs, comes first."""
+    """Describe each cycle of a run that cleans.
+
+    The dirty image, with all that it needs, comes first.
+    """
     steps = (step for step in run.all_steps if run.cleans and step.kind != "restored")
     series = groupby(steps, lambda step: step.series)
     return [_info(run, name or "dirty", list(own)) for name, own in series]
@@ -49,7 +52,10 @@ def _survey(run: Run, residuals: list[Step]) -> dict[str, float]:
 
 
 def _thermal_noise(run: Run, last: Step) -> float | None:
-    """Return the latest estimate up to this step, from as much of the data, in Jy/beam."""
+    """Return the latest estimate of the thermal noise up to step `last`, in Jy/beam.
+
+    Only steps that read the same data, thinned or whole, are considered.
+    """
     earlier = reversed(run.steps[: run.steps.index(last) + 1])
     alike = (each.statistics for each in earlier if each.thin == last.thin)
     return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)

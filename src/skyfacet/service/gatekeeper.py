@@ -1,4 +1,4 @@
-"""What every request must pass before a byte of its body is read."""
+"""The checks that every request must pass before its body is read."""
 
 import asyncio
 import re
@@ -32,11 +32,11 @@ _OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
 
 
 class _SlowReaderError(Exception):
-    """The client does not read its answer."""
+    """The client reads its response too slowly, or not at all."""
 
 
 class Gatekeeper:
-    """Middleware, so that no route can forget it.
+    """Middleware that authenticates and limits every request, so that no route can forget to.
 
     It checks the token, the body's size, the user's share of requests, and the pace at which the
     client sends and reads.
@@ -85,7 +85,7 @@ class Gatekeeper:
         return None
 
     def _paced(self, receive: Receive) -> Receive:
-        """Give up on a sender that stops, and on one that only trickles."""
+        """Wrap ASGI's `receive`, to time out a client that stops sending or only trickles."""
         clock = asyncio.get_running_loop().time
         waited, received = 0.0, 0
 
@@ -106,7 +106,10 @@ class Gatekeeper:
         return paced
 
     def _paced_sending(self, send: Send) -> Send:
-        """The same for a reader. Bodies go in pieces, or the server would buffer them whole."""
+        """Wrap ASGI's `send`, to time out a client that stops reading or reads too slowly.
+
+        Bodies go in pieces, or the server would buffer them whole.
+        """
         clock = asyncio.get_running_loop().time
         waited, sent = 0.0, 0
 

@@ -18,7 +18,7 @@ LARGEST_OFFSET = 1e-3
 
 
 class Portion(NamedTuple):
-    """The samples of one image: a whole observation, or a view."""
+    """The data that go into one image: a whole observation, or a selection from several."""
 
     observation: Observation
     source: ChunkSource
@@ -26,7 +26,7 @@ class Portion(NamedTuple):
 
 
 class Inputs:
-    """Nothing is stored, and no chunk is read."""
+    """The observations that an invert reads, checked and split by sub-band and Stokes parameter."""
 
     def __init__(self, context: Context, request: PlanRequest) -> None:
         self._request = request
@@ -51,7 +51,7 @@ class Inputs:
         return selection.split((source.contents for source in self._sources), count)
 
     def portion(self, stokes: Stokes | None, selection: Selection) -> Portion:
-        """Of one parameter, or of all."""
+        """Return the selected data of one Stokes parameter, or of all if `stokes` is None."""
         pairs = zip(self._members, self._sources, strict=True)
         chosen = (pair for pair in pairs if stokes in (None, pair[0].pointing.stokes))
         members, sources = zip(*chosen, strict=True)
@@ -63,7 +63,9 @@ class Inputs:
         return Portion(view.observation, view, view.picks)
 
     def thinned(self, bands: Collection[Span], most: int) -> Portion:
-        """A part of `whole`: see `View.thinned`."""
+        """Return an even sample of the selected data, for early self-calibration: see
+        `View.thinned`.
+        """
         view = self.whole.source
         if not isinstance(view, View):
             view = View.choose(self._members, self._sources, self._request.selection)

@@ -23,7 +23,7 @@ MIB = 2**20
 
 @dataclass(frozen=True)
 class Requester:
-    """Whom a request is served for."""
+    """The user who made the current request, and an event that is set if they disconnect."""
 
     user: str = ""  # empty for a stranger, who may only load the page
     disconnected: threading.Event = field(default_factory=threading.Event)
@@ -35,7 +35,10 @@ REQUESTER = ContextVar("requester", default=Requester())  # noqa: B039 (frozen)
 
 @dataclass(frozen=True)
 class Limits:
-    """Sizes and counts are what one user may hold, except for `queued_runs`."""
+    """The limits on the requests, memory and time that one user may take of an API process.
+
+    Only `queued_runs` is a limit on all users together.
+    """
 
     requests: int = 16  # being answered at once, other than uploads; a large body counts as several
     upload_bytes: int = 256 * MIB
@@ -52,7 +55,7 @@ class Limits:
     slowest_rate: float = 0.25 * MIB  # bytes/s
 
     def shared_by(self, processes: int) -> "Limits":
-        """Each one's limits, if several processes together are to keep to these."""
+        """Return the limits for each of several processes that together must keep to these."""
         return replace(
             self,
             upload_bytes=self.upload_bytes // processes,
@@ -62,12 +65,14 @@ class Limits:
         )
 
     def seconds_for(self, transferred: int) -> float:
-        """How long a transfer may have lasted by the time that it has moved so many bytes."""
+        """Return the seconds that a transfer is allowed for moving `transferred` bytes."""
         return self.stall_seconds + transferred / self.slowest_rate
 
 
 class Budget:
-    """Room for one kind of heavy work. Used only from the event loop, so it needs no lock.
+    """A limit on one kind of heavy work in the API, shared fairly among users.
+
+    Used only from the event loop, so it needs no lock.
 
     A user may hold up to `share`, and never more than is still free. So the more users are busy,
     the less each gets, and some room is left for a newcomer. (Network switches share their buffers
@@ -75,7 +80,10 @@ class Budget:
     """
 
     def __init__(self, work: str, share: int, shares: int, wait_seconds: float) -> None:
-        """All users together may hold `shares` times `share`. `work` names it in a refusal."""
+        """Let one user hold up to `share`, and all users together `shares` times as much.
+
+        `work` names it in a refusal.
+        """
         self._work = work
         self._share = share
         self._wait_seconds = wait_seconds
@@ -87,7 +95,10 @@ class Budget:
 
     @asynccontextmanager
     async def room(self, cost: int = 1) -> AsyncIterator[None]:
-        """Hold `cost` for the block. What is larger than a share takes the whole share."""
+        """Reserve `cost` of the budget during the `with` block, or raise `BusyError` after a wait.
+
+        What is larger than a share takes the whole share.
+        """
         cost = min(max(cost, self._share // 64), self._share)  # the floor bounds threads
         user = REQUESTER.get().user
         try:
@@ -107,7 +118,7 @@ class Budget:
             self._freed.clear()
 
     async def in_thread(self, work: Callable[[], T]) -> T:
-        """Do blocking work, for which the caller holds room."""
+        """Run blocking work in a thread. The caller must already hold room in this budget."""
         return await anyio.to_thread.run_sync(work, limiter=self._threads)
 
     async def run(self, work: Callable[[], T]) -> T:

@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 
 
 class Listing:
-    """Safe to share between threads."""
+    """A cache of the JSON of each run's status, for listing runs. Safe to share between threads."""
 
     def __init__(self, runs: Runs) -> None:
         self._runs = runs

@@ -27,7 +27,10 @@ RECORD_OVERHEAD = 500
 
 
 def require_place(queue: Collection[Ticket], most: int, user: User) -> None:
-    """A user with nothing queued is let into a full queue, or a few could shut out the rest."""
+    """Raise `BusyError` if the user has queued too many runs, or the queue is full.
+
+    A user with nothing queued is let into a full queue, or a few could shut out the rest.
+    """
     own = sum(ticket.owner == user.name for ticket in queue)
     if user.max_runs is not None and own >= user.max_runs:
         sentence = f"You may queue {user.max_runs} runs at once: submit this one later."
@@ -37,13 +40,13 @@ def require_place(queue: Collection[Ticket], most: int, user: User) -> None:
 
 
 def record_bytes(record: object) -> int:
-    """What a record of the catalog counts for."""
+    """Return the bytes that a record of the catalog counts for against its owner's quota."""
     return len(encode(record)) + RECORD_OVERHEAD
 
 
 @dataclass(frozen=True)
 class Usage:
-    """Bytes that an owner holds, or asks for."""
+    """Bytes in the store and in the catalog, which an owner holds or asks for."""
 
     store: int = 0
     catalog: int = 0
@@ -58,7 +61,7 @@ class Usage:
 
 @dataclass
 class _Account:
-    """One user's last count, and what this process has let in since."""
+    """One user's last counted usage of storage, plus what this process has admitted since."""
 
     usage: Usage = Usage()
     expires: float = 0.0
@@ -66,10 +69,12 @@ class _Account:
 
 
 class Holdings:
-    """What each owner stores, counted from the records, so that no tally can drift from them."""
+    """The storage that each owner uses, counted from the records so that no total can drift."""
 
     def __init__(self, catalog: Catalog, store: Store, catalog_share: int) -> None:
-        """`catalog_share` is how many bytes of records each user may have, unless an admin."""
+        """Take the backends, and the bytes of catalog records that a user who is no
+        admin may have.
+        """
         self._observations = Observations(catalog, store)
         self._models = Models(catalog, store)
         self._runs = Runs(catalog, store)
@@ -77,7 +82,10 @@ class Holdings:
         self._accounts: dict[str, _Account] = {}
 
     def count(self, only: str | None = None, stored: bool = True) -> dict[str, Usage]:
-        """The usage of each owner, or of `only` one. Without `stored`, just records are counted."""
+        """Count the storage used by each owner, or by `only` one.
+
+        Without `stored`, just records are counted.
+        """
         usage = defaultdict[str, Usage](Usage)
         for each in self._observations.all():
             if only in (None, each.owner):

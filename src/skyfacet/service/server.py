@@ -53,7 +53,8 @@ def serve_in_processes(
     certificate: str | None,
     key: str | None,
 ) -> None:
-    """Serve from this process and from forks of it, since one GIL cannot take in enough bytes.
+    """Serve the API from this process and forks of it, since one process cannot take in enough
+    bytes.
 
     They accept from one socket, so one that hangs takes no new connection. If any ends, all do,
     and whoever started them has only one process to watch.
@@ -86,7 +87,7 @@ def serve_in_processes(
 
 @contextmanager
 def serving(app: FastAPI) -> Iterator[str]:
-    """Serve on a free loopback port while the block lasts, and give the URL."""
+    """Serve the API on a free loopback port during the `with` block, and yield its URL."""
     server = _make_server(app)
     with _listen("127.0.0.1", 0) as listener:
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"

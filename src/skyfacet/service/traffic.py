@@ -29,7 +29,10 @@ _LOGGED_PATH = 200  # characters, which is more than any valid path has
 
 
 def reset_shared_counts() -> None:
-    """Before the API forks. Prometheus expects counters to fall to zero at a restart."""
+    """Clear the request counts that the API's processes share, before they are forked.
+
+    Prometheus expects counters to fall to zero at a restart.
+    """
     if folder := os.environ.get(_SHARED_FOLDER):
         shutil.rmtree(folder, ignore_errors=True)
         with suppress(OSError):
@@ -37,7 +40,10 @@ def reset_shared_counts() -> None:
 
 
 def _can_count() -> bool:
-    """The files are mapped, so writing to one on a full disk would kill the process."""
+    """Return whether there is disk space for the request counters.
+
+    Their files are mapped, so writing to one on a full disk would kill the process.
+    """
     try:
         folder = os.environ.get(_SHARED_FOLDER)
         return not folder or shutil.disk_usage(folder).free >= _LEAST_FREE_BYTES
@@ -46,6 +52,8 @@ def _can_count() -> bool:
 
 
 class Traffic:
+    """Prometheus's counters of the requests that this node's API has answered."""
+
     def __init__(self) -> None:
         own = CollectorRegistry()
         shared = (folder := os.environ.get(_SHARED_FOLDER)) and Path(folder).is_dir()
@@ -86,7 +94,7 @@ class Traffic:
 
 
 class Meter:
-    """The outermost middleware, so that it also sees what the gatekeeper refuses."""
+    """Middleware that counts and logs every request, including those that are refused."""
 
     def __init__(self, app: ASGIApp, traffic: Traffic) -> None:
         self._app = app

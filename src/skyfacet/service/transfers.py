@@ -35,7 +35,7 @@ async def upload(
     authorise: Callable[[int], object] | None,
     keep: Callable[[memoryview], object],
 ) -> None:
-    """Read the body once there is room for it, and hand it to `keep` if its checksum is right.
+    """Read a request's body once the budget has room, check its checksum, and pass it to `keep`.
 
     No memory is reserved until `authorise`, which is given the body's size in bytes, has returned.
     It may block. None means that the caller is already known to be allowed.
@@ -59,7 +59,7 @@ async def upload(
 
 
 class Download(Response):
-    """A body that is fetched once there is room for it, and holds that room until it is sent."""
+    """A binary response whose body is fetched only once the memory budget has room for it."""
 
     def __init__(self, budget: Budget, cost: int, fetch: Callable[[], list[Bytes]]) -> None:
         super().__init__(media_type=_MEDIA_TYPE)

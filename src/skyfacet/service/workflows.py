@@ -40,7 +40,9 @@ Planner = Callable[[ChunkSource, ImageGeometry, Duties | None, int | None], tupl
 
 
 def duties_of(new: PlanRequest) -> Duties:
-    """Return what the heaviest step of an invert asks of the workers, beyond a plain one."""
+    """Return what an invert's heaviest step must do besides gridding: weight, subtract
+    or correct.
+    """
     return Duties(
         weighting=new.weighting != NATURAL,
         subtracting=new.subtract is not None,
@@ -49,7 +51,10 @@ def duties_of(new: PlanRequest) -> Duties:
 
 
 class WorkflowBuilder:
-    """Builds the workflow of one run. It stores nothing."""
+    """A builder that turns a user's request into a run's workflow, and stores nothing.
+
+    It stores nothing.
+    """
 
     observation: Observation
     """All that the run reads, once `build` has returned."""
@@ -163,7 +168,9 @@ class WorkflowBuilder:
         model: StoredImage | None = None,
         gains: Input | None = None,
     ) -> tuple[Clean, Plan]:
-        """Return the workflow that ends with the first of `cleanings`, and its passes' plan."""
+        """Build the cleaning workflow that ends with the first of `cleanings`, and its passes'
+        plan.
+        """
         observation, source, picks = inputs.whole
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
@@ -223,7 +230,8 @@ class WorkflowBuilder:
     def _copies(
         self, new: NewSelfcal, parent: Run, series: str, data: Dataset
     ) -> dict[str, tuple[Copy, Dataset]]:
-        """Return the steps that copy what the parent had by the end of a series.
+        """Return the steps that copy a parent run's results, up to the end of one cycle, into a
+        branch.
 
         Other weights need their own density, PSF and dirty image. The model and gains still hold.
         """
@@ -247,7 +255,9 @@ class WorkflowBuilder:
             )
 
         def copy(step: Step, artifact: ArtifactKind, kind: str) -> tuple[Copy, Dataset]:
-            """It counts what the original did, whose data may have been thinned otherwise."""
+            """Build the step that copies one artifact of the parent run, with the original's
+            counts.
+            """
             assert step.manifest
             original = self.documents.result(step.manifest)
             size = 0 if artifact == "gains" else PIXEL_BYTES * data.pixels
@@ -277,7 +287,10 @@ class WorkflowBuilder:
         return self.documents.image(name, image) if image else None
 
     def _model(self, id: str, geometry: ImageGeometry | None = None) -> StoredImage:
-        """A run's dirty image may serve as a model, since predict is the adjoint of invert."""
+        """Find the model image with this id, and record its fingerprint.
+
+        A run's dirty image may serve as a model, since predict is the adjoint of invert.
+        """
         model = self._find_image(id, geometry)
         tiles = [tile and tile.checksum for tile in model.tiles]
         self.fingerprints[f"model {id}"] = checksum(encode(tiles))
@@ -317,7 +330,7 @@ class WorkflowBuilder:
         return model
 
     def _gains(self, id: str | None) -> Input | None:
-        """Return this run's last gains, if they suit the observation."""
+        """Return the final gains of the run `id`, or raise if they do not suit the observation."""
         if id is None:
             return None
         run, observation = self._context.runs.complete(id), self.observation
@@ -341,7 +354,7 @@ class WorkflowBuilder:
         return self.documents.result(manifest)
 
     def _solving(self, calibration: Calibration) -> GainSolveSetup:
-        """Return the intervals that cover what is selected of the observation."""
+        """Return the solution intervals that cover the selected data."""
         return GainSolveSetup.of(calibration, self._contents(), self.observation.selection)
 
     def _solver(self, solving: GainSolveSetup) -> Solver:
@@ -356,7 +369,7 @@ class WorkflowBuilder:
 def _sample_for_cycles(
     new: NewSelfcal, inputs: Inputs, solvings: list[GainSolveSetup]
 ) -> Portion | None:
-    """Return the thinned data, or None if thinning would save too little.
+    """Choose the thinned data for early self-calibration, or None if that would save too little.
 
     They keep the weights that they have among all the data, and so need no density of their own.
     """

@@ -30,7 +30,10 @@ _SLACK = 1e-4  # for single precision, in looking up baselines
 
 @dataclass(frozen=True)
 class Tracks:
-    """A flat array following one field. Rows are numbered in time order, and then by antenna."""
+    """The uvw tracks of a flat array of antennas that follows one field.
+
+    Rows are numbered in time order, and then by antenna.
+    """
 
     antennas: NDArray[np.float64]  # [antenna, (east, north)], metres
     pairs: NDArray[np.int16]  # [(antenna1, antenna2), baseline]
@@ -54,23 +57,28 @@ class Tracks:
         return self.rows_per_dump * self.dumps
 
     def locate(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.integer]]:
-        """The dump and the baseline of each row."""
+        """Return the index of each row's dump, and of its baseline."""
         dumps = rows // self.rows_per_dump
         return dumps, rows - dumps * self.baselines if self.kept is None else self.kept.take(rows)
 
     def ground(self, baselines: NDArray[np.integer]) -> NDArray[np.float64]:
-        """[baseline, (east, north)], from antenna1 to antenna2."""
+        """Return these baselines' vectors on the ground, antenna1 to antenna2, as [baseline, (east,
+        north)].
+        """
         first, second = self.pairs.take(baselines, axis=1)
         return self.antennas.take(second, axis=0) - self.antennas.take(first, axis=0)
 
     def uvw(self, rows: NDArray[np.int64]) -> NDArray[np.float64]:
-        """[row, 3], metres. No multiply and add are fused, so that all processors agree."""
+        """Compute the uvw of these rows, as [row, 3] in metres.
+
+        No multiply and add are fused, so that all processors agree.
+        """
         dumps, baselines = self.locate(rows)
         ground, projections = self.ground(baselines), self.projections.take(dumps, axis=0)
         return ground[:, :1] * projections[:, 0] + ground[:, 1:] * projections[:, 1]
 
     def uvw_of_dumps(self, dumps: range) -> NDArray[np.float64]:
-        """The same as `uvw` for all the rows of these dumps, but sooner."""
+        """Compute the uvw of all the rows of these dumps, faster than `uvw` would."""
         east, north = self._all_ground[:, None]
         if self.kept is not None:
             east, north = self._all_ground.take(self.kept[dumps.start : dumps.stop], axis=1)
@@ -120,7 +128,7 @@ class Tracks:
         return longest, deepest
 
     def density_ratio(self, frequencies: NDArray[np.float64]) -> float:
-        """Samples per unit of uv area inside CENTRE, over the same beyond EDGE."""
+        """Measure how many times as densely the centre of the uv plane is sampled as its edge."""
         count = min(self.rows, _DENSITY_ROWS)
         uvw = self.uvw(np.random.default_rng(0).choice(self.rows, count, replace=False))
         at_longest = frequencies[-1] * self.extent[0] / np.hypot(uvw[:, 0], uvw[:, 1])
@@ -129,19 +137,19 @@ class Tracks:
         return float(inner / CENTRE**2 / (outer / (1 - EDGE**2))) if outer else math.inf
 
     def itrf(self) -> NDArray[np.float64]:
-        """[antenna, (x, y, z)], metres from the earth's centre."""
+        """Return the antennas' ITRF positions, as [antenna, (x, y, z)] in metres."""
         east, north, up = _local_axes(np.array(LONGITUDE), LATITUDE)
         return EARTH_RADIUS * up + self.antennas @ np.stack([east, north])
 
     @cached_property
     def _all_ground(self) -> NDArray[np.float64]:
-        """[(east, north), baseline]"""
+        """Every baseline's vector on the ground, as [(east, north), baseline]."""
         first, second = self.pairs
         return np.array([along.take(second) - along.take(first) for along in self.antennas.T])
 
     @cached_property
     def _by_direction(self) -> tuple[NDArray[np.int32], NDArray[np.float32], NDArray[np.float32]]:
-        """The baselines in order of their direction on the ground; those; and [(east, north), ...].
+        """The baselines sorted by direction on the ground: their numbers, directions and vectors.
 
         A projection keeps this order, so a range of directions in uv is a range of this list.
         """
@@ -152,7 +160,9 @@ class Tracks:
         return order, directions[order], self._all_ground.astype(np.float32).take(order, axis=1)
 
     def _place_of(self, dump: int, direction: float, shift: float = 0) -> int:
-        """How many of `_by_direction` come before the baseline that has this direction in uv."""
+        """Return where a direction in the uv plane falls among the baselines sorted by
+        direction.
+        """
         u, v = min(1, max(-1, 2 - direction)), min(1, direction, 4 - direction)
         (east_u, east_v), (north_u, north_v) = self.projections[dump, :, :2]
         on_ground = _direction(u * north_v - v * north_u, v * east_u - u * east_v)
@@ -160,7 +170,7 @@ class Tracks:
 
 
 def _direction(east: NDArray[np.float64], north: NDArray[np.float64]) -> NDArray[np.float64]:
-    """From 0 to 4, and the same for a baseline and its opposite."""
+    """Return a baseline's direction on the ground, from 0 to 4, the same as for its opposite."""
     return polar_coordinates(east, north, north)[1] % 4
 
 
@@ -175,7 +185,9 @@ def design(
     seconds: NDArray[np.float64],
     rng: np.random.Generator,
 ) -> tuple[Tracks, ImageGeometry]:
-    """An array and an image that have the preset's figures, for dumps `seconds` after transit."""
+    """Design an array and an image that have a preset's figures, for dumps `seconds`
+    after transit.
+    """
     shape = _concentrate(preset, frequencies, _projections(preset, seconds), rng)
     longest, deepest = shape.extent
     if preset.directions < 1:
@@ -194,7 +206,9 @@ def design(
 
 
 def convex_hull(points: NDArray[np.float64]) -> NDArray[np.float64]:
-    """The corners of [point, 2]: a linear map takes its extremes there."""
+    """Return the corners of the convex hull of [point, 2], where any linear map has its
+    extremes.
+    """
     return points if len(points) < 4 else points[ConvexHull(points, qhull_options="QJ").vertices]
 
 
@@ -204,7 +218,9 @@ def _concentrate(
     projections: NDArray[np.float64],
     rng: np.random.Generator,
 ) -> Tracks:
-    """An array of unit radius, drawn towards its centre until it has the wanted density ratio."""
+    """Lay out an array of unit radius, concentrated until its uv density has the
+    preset's contrast.
+    """
     in_core = round(preset.core * preset.antennas)
     outside = preset.antennas - in_core
     core = _CORE_RADIUS * np.sqrt(rng.random(in_core))
@@ -226,7 +242,9 @@ def _concentrate(
 
 
 def _projections(preset: Preset, seconds: NDArray[np.float64]) -> NDArray[np.float64]:
-    """u, v and w are east, north and up at the place that has the field overhead."""
+    """Return the matrix from (east, north) on the ground to (u, v, w), at each time
+    after transit.
+    """
     ground = _local_axes(np.array(0.0), LATITUDE)[:2]
     sky = _local_axes(-EARTH_ROTATION * seconds, math.radians(preset.declination))
     # Rounded, as the antennas' positions are, so that all processors agree.
@@ -234,7 +252,9 @@ def _projections(preset: Preset, seconds: NDArray[np.float64]) -> NDArray[np.flo
 
 
 def _local_axes(longitude: NDArray[np.float64], latitude: float) -> NDArray[np.float64]:
-    """[(east, north, up), (x, y, z), ...] in the earth's frame."""
+    """Return the unit vectors east, north and up in the earth's frame, as [axis, (x, y,
+    z), ...].
+    """
     east = np.array([-np.sin(longitude), np.cos(longitude), np.zeros_like(longitude)])
     x, y = east[1] * math.cos(latitude), -east[0] * math.cos(latitude)
     up = np.array([x, y, np.full_like(longitude, math.sin(latitude))])

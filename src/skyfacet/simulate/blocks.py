@@ -20,7 +20,10 @@ _MIN_SINE_OF_ELEVATION = 0.05  # any lower, and a patch of the uv plane is not o
 
 @dataclass(frozen=True)
 class _KeyRanges:
-    """A block's groups, in 16 bytes each. All arrays are [group]."""
+    """The range of sort keys that defines each group of rows in a block, as arrays of [group].
+
+    All arrays are [group].
+    """
 
     first: NDArray[np.uint32]  # the least and greatest sort key of its rows
     last: NDArray[np.uint32]
@@ -29,7 +32,7 @@ class _KeyRanges:
 
 
 class Blocks:
-    """The blocks of dumps that are sorted together, with their groups numbered throughout."""
+    """A simulation's rows, divided into blocks of dumps and groups of rows as ingest would do."""
 
     def __init__(self, tracks: Tracks, frequencies: NDArray[np.float64]) -> None:
         self._tracks, self._frequencies = tracks, frequencies
@@ -53,21 +56,21 @@ class Blocks:
         return int(self._first_groups[-1])
 
     def span(self, block: int) -> range:
-        """The row numbers of a block."""
+        """Return the range of row numbers of a block of dumps."""
         dumps, each = self._dumps[block], self._tracks.rows_per_dump
         return range(dumps.start * each, dumps.stop * each)
 
     def uvw(self, block: int) -> NDArray[np.float64]:
-        """A block's rows in time order, as [row, 3] in metres."""
+        """Return the uvw of a block's rows in time order, as [row, 3] in metres."""
         return self._tracks.uvw_of_dumps(self._dumps[block])
 
     def rows(self, group: int) -> NDArray[np.int64]:
-        """The row numbers of a group, in ascending order."""
+        """Return the row numbers of a group, in ascending order."""
         block = int(self._first_groups.searchsorted(group, side="right")) - 1
         return self.rows_in_block(block, group - int(self._first_groups[block]))
 
     def rows_in_block(self, block: int, group: int) -> NDArray[np.int64]:
-        """The same for a group that is numbered within its block, without counting the others."""
+        """Return the row numbers of a group that is numbered within its block of dumps."""
         if self._looks_up:
             return self._look_up(block, group)
         return self.span(block).start + self.groups(block)[group]

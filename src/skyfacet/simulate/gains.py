@@ -16,7 +16,10 @@ _WAVES = 32
 
 
 class _Wander:
-    """Values a distance d apart are correlated by about exp(-d^2 / 2 scale^2)."""
+    """A smooth random variation of each antenna's gain, in time or in frequency.
+
+    Values a distance d apart are correlated by about exp(-d^2 / 2 scale^2).
+    """
 
     def __init__(
         self,
@@ -35,12 +38,16 @@ class _Wander:
         return not self._still
 
     def at(self, places: NDArray[np.float64]) -> NDArray[np.complex128]:
-        """[antenna, place]"""
+        """Return each antenna's complex factor at these times or frequencies, as
+        [antenna, place].
+        """
         angles = np.outer(self._rates, places)
         return np.exp(self._heights @ np.concatenate([np.cos(angles), np.sin(angles)]))
 
 
 class GainErrors:
+    """Simulated errors in the antennas' gains: a drift in time, multiplied by a bandpass."""
+
     def __init__(self, preset: Preset, start: float, rng: np.random.Generator) -> None:
         count, self._start = preset.antennas, start
         hertz = preset.bandpass_scale * preset.bandwidth * preset.frequency
@@ -54,11 +61,11 @@ class GainErrors:
     def at(
         self, times: NDArray[np.float64], frequencies: NDArray[np.float64]
     ) -> NDArray[np.complex128]:
-        """[time, frequency, antenna]"""
+        """Return the simulated gains, as [time, frequency, antenna]."""
         return self._drift.at(times - self._start).T[:, None] * self._bandpass.at(frequencies).T
 
     def corrupt(self, visibilities: NDArray[np.complex64], sampling: Sampling) -> None:
-        """Multiply, in place, by g_p conj(g_q) for each row's antennas p and q."""
+        """Multiply visibilities, in place, by the gains g_p conj(g_q) of each row's antennas."""
         assert sampling.times is not None and sampling.antennas is not None
         first, second = sampling.antennas.T
         if self._drift:

@@ -9,7 +9,7 @@ from skyfacet.errors import BadInputError
 
 @dataclass(frozen=True)
 class Preset:
-    """The figures that an observation must have. The array and the pixel scale follow from them."""
+    """The parameters of a simulated observation. The array and the pixel scale follow from them."""
 
     antennas: int
     channels: int

@@ -23,7 +23,9 @@ _FLAGGED_BANDS = 2  # where weights have a period
 
 
 class Receivers:
-    """A sample's weight is its row's factor times the value of its row's spectrum in its channel.
+    """The simulated weights, flags and noise of an observation.
+
+    A sample's weight is its row's factor times the value of its row's spectrum in its channel.
 
     Both are multiples of small powers of two, so sums of weights are exact in any order.
 
@@ -63,7 +65,9 @@ class Receivers:
         return not (self._preset.uneven_weights or self._preset.flagged)
 
     def row_weights(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
-        """Each row's factor, which is 0 if the row is flagged, and the number of its spectrum."""
+        """Return each row's weight factor, 0 if it is flagged, and the number of its weight
+        spectrum.
+        """
         hashes = self._hash(rows, 0)
         factors = ((hashes >> 40) < self._kept_rows * 2**24).astype(np.float32)
         if self._preset.uneven_weights:
@@ -72,7 +76,9 @@ class Receivers:
         return factors, (hashes >> 32).view(np.int64) & (_SPECTRA - 1)
 
     def weights(self, rows: NDArray[np.int64], band: slice) -> NDArray[np.float32]:
-        """[row, channel], or [row, 1] if all are 1."""
+        """Return the weights of these rows in one sub-band, as [row, channel], or [row, 1] if all
+        are 1.
+        """
         if self.unit_weights:
             return np.ones((len(rows), 1), np.float32)
         factors, spectra = self.row_weights(rows)
@@ -108,7 +114,7 @@ class Receivers:
             visibilities.real += np.float32(INTERFERENCE) * (weights == 0)
 
     def _hash(self, rows: NDArray[np.int64], stream: int) -> NDArray[np.uint64]:
-        """SplitMix64's hash of each row's number. Its high bits are the good ones."""
+        """Hash each row's number with SplitMix64. Its high bits are the good ones."""
         state = (rows * 4 + stream).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + self._key
         state = (state ^ (state >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
         return (state ^ (state >> 27)) * np.uint64(0x94D049BB133111EB)
@@ -117,7 +123,10 @@ class Receivers:
 def _kept_channels(
     preset: Preset, period: int, share: float, rng: np.random.Generator
 ) -> NDArray[np.bool_]:
-    """Flag scattered channels, or if weights have a period, a few bands of whole periods."""
+    """Choose which channels stay unflagged, as a mask.
+
+    Scattered channels are flagged, or if weights have a period, a few bands of whole periods.
+    """
     if not preset.weight_period:
         return rng.permutation(preset.channels) < round(share * preset.channels)
     kept = np.ones(math.ceil(preset.channels / period), bool)

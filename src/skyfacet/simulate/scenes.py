@@ -22,7 +22,7 @@ def populate(preset: Preset, rng: np.random.Generator) -> Sources:
 
 
 def _test_pattern(size: int, count: int, rng: np.random.Generator) -> Sources:
-    """Points where errors are worst: on corners, and on the seams of 2 x 2 to 8 x 8 facets."""
+    """Make point sources where imaging errors are worst: on corners, and on the seams of facets."""
     last, eighth, half = size - 1, size // 8, size // 2
     y, x = rng.integers(0, size, (2, count + 8))
     y[:7] = 0, last, 2 * eighth, 0, last, half - 1, 7 * eighth
@@ -31,7 +31,9 @@ def _test_pattern(size: int, count: int, rng: np.random.Generator) -> Sources:
 
 
 def _showpiece(size: int, count: int, rng: np.random.Generator) -> Sources:
-    """A radio galaxy, a supernova shell and a spiral, over a field of points."""
+    """Make a sky of a radio galaxy, a supernova shell and a spiral, over a field of
+    point sources.
+    """
     y, x = rng.integers(0, size, (2, count))
     field = _sources(y, x, np.minimum(1, 0.07 * (1 + rng.pareto(1.2, count))))
     parts = [
@@ -92,7 +94,10 @@ def _blobs(position: ArrayLike, axis: ArrayLike, ratio: ArrayLike, peak: ArrayLi
 
 
 def _place(shape: Shape, centre: complex, scale: complex, size: int) -> Sources:
-    """Turn and scale a shape, and put it at `centre`. Both are shares of the image's width."""
+    """Rotate and scale a shape, and put it at `centre`.
+
+    Both are fractions of the image's width. Both are shares of the image's width.
+    """
     position, axis, ratio, peak = shape.T
     position, axis = (centre + scale * position) * size, scale * axis * size
     major, minor = np.maximum(_NARROWEST, [np.abs(axis), np.abs(axis) * ratio.real])
@@ -101,7 +106,7 @@ def _place(shape: Shape, centre: complex, scale: complex, size: int) -> Sources:
 
 
 def _sources(*fields: NDArray[np.generic]) -> Sources:
-    """Sources from the leading fields of SOURCE. The others are 0."""
+    """Build `SOURCE` records from arrays of their first fields. The others are 0."""
     sources = np.zeros(len(fields[0]), SOURCE)
     for name, values in zip(SOURCE.names or (), fields, strict=False):
         sources[name] = values

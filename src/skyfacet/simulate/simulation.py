@@ -43,7 +43,9 @@ class Dump:
 
 
 class Simulation:
-    """An observation that exists only as a recipe. Threads may share one.
+    """A simulated observation, whose data are generated on demand from a preset and a seed.
+
+    Threads may share one.
 
     `dumps` gives it in time order, and `chunk` gives the chunks that ingest would cut from that.
     """
@@ -94,12 +96,12 @@ class Simulation:
 
     @property
     def block_count(self) -> int:
-        """The number of runs of dumps that are sorted together."""
+        """The number of blocks of dumps whose rows are sorted together."""
         return len(self._blocks)
 
     @property
     def largest_chunk_bytes(self) -> int:
-        """A bound: uvw, number, time, antennas, visibilities and weights for each row."""
+        """An upper bound on the bytes of any one chunk of this simulation."""
         each = 8 if self.receivers.unit_weights else 12
         channels = max(band.stop - band.start for band in self._bands)
         rows = max_group_rows(len(self._blocks.span(0)), self.frequencies)
@@ -112,7 +114,7 @@ class Simulation:
         return self._sample(self._blocks.rows(group), self._bands[band])
 
     def block_sampling(self, block: int, index: int) -> Sampling:
-        """The sampling of a chunk that is numbered within its block, as in `block_summaries`."""
+        """Return the coordinates of a chunk that is numbered within its block of dumps."""
         group, band = divmod(index, len(self._bands))
         return self._sample(self._blocks.rows_in_block(block, group), self._bands[band])
 
@@ -120,11 +122,15 @@ class Simulation:
         return self.observe(self.sampling(index))
 
     def footprints(self) -> NDArray[np.void]:
-        """Every chunk's FOOTPRINT, without generating any."""
+        """Return every chunk's bounds in (u, v, w), as `FOOTPRINT` records, without generating any
+        data.
+        """
         return np.concatenate(list(map(self.block_footprints, range(self.block_count))))
 
     def block_footprints(self, block: int) -> NDArray[np.void]:
-        """The FOOTPRINT of each chunk of one block."""
+        """Return the bounds in (u, v, w) of each chunk of one block of dumps, as `FOOTPRINT`
+        records.
+        """
         columns, bands = self._blocks.uvw(block).T, [self.frequencies[b] for b in self._bands]
         extents = [
             group_extents(columns.take(rows, axis=1).T, edges)
@@ -133,11 +139,15 @@ class Simulation:
         return spread_over_bands(np.concatenate(extents), bands).ravel()
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
-        """Every chunk's SUMMARY, likewise, a block at a time."""
+        """Yield every chunk's `SUMMARY` record, a block of dumps at a time, without generating any
+        data.
+        """
         return map(self.block_summaries, range(self.block_count))
 
     def block_summaries(self, block: int) -> NDArray[np.void]:
-        """The SUMMARY of each chunk of one block."""
+        """Return the footprint, times and weight of each chunk of one block, as
+        `SUMMARY` records.
+        """
         groups, first_row = self._blocks.groups(block), self._blocks.span(block).start
         out = np.zeros((len(groups), len(self._bands)), SUMMARY)
         out["footprint"] = self.block_footprints(block).reshape(out.shape)
@@ -154,7 +164,9 @@ class Simulation:
         return out.ravel()
 
     def tally(self) -> Tally:
-        """What ingest would accept."""
+        """Count the chunks, visibilities and weights that ingesting this simulation
+        would accept.
+        """
         if self.receivers.unit_weights:
             return Tally(self.chunk_count, self.visibilities, Fraction(self.visibilities))
         weight_sum = Fraction(0)
@@ -165,7 +177,9 @@ class Simulation:
         return Tally(self.chunk_count, self.visibilities, weight_sum)
 
     def describe(self) -> dict[str, float]:
-        """The figures that make an observation hard, measured from its tracks."""
+        """Measure the figures that make this observation hard to image, such as its field and w
+        range.
+        """
         longest, deepest = np.array(self.tracks.extent) * self.frequencies[-1] / SPEED_OF_LIGHT
         return {
             "visibilities": self.visibilities,
@@ -179,13 +193,13 @@ class Simulation:
         }
 
     def model(self, y: slice, x: slice) -> NDArray[np.float32]:
-        """A region of the true sky, in Jy/pixel."""
+        """Return the region [y, x] of the true sky, in Jy/pixel."""
         return self.sky.model(y, x)
 
     def periodic_weights(
         self, rows: NDArray[np.int64]
     ) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
-        """These rows' weights in the compact form that `reference.closed_form_invert` takes.
+        """Return these rows' weights in the compact form that `reference.closed_form_invert` takes.
 
         Returns:
             One period of each row's weights, as [row, channel of the period], and the channels
@@ -197,11 +211,11 @@ class Simulation:
         return factors[:, None] * self.receivers.periods[spectra], self.receivers.kept_channels
 
     def gains(self) -> NDArray[np.complex128]:
-        """The true gains, as [dump, channel, antenna]."""
+        """Return the true gains, as [dump, channel, antenna]."""
         return self._gains.at(self._times, self.frequencies)
 
     def dumps(self, chosen: slice | None = None) -> Iterator[Dump]:
-        """The same data as the chunks, in time order: of all the dumps, or of some."""
+        """Yield the simulated data in time order, for all the dumps or for the `chosen` ones."""
         count, step = self.tracks.rows_per_dump, _DUMP_VISIBILITIES // len(self.frequencies)
         for dump, start in product(
             range(self.tracks.dumps)[chosen or slice(None)], range(0, count, step)
@@ -232,7 +246,8 @@ class Simulation:
         )
 
     def observe(self, sampling: Sampling, visibilities: bool = True) -> Chunk:
-        """Generate any rows, in a run of channels of one sub-band.
+        """Generate the visibilities and weights of any rows, in consecutive channels of one
+        sub-band.
 
         Without `visibilities`, only the weights are generated, and the visibilities are all 0.
         """
@@ -255,5 +270,5 @@ def _some_groups(groups: RowGroups) -> Iterator[tuple[NDArray[np.int64], NDArray
 
 
 def _centres(count: int) -> NDArray[np.float64]:
-    """The middles of `count` equal parts of -1/2 to 1/2."""
+    """Return the centres of `count` equal parts of the interval from -1/2 to 1/2."""
     return (np.arange(count) + 0.5) / count - 0.5

@@ -28,6 +28,8 @@ _BATCHES_IN_SLAB = 16  # likewise for their progressions
 
 @dataclass(frozen=True)
 class Sky:
+    """A simulated sky of point sources and Gaussians."""
+
     image: ImageGeometry
     sources: NDArray[np.void]  # of SOURCE
 
@@ -38,7 +40,7 @@ class Sky:
         return points["y"].astype(np.int64), points["x"].astype(np.int64), points["flux"]
 
     def model(self, y: slice, x: slice) -> NDArray[np.float32]:
-        """A region of the sky in Jy/pixel."""
+        """Draw the region [y, x] of the sky, in Jy/pixel."""
         ys, xs = np.arange(self.image.size)[y], np.arange(self.image.size)[x]
         pixels = np.zeros((len(ys), len(xs)), np.float32)
         for y0, x0, flux, major, minor, angle in self.sources.tolist():
@@ -54,7 +56,8 @@ class Sky:
     def visibilities(
         self, uvw: NDArray[np.float64], frequencies: NDArray[np.float64]
     ) -> NDArray[np.complex64]:
-        """[row, channel] for a narrow block of evenly spaced channels.
+        """Compute the sky's visibilities, as [row, channel], in a narrow block of evenly spaced
+        channels.
 
         Along a row, a source's term is first x ratio^channel. Writing channel = a B + b, that is
         (first x ratio^(a B)) x ratio^b, so the sum over sources is a small matrix product,
@@ -81,7 +84,9 @@ class Sky:
     def _progressions(
         self, uvw: NDArray[np.float64], frequencies: NDArray[np.float64]
     ) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
-        """Each [row, source] term in the first channel, and its ratio from channel to channel."""
+        """Return each [row, source] visibility in the first channel, and its ratio between
+        channels.
+        """
         sources, size, pixel = self.sources, self.image.size, self.image.pixel
         per_metre = frequencies / SPEED_OF_LIGHT
         start, middle = per_metre[0], per_metre.mean()
@@ -107,7 +112,9 @@ class Sky:
 
 
 def _phasors(turns: NDArray[np.float64]) -> NDArray[np.complex128]:
-    """exp(2 pi i turns) by the half-angle tangent, which NumPy vectorises, unlike the sine."""
+    """Compute exp(2 pi i turns) by the half-angle tangent, which NumPy vectorises,
+    unlike the sine.
+    """
     tangent = np.tan(np.pi * (turns - np.rint(turns)))
     scale = 2 / (1 + tangent**2)
     out = np.empty(turns.shape, np.complex128)

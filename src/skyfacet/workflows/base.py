@@ -26,7 +26,9 @@ _NOT_YET = Ref("", 0, "")
 
 @dataclass(eq=False)
 class Outcome:
-    """One step, as its workflow sees it."""
+    """One step of a run as its workflow sees it: the operation, and its result if it
+    has finished.
+    """
 
     name: str
     operation: Operation
@@ -48,7 +50,7 @@ class Outcome:
 
     @property
     def result(self) -> Input:
-        """The input by which a later operation reads what this one has made."""
+        """A reference by which a later operation can read this step's result."""
         return Input(self.name, (self.record and self.record.manifest) or _NOT_YET)
 
     @property
@@ -66,7 +68,7 @@ class Outcome:
 
 
 class History:
-    """The steps of one replay of a workflow, and its verdicts on them."""
+    """The steps that a workflow has asked for in one replay, and which of them it has discarded."""
 
     def __init__(self, records: Sequence[Step]) -> None:
         self.outcomes: list[Outcome] = []
@@ -76,7 +78,11 @@ class History:
     def run(
         self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
     ) -> Outcome:
-        """Take a step. Its name must be its own, and is how users ask for its result."""
+        """Add a step to the run, and return its outcome, which has results if it has finished.
+
+        Its name must be unique, and is how users ask for its result. Its name must be its own, and
+        is how users ask for its result.
+        """
         place = len(self.outcomes)
         record = self._records[place] if place < len(self._records) else None
         if record and (record.operation["type"], record.series) != (
@@ -103,25 +109,25 @@ class History:
         return next((each for each in alike if not each.discarded), None)
 
     def discard_from(self, first: Outcome) -> None:
-        """Go back to before this step."""
+        """Discard this step and all later ones, so that the run goes back to before it."""
         for each in self.outcomes[self.outcomes.index(first) :]:
             each.discarded = True
 
 
 @dataclass(frozen=True, kw_only=True)
 class Workflow(ABC):
-    """A request, with its inputs found and its passes planned."""
+    """The logic that chooses a run's steps, with the inputs and plans that it needs."""
 
     @abstractmethod
     def steps(self, history: History) -> None:
-        """Call `history.run` for each step, in order."""
+        """Choose the run's steps, by calling `history.run` for each in order."""
 
     def aliases(self, history: History) -> dict[str, str]:
         """Return the steps that general names, such as `image` and `gains`, stand for now."""
         return {}
 
     def max_bytes(self, forecast: list[Outcome]) -> int:
-        """Return the room that a new run takes from its owner's quota."""
+        """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
 
     def replay(self, finished: Sequence[Step]) -> History:
@@ -130,7 +136,7 @@ class Workflow(ABC):
         return history
 
     def agenda(self, finished: Sequence[Step]) -> Agenda:
-        """Return a run's steps after these have finished: one more, unless the run is over.
+        """Return a run's steps once these have finished: they and the next, unless the run is over.
 
         The rest of the run's progress is shared among the steps to come by their expected effort.
         """
@@ -161,7 +167,9 @@ class Workflow(ABC):
 
 
 def _chance_after(first: Outcome, later: Outcome) -> float:
-    """Once a cycle has come to some step, its later steps are that much more likely."""
+    """Return the probability that the step `later` is taken, given that the run has reached
+    `first`.
+    """
     return min(later.chance / first.chance, 1.0) if later.series == first.series else later.chance
 
 
@@ -186,7 +194,10 @@ def _step_for(outcome: Outcome, share: float, later: list[Outcome]) -> Step:
 
 @dataclass
 class Documents:
-    """What a new workflow refers to. Nothing is stored until the run has been accepted."""
+    """The plans and other small objects that a new run refers to, held until it is accepted.
+
+    Nothing is stored until the run has been accepted.
+    """
 
     run: str
     contents: dict[Ref, bytes] = field(default_factory=dict)
@@ -201,7 +212,10 @@ class Documents:
     def dataset(
         self, observation: Observation, plan: Plan, picks: bytes | None = None, thin: bool = False
     ) -> Dataset:
-        """Refer to planned data. If the observation is a view, `picks` are its chunks."""
+        """Register an observation and its plan as a step's input.
+
+        For a view, `picks` are its chunks. If the observation is a view, `picks` are its chunks.
+        """
         if picks:
             observation = replace(observation, table=self.add("picks", picks))
         self.needs |= folders_of(observation)
@@ -210,11 +224,11 @@ class Documents:
         return Dataset(observation, self.add("plan", plan.encode()), seconds, pixels, thin)
 
     def image(self, name: str, image: StoredImage) -> Input:
-        """Refer to an image that was uploaded, or that another run has made."""
+        """Register an uploaded image, or another run's, as an input of the new run."""
         self.needs |= folders_of(*refs_in(image))
         return Input(None, self.add(name, encode(Manifest(Tally(), (), image))))
 
     def result(self, manifest: Ref) -> Input:
-        """Refer to the result of another run's step."""
+        """Register the result of another run's step as an input of the new run."""
         self.needs |= folders_of(manifest)
         return Input(None, manifest)

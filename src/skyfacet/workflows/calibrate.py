@@ -37,7 +37,10 @@ class Calibrate(Workflow):
 
 
 def is_usable(solve: Mapping[str, float]) -> bool:
-    """Return whether a solve has left enough gains unflagged. A copy, with no figures, has."""
+    """Return whether a solve has left enough gains unflagged.
+
+    Gains copied from a parent run have.
+    """
     return solve.get("flagged_fraction", 0) <= MAX_FLAGGED
 
 

@@ -42,7 +42,10 @@ class Clean(Workflow):
 
 
 class Cleaner:
-    """The state of one replay of cleaning. Self-calibration extends it."""
+    """The logic and state of cleaning, during one replay of its workflow.
+
+    Self-calibration extends it.
+    """
 
     def __init__(self, settings: Clean, history: History) -> None:
         self.settings, self.history = settings, history
@@ -76,7 +79,9 @@ class Cleaner:
                 return
 
     def needs_no_residual(self, round: Outcome) -> bool:
-        """Return whether the last residual stands, since the round was in vain or has diverged."""
+        """Return whether a round of minor cycles changed nothing or diverged, so needs no new
+        residual.
+        """
         if round.statistics.get("nothing_to_gain"):
             return True
         if round.data.thin:  # this series has yet to see its own data
@@ -87,11 +92,17 @@ class Cleaner:
         return not round.statistics["iterations"] and gains_of(self.residual) == self.gains
 
     def is_conclusive(self, round: Outcome) -> bool:
-        """Return whether a round has seen the kind of residual that its series makes."""
+        """Return whether a round measured the same kind of residual as the rest of its
+        cycle will.
+        """
         return True
 
     def restore(self) -> Outcome:
-        """Restore. That measures the last major cycle: if it diverged, restore the one before."""
+        """Add the step that restores the image.
+
+        That step measures the last major cycle, and if that diverged, the one before is restored.
+        That measures the last major cycle: if it diverged, restore the one before.
+        """
         self.update_psf(None)
         restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning)
         image = self.run("image", restore, self._on_facets())
@@ -171,11 +182,16 @@ class Cleaner:
 
     @property
     def rounds(self) -> list[Outcome]:
-        """The sound minor cycles so far. Each has measured the residual before it."""
+        """The finished rounds of minor cycles that have not been discarded.
+
+        Each has measured the residual before it.
+        """
         return [each for each in self.history.sound if isinstance(each.operation, MinorCycle)]
 
     def rounds_like(self, round: Outcome) -> list[Outcome]:
-        """Return the sound rounds of the same series that saw as much of the data."""
+        """Return the kept rounds of the same cycle that worked on the same data,
+        thinned or whole.
+        """
         key = round.series, round.data.thin
         return [each for each in self.rounds if (each.series, each.data.thin) == key]
 

@@ -43,7 +43,7 @@ _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
 
 @dataclass(frozen=True)
 class Stage:
-    """One of the run's cycles."""
+    """One cycle of a self-calibration run, with its name and its solver's settings."""
 
     series: str
     cycle: Cycle
@@ -80,14 +80,17 @@ class SelfCalibrate(Clean):
         return super().aliases(history) | ({"gains": gains.step} if gains and gains.step else {})
 
     def max_bytes(self, forecast: list[Outcome]) -> int:
-        """Most major cycles expire: see `expire_old_images`. One more is being written."""
+        """Return the quota that the run reserves, allowing for old images that will be deleted.
+
+        See `expire_old_images`. One more is being written.
+        """
         models = [each for each in forecast if each.kind == "model"]
         expiring = models[len({each.series for each in models}) + SPARE_MAJOR_CYCLES + 1 :]
         return super().max_bytes(forecast) - 2 * sum(each.stored_bytes for each in expiring)
 
 
 class SelfCalibrator(Cleaner):
-    """The state of one replay of self-calibration."""
+    """The logic and state of self-calibration, during one replay of its workflow."""
 
     settings: SelfCalibrate
 
@@ -105,7 +108,10 @@ class SelfCalibrator(Cleaner):
         """Whether the run ends with the image of cleaning alone."""
 
     def begin(self) -> None:
-        """Make the first images. A branch copies a model and gains too, and makes a residual."""
+        """Add the steps that make the first images.
+
+        A branch copies a model and gains too, and makes a residual.
+        """
         super().begin()
         if self.thinned:
             self.make_psf("thin-psf", self.thinned, None)
@@ -191,7 +197,10 @@ class SelfCalibrator(Cleaner):
     # After a round of minor cycles
 
     def _accept_round(self, round: Outcome) -> bool:
-        """Judge a round of a cycle. Return whether the cycle goes on."""
+        """Check a round of minor cycles for divergence, and return whether its cycle goes on.
+
+        Return whether the cycle goes on.
+        """
         found = round.statistics
         if found.get("nothing_to_gain"):
             return False
@@ -221,7 +230,10 @@ class SelfCalibrator(Cleaner):
         return not round.data.thin and round is not self._measure_without_gains()
 
     def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
-        """Only a residual of all the data, with its latest gains, that was cleaned as deeply."""
+        """Return the evidence for skipping the next round of cleaning, or None if there is none.
+
+        Only a residual of all the data counts, with its latest gains, and cleaned as deeply.
+        """
         residual, rounds = self.residual, self.rounds
         if not (rounds and residual.finished and gains_of(residual)) or residual.data.thin:
             return None
@@ -256,7 +268,10 @@ class SelfCalibrator(Cleaner):
         return self.run(f"gains-{label}", alone, data, stage.series, chance)
 
     def _accept_solve(self, solve: Outcome, stage: Stage, last: bool) -> bool:
-        """Apply good gains, and give poor ones more data. Return whether the cycle goes on."""
+        """Apply a solve's gains if they are good, or else give the next solve more data.
+
+        Return whether the cycle goes on.
+        """
         found, usable = solve.statistics, is_usable(solve.statistics)
         if self.comparison and not (usable and safeguards.errors_are_clear(found)):
             self._lengthen_intervals(solve, stage)
@@ -277,7 +292,10 @@ class SelfCalibrator(Cleaner):
         self.gains = solve.result if safeguards.worth_applying(solve.statistics) else None
 
     def _lengthen_intervals(self, solve: Outcome, stage: Stage) -> bool:
-        """Set the intervals by a solve's signal to noise. Return whether they have grown."""
+        """Lengthen the solution intervals if a solve's signal to noise is low.
+
+        Return whether they have grown.
+        """
         found, before = solve.statistics, self.pooling
         if stage.cycle.adaptive:
             self.pooling = min(
@@ -357,7 +375,8 @@ class SelfCalibrator(Cleaner):
             self.make_psf(f"psf-{number}", residual.data, gains, latest)
 
     def expire_old_images(self, series: str = "") -> None:
-        """Once too many major cycles are held, give up the oldest that nothing can go back to.
+        """Mark the oldest images that the run can no longer need for deletion, once it holds too
+        many.
 
         A branch begins from the end of a series. Going back may undo the last round, or all those
         from the quietest on, and then needs the major cycle before. Gains always stay.
@@ -406,7 +425,10 @@ def _is_empty(round: Outcome) -> bool:
 
 
 def _has_stalled(rounds: list[Outcome]) -> bool:
-    """A model that is made afresh may swing, and is still improving while its peak falls."""
+    """Return whether the last three rounds of cleaning have stopped lowering the noise.
+
+    A model that is made afresh may swing, and is still improving while its peak falls.
+    """
     if len(rounds) < 3:
         return False
     first, middle, last = (each.statistics for each in rounds[-3:])
@@ -416,7 +438,10 @@ def _has_stalled(rounds: list[Outcome]) -> bool:
 
 
 def _thermal_noise_by_thinning(rounds: list[Outcome]) -> float:
-    """Compare the last thinned round with the next. Return 0 unless the model had settled."""
+    """Estimate the thermal noise from the last round on thinned data and the first on all of them.
+
+    Return 0 unless the model had settled.
+    """
     for (earlier, thin), whole in zip(pairwise(rounds), rounds[2:], strict=False):
         noises = [each.statistics["noise"] for each in (earlier, thin, whole)]
         changes = earlier.data.thin and thin.data.thin and not whole.data.thin

@@ -67,7 +67,10 @@ class Cluster:
     def suggest(
         self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
     ) -> ImageSuggestion:
-        """The size and scale that suit the data, and why. Give one to have the other fit it."""
+        """Suggest the image size and scale that suit the data, with reasons.
+
+        Give one to have the other fit it.
+        """
         return self.client.suggest(names, size, wording.pixel(scale))
 
     @with_options
@@ -173,11 +176,11 @@ class Cluster:
         return Run(self.client, status.id)
 
     def run(self, id: str) -> Run:
-        """A run that was submitted earlier, by anyone and in any way."""
+        """Look up a run by its id, whoever submitted it."""
         return Run(self.client, self.client.status(id).id)
 
     def runs(self) -> list[Run]:
-        """The queue and the last 100 runs to end, oldest first."""
+        """List the active runs and the last 100 to end, oldest first."""
         return [Run(self.client, each.id) for each in self.client.runs(recent=True)]
 
 

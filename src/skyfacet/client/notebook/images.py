@@ -23,7 +23,9 @@ _ALONE = ("BTYPE", "TELESCOP", "DATE-OBS", "BMAJ", "BMIN", "BPA")
 
 
 class Image:
-    """One product of a run. `image[y0:y1, x0:x1]` cuts out by pixels, and `cutout` on the sky.
+    """An image that a run has made, which stays on the cluster until parts are asked for.
+
+    `image[y0:y1, x0:x1]` cuts out by pixels, and `cutout` on the sky.
 
     A cut-out is astropy's `CCDData`, with its own `wcs` and `unit`. If the run fitted a beam,
     its `meta` has BMAJ, BMIN and BPA, in degrees. Its `write` method makes a FITS file.
@@ -51,7 +53,7 @@ class Image:
         )
 
     def __getitem__(self, where: tuple[slice, slice]) -> CCDData:
-        """The pixels under two slices, y first."""
+        """Download the cut-out under two slices of pixels, y first."""
         if not (isinstance(where, tuple) and [type(each) for each in where] == [slice, slice]):
             raise BadInputError("Give two slices, y first, as in image[100:200, 300:400].")
         y, x = (range(self.shape[0])[each] for each in where)
@@ -62,7 +64,9 @@ class Image:
         return CCDData(self._remote.region(*where), unit=self.unit, wcs=self.wcs[where], meta=meta)
 
     def cutout(self, centre: SkyCoord, width: Written) -> CCDData:
-        """A square of this angular width, less whatever of it lies beyond the image's edge."""
+        """Download a square cut-out of this angular width around a position, clipped at the image's
+        edge.
+        """
         pixels = round(quantities.angle(width) / self._remote.info.geometry.pixel)
         x, y = self.wcs.world_to_pixel(centre)
         if pixels < 1 or not centre.isscalar:
@@ -77,10 +81,13 @@ class Image:
         return self[where]
 
     def open(self) -> xarray.DataArray:
-        """The whole image over the direction cosines `m` and `l`. Only what is used is fetched."""
+        """Open the whole image lazily, as an xarray array over the direction cosines `m` and `l`.
+
+        Only what is used is fetched.
+        """
         return self._client.open_image(self._run, self._product)["image"]
 
     def write(self, path: str | Path) -> None:
-        """The whole image as FITS, or as Zarr if the path ends in .zarr, a tile at a time."""
+        """Write the whole image as FITS, or as Zarr if the path ends in .zarr, a tile at a time."""
         with display.progress_bar(f"Writing the {self._product}") as update:
             self._client.export_image(self._run, path, update, self._product)

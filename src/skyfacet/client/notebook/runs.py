@@ -15,7 +15,7 @@ from skyfacet.data.quantities import Written
 
 @dataclass(frozen=True)
 class Run:
-    """Only a name for the run, which goes on whatever becomes of the notebook."""
+    """A handle on a run in the cluster, which goes on whatever becomes of the notebook."""
 
     client: Client = field(compare=False)
     id: str
@@ -34,7 +34,7 @@ class Run:
         return f"{text}; {now.error}>" if now.error else f"{text}>"
 
     def status(self) -> RunStatus:
-        """Its state, progress, steps, products and provenance, as they are now."""
+        """Fetch the run's present state, progress, steps, products and provenance."""
         return self.client.status(self.id)
 
     def wait(self, timeout: "Written | None" = None) -> Self:
@@ -53,15 +53,17 @@ class Run:
         self.client.cancel(self.id)
 
     def image(self, product: str = "image") -> Image:
-        """One of the run's products, such as `"psf"`. No pixel is fetched yet."""
+        """Return one of the run's images, such as `"psf"`. No pixel is fetched yet."""
         return Image(self.client, self.id, product)
 
     def sources(self) -> QTable:
-        """The catalogue of sources of a run that has cleaned, brightest first."""
+        """Download the catalogue of sources of a run that has cleaned, brightest first."""
         return self.client.sources(self.id)
 
     def gains(self, product: str | None = None) -> xarray.Dataset:
-        """One of the run's tables of gains, by default the last, as [time, frequency, antenna]."""
+        """Download one of the run's tables of gains, by default the last, as [time, frequency,
+        antenna].
+        """
         return self.client.gains(self.id, product)
 
     def to_ms(self, path: str | Path | list[str | Path]) -> None:

@@ -13,13 +13,13 @@ router = APIRouter(tags=["deletion"])
 
 @router.delete("/runs/{id}", status_code=204)
 def delete_run(context: Shared, caller: Caller, id: Identifier) -> None:
-    """A run that has ended, with its results. Its id cannot be used again."""
+    """Delete a run that has ended, with its results. Its id cannot be used again."""
     context.deletion.delete_run(id, caller)
 
 
 @router.delete("/observations/{name}/sealed", status_code=204)
 async def delete_observation(context: Shared, caller: Caller, name: str, id: Identifier) -> None:
-    """Refused while a run in the queue needs it, or a prediction for it is kept."""
+    """Delete an observation, unless a queued run needs it or a prediction for it is kept."""
     await context.planning.run(partial(context.deletion.delete_observation, name, id, caller))
 
 

@@ -20,7 +20,7 @@ router = APIRouter(tags=["cluster"])
 
 
 class Roll:
-    """Who is alive, who leads and who is being drained."""
+    """A snapshot of which nodes are alive, which one leads, and which are being drained."""
 
     def __init__(self, catalog: Catalog) -> None:
         self.live = live_nodes(catalog)
@@ -39,14 +39,17 @@ class Roll:
 
 @router.put("/nodes/{name}/drain")
 async def drain_node(context: Shared, caller: Caller, name: str, force: bool = False) -> DrainInfo:
-    """Refused if the other nodes cannot take over, unless forced: then runs wait for more."""
+    """Start moving all work off a node.
+
+    This is refused if the other nodes cannot take over, unless it is forced: then runs wait.
+    """
     caller.require_admin("drain a node")
     return await context.planning.run(partial(_drain, context, name, force))
 
 
 @router.get("/nodes/{name}/drain")
 def get_drain(context: Shared, name: str) -> DrainInfo:
-    """Once a node is `drained`, stopping it costs nothing."""
+    """Get a node's state of draining. Once it is `drained`, stopping it costs nothing."""
     return DrainInfo(node=name, state=_roll_with(context.catalog, name).state(name))
 
 
@@ -94,8 +97,10 @@ def _objections(context: Context, roll: Roll, name: str) -> Iterator[str]:
 
 
 def _takes_room(plan: Plan, nodes: list[Node], free: dict[str, int]) -> bool:
-    """Whether the run fits in what is free, which is then less. Only the coordinator knows for
-    sure, since it places facets as runs come and go."""
+    """Return whether a run's facets fit in the nodes' free memory, and deduct them from `free`.
+
+    This is an estimate, since only the coordinator knows where it will place facets.
+    """
     wanted, taken = plan.layout.facet_count, {}
     for name, room in free.items():
         if (count := min(wanted, (room - plan.overhead_bytes) // plan.facet_bytes)) > 0:

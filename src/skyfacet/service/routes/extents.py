@@ -19,7 +19,9 @@ router = APIRouter(prefix="/observations", tags=["observations"])
 
 @router.get("/{name}/extent")
 async def get_extent(context: Shared, name: str) -> ImagingLimits:
-    """The longest baseline, the widest channel and the smallest dish of a sealed observation."""
+    """Get the longest baseline, the widest channel and the smallest dish of a sealed
+    observation.
+    """
     return await context.planning.run(partial(context.killable, partial(_measure, context, name)))
 
 
@@ -36,7 +38,10 @@ def _measure(context: Context, name: str) -> ImagingLimits:
 
 
 def _reach(source: WholeSource) -> float:
-    """A footprint takes in flagged rows, whose uvw may be wild, so the farthest chunks are read."""
+    """Find the longest unflagged baseline, in wavelengths along u or v.
+
+    A footprint includes flagged rows, whose uvw may be wild, so the farthest chunks are read.
+    """
     bounds = np.concatenate(list(map(_bounds, source.summaries())))
     found = 0.0
     for reads, index in enumerate(np.argsort(-bounds)[: MAX_READS + 1].tolist()):

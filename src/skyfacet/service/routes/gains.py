@@ -19,7 +19,7 @@ Table = Annotated[
 
 @router.get("")
 def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsInfo:
-    """The table's axes, and how well it fits."""
+    """Get the axes of a run's table of gains, and statistics of how well it fits."""
     run = context.runs.get(id)
     name, gains = gains_of(context.runs, run, product)
     return GainsInfo(
@@ -34,7 +34,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
 
 @router.get("/{index}", response_class=Response, responses=BINARY_RESPONSE)
 def get_gain_tile(context: Shared, id: Identifier, index: Index, product: Table = None) -> Response:
-    """Packed little-endian (complex64 gain, float32 signal to noise, uint8 flag).
+    """Get one tile of a run's gains, as little-endian (complex64 gain, float32 SNR, uint8 flag).
 
     All the tiles together are a [band, time, antenna] array.
     """

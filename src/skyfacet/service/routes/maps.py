@@ -1,4 +1,4 @@
-"""Where a pass is: on the image, facet by facet, and on the uv plane, chunk by chunk."""
+"""Routes for the web page's maps of a pass's progress, across the image and the uv plane."""
 
 from functools import partial
 
@@ -25,7 +25,10 @@ class Outline(Answer):
 
 
 class Activity(Answer):
-    """Facets are numbered row by row. Those of a predict only serve, so they have no shares."""
+    """The progress of a running pass on each facet, and on a sample of its chunks.
+
+    Facets are numbered row by row. Those of a predict only serve, so they have no shares.
+    """
 
     step: str
     nodes: dict[int, str] = Field(description="By facet, where it is resident.")
@@ -36,13 +39,19 @@ class Activity(Answer):
 
 @router.get("/outline")
 async def get_outline(context: Shared, id: Identifier) -> Outline:
-    """What the pass has to cover. This reads the whole chunk table, so ask only once."""
+    """Get the facets and the uv coverage of a run's current pass, for drawing its progress.
+
+    This reads the whole chunk table, so ask only once.
+    """
     return await context.planning.run(partial(context.killable, partial(_outline, context, id)))
 
 
 @router.get("/activity")
 def get_activity(context: Shared, id: Identifier) -> Activity:
-    """How much of its outline a running pass has covered. Answered from the catalog alone."""
+    """Get how far a running pass has got on each facet and across the uv plane.
+
+    Answered from the catalog alone.
+    """
     run, live = context.runs.get(id), context.runs.live(id)
     placement = live.placement if live else {}
     bits = np.unpackbits(np.frombuffer(live.sample_streamed if live else b"", np.uint8))

@@ -48,7 +48,10 @@ _STORE_FIELDS = {
 def get_metrics(
     request: Request, context: Shared, scope: Literal["all", "cluster", "api"] = "all"
 ) -> Response:
-    """In Prometheus's text format. Scrape every node's `api`, and the `cluster` from only a few."""
+    """Get metrics in Prometheus's text format.
+
+    Scrape every node's `api`, and the `cluster` from only a few.
+    """
     registry = CollectorRegistry()
     if scope != "api":
         registry.register(_Cluster(context.runs))
@@ -62,7 +65,10 @@ class _Cluster(Collector):
         self._runs = runs
 
     def collect(self) -> Iterable[Metric]:
-        """An outage is when metrics are wanted most, so it is a value here, and not an error."""
+        """Return the cluster's metrics.
+
+        An outage of the catalog is reported as a value, not an error.
+        """
         try:
             catalog = self._runs.catalog
             found = [*_of_nodes(catalog), *_of_runs(self._runs), *_of_scrub(catalog)]
@@ -73,7 +79,7 @@ class _Cluster(Collector):
 
 
 def _of_store(store: Store) -> Iterator[Metric]:
-    """A figure that the store cannot tell has no sample."""
+    """Yield the store's health as gauges. A figure that the store cannot tell has no sample."""
     try:
         health = store.health()
     except UnavailableError:
@@ -146,7 +152,7 @@ def _state(run: Run) -> str:
 
 
 def _gauge(name: str, meaning: str, values: Mapping[Any, float], *labels: str) -> Metric:
-    """`values` has a tuple of labels' values for each key."""
+    """Build a Prometheus gauge from `values`, which are keyed by tuples of label values."""
     family = GaugeMetricFamily(f"skyfacet_{name}", meaning, labels=labels)
     for key, value in values.items():
         family.add_metric(key, float(value))

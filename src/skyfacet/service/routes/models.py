@@ -32,7 +32,7 @@ async def add_tile(
     dtype: PixelType,
     checksum: ChecksumHeader,
 ) -> None:
-    """A bare little-endian [y, x] array in Jy/pixel, padded with zeros to `tile` pixels a side."""
+    """Upload a tile of a model: little-endian [y, x] in Jy/pixel, zero-padded to `tile` a side."""
 
     def authorise(size: int) -> None:
         claim = 0 if context.models.is_claimed(model, caller) else record_bytes(None)
@@ -48,7 +48,7 @@ async def add_tile(
 async def commit_model(
     context: Shared, caller: Caller, model: Identifier, new: NewModel
 ) -> ImageInfo:
-    """Make the model exist, under an id of the client's choice. It can never change."""
+    """Finish uploading a model, under an id of the client's choice. It can never change."""
     parts = new.geometry, new.pointing, new.tile, new.dtype, new.tiles
 
     def commit() -> StoredImage:

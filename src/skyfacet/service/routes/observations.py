@@ -86,7 +86,10 @@ def declare_files(
     new: NewDelivery,
     id: ObservationId = None,
 ) -> DeliveryInfo:
-    """Say what one sender has, and learn how to number its chunks. It is safe to repeat."""
+    """Declare the files that one sender will ingest, and get the indices for their chunks.
+
+    It is safe to repeat.
+    """
     context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
     declared = context.observations.declare(
         name, sender, new.fingerprint, new.description, id, caller
@@ -96,7 +99,10 @@ def declare_files(
 
 @router.get("/{name}/progress")
 def get_ingest_progress(context: Shared, name: str, id: ObservationId = None) -> IngestProgress:
-    """What all senders have declared, and which chunks have arrived. Short at any size."""
+    """Get the files that all senders have declared, and the ranges of chunks that have arrived.
+
+    Short at any size.
+    """
     observations = context.observations
     observation, _ = observations.versioned(name, id)
     received = [(run.start, run.stop) for run in observations.received_ranges(name)]
@@ -105,7 +111,7 @@ def get_ingest_progress(context: Shared, name: str, id: ObservationId = None) ->
 
 
 def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> None:
-    """A request that is repeated, or an ingest that is resumed, stores nothing more."""
+    """Check the user's quota, unless the observation exists already and so needs no more room."""
     with suppress(NotFoundError):
         context.observations.get(name)
         return
@@ -119,7 +125,7 @@ def _remember_writer(context: Context, caller: User, name: str) -> None:
 
 
 def _authorisation(context: Context, caller: User, name: str) -> Callable[[int], None] | None:
-    """The check that comes before a chunk's body is read, or None if it would find nothing.
+    """Return the check of ownership and quota to make before an upload, or None if none is needed.
 
     Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
     """
@@ -136,7 +142,7 @@ def _authorisation(context: Context, caller: User, name: str) -> Callable[[int],
 
 @router.get("/{name}/contents")
 async def get_contents(context: Shared, name: str) -> Contents:
-    """The spectral windows, times and antennas of a sealed observation."""
+    """Get the spectral windows, times and antennas of a sealed observation."""
     return await context.planning.run(partial(context.killable, partial(_contents, context, name)))
 
 
@@ -176,7 +182,10 @@ async def put_chunk(
     checksum: ChecksumHeader,
     id: ObservationId = None,
 ) -> None:
-    """Acknowledged only once durable. Sending the same chunk again is harmless."""
+    """Upload one chunk, which is acknowledged only once it is durable.
+
+    Sending the same chunk again is harmless.
+    """
 
     def keep(body: memoryview) -> None:
         context.observations.accept(name, index, body, id, caller)
@@ -194,7 +203,10 @@ async def put_chunks(
     checksum: ChecksumHeader,
     id: ObservationId = None,
 ) -> None:
-    """Several chunks end to end, with an `index` for each. They share one object and commit."""
+    """Upload several chunks end to end, with an `index` for each.
+
+    They share one object and commit.
+    """
 
     def keep(body: memoryview) -> None:
         context.observations.accept_several(name, index, body, id, caller)
@@ -204,7 +216,7 @@ async def put_chunks(
 
 @router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)
 async def get_chunk(context: Shared, name: str, index: Index) -> Response:
-    """A chunk of a sealed observation, as it was accepted."""
+    """Download one chunk of a sealed observation, as it was accepted."""
     observation = await run_in_threadpool(context.observations.get, name)
     if observation.streamed:  # what generating it costs is up to whoever wrote the recipe
         generate = partial(_generated_chunk, context, observation, index)
@@ -228,13 +240,13 @@ def _generated_chunk(context: Context, observation: Observation, index: int) -> 
 def get_chunk_checksum(
     context: Shared, name: str, index: Index, id: ObservationId = None
 ) -> Checksum:
-    """Of an accepted chunk, so that a resumed ingest can tell whether its source has changed."""
+    """Get an accepted chunk's checksum, by which a resumed ingest notices a changed source."""
     return context.observations.chunk_checksum(name, index, id)
 
 
 @router.get("/{name}/chunks")
 def list_received_chunks(context: Shared, name: str) -> list[int]:
-    """The chunks that a resumed ingest can skip."""
+    """List the chunks that an observation has accepted, which a resumed ingest can skip."""
     return context.observations.received(name)
 
 

@@ -1,4 +1,7 @@
-"""What runs have made. An image is readable once its step ends; a predicted chunk, once whole."""
+"""Routes for reading the results of runs.
+
+An image is readable once its step ends; a predicted chunk, once whole.
+"""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -24,7 +27,10 @@ Product = Annotated[str, Query(max_length=64, description="One of the run's `pro
 
 
 def step_named(context: Context, id: str, product: str) -> str:
-    """The step that `product` means now. While a run cleans, `residual` and `model` move on."""
+    """Return the name of the step that `product` refers to now.
+
+    While a run cleans, `residual` and `model` move on.
+    """
     run = context.runs.get(id)
     return run.resolve_product(product)
 
@@ -38,7 +44,7 @@ def kept_manifest(context: Context, id: str, product: str) -> Manifest:
 
 @contextmanager
 def reading(context: Context, id: str, product: str) -> Iterator[None]:
-    """An image that expires while it is being read is gone, and not damaged."""
+    """Report an image that expires while it is being read as not found, rather than as damaged."""
     try:
         yield
     except DamagedError:
@@ -48,7 +54,9 @@ def reading(context: Context, id: str, product: str) -> Iterator[None]:
 
 @router.get("/manifest")
 def get_manifest(context: Shared, id: Identifier, product: Product = "image") -> ManifestInfo:
-    """What a finished step counted, beside what ingest accepted, and its image's checksums."""
+    """Get a finished step's counts, beside those that ingest accepted, and its image's
+    checksums.
+    """
     name = step_named(context, id, product)
     return manifest_info(name, kept_manifest(context, id, name))
 
@@ -61,13 +69,16 @@ async def verify_run(context: Shared, id: Identifier) -> Verdict:
 
 
 def _verify(context: Context, id: str) -> list[str]:
-    """It takes as long as the results are large, which their owner's quota bounds."""
+    """Read a run's results back, and list any problems. Its owner's quota bounds the time."""
     return context.runs.verify(context.runs.get(id))
 
 
 @router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
 def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "image") -> Response:
-    """A bare little-endian [y, x] array, padded to the full tile size. Tiles go row by row."""
+    """Download a tile of a run's image: little-endian [y, x], padded to the full tile size.
+
+    Tiles go row by row.
+    """
     image = kept_manifest(context, id, product).image
     ref = image.tiles[index] if image and index < len(image.tiles) else None
     if ref is None:
@@ -82,8 +93,11 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
 
 @router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)
 def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
-    """Those on one tile of the restored image. Each is packed little-endian: float64 y and x in
-    pixels, then float32 flux in Jy, peak in Jy/beam and width in pixels."""
+    """Download the sources that were found on one tile of the restored image.
+
+    Each is packed little-endian: float64 y and x in pixels, then float32 flux in Jy, peak in
+    Jy/beam and width in pixels.
+    """
     lists = context.runs.manifest(context.runs.get(id)).sources
     if facet >= len(lists):
         raise NotFoundError(f"Run {id} has no such list of sources: clean with --niter.")
@@ -93,13 +107,16 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
 
 @router.get("/predicted")
 def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
-    """The chunks that can be read, also while the run is going. The list only ever grows."""
+    """List the predicted chunks that can be read, even while the run is going.
+
+    The list only ever grows.
+    """
     return context.runs.predicted(context.runs.get(id))
 
 
 @router.get("/predicted/{index}", response_class=Response, responses=BINARY_RESPONSE)
 async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> Response:
-    """The whole chunk, in the format of ingest and with weights of 1; or the error `absent`."""
+    """Download a predicted chunk in the format of ingest, with weights of 1, or get `absent`."""
 
     def fetch() -> list[Bytes]:
         run = context.runs.get(id)

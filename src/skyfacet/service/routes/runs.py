@@ -18,7 +18,10 @@ router = APIRouter(tags=["runs"])
 
 @router.post("/plans")
 async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
-    """What a run would need, with nothing stored. Refused as the run itself would be."""
+    """Work out the memory and time that a run would need, without starting it.
+
+    Refused as the run itself would be.
+    """
     forecast = partial(admission.forecast, context, request)
     return await context.planning.run(partial(context.killable, forecast))
 
@@ -30,21 +33,27 @@ async def submit_run(
     id: Identifier,
     new: Annotated[NewRun, Body(discriminator="kind")],
 ) -> RunStatus:
-    """The client chooses the id, so that repeating a request whose answer was lost is harmless."""
+    """Queue a run. The client chooses its id, so that repeating the request is harmless."""
     submit = partial(admission.submit, context, id, new, caller)
     return run_status(await context.planning.run(submit))
 
 
 @router.get("/runs", response_model=list[RunStatus])
 def list_runs(context: Shared, recent: bool = False) -> Response:
-    """Oldest first. With `recent`, only the queue and the last 100 to end, which stays quick."""
+    """List the runs, oldest first.
+
+    With `recent`, only the queue and the last 100 to end, which stays quick.
+    """
     text = context.listing.recent() if recent else context.listing.all()
     return Response(text, media_type="application/json")
 
 
 @router.get("/runs/{id}")
 async def get_run(context: Shared, id: Identifier) -> RunStatus:
-    """Answered from the catalog alone, whatever ails the store."""
+    """Get a run's status.
+
+    It is read from the catalog alone, so it works while the store is down.
+    """
     run, live, standing = await run_in_threadpool(context.runs.glance, id)
     has_workers = live and live.placement
     return run_status(run, live, None if has_workers else place_of(run, standing))
@@ -58,7 +67,7 @@ def cancel_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
 
 @router.post("/runs/{id}/pause")
 def pause_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
-    """The run ends the units that it has begun, saves all its work, and frees its workers."""
+    """Pause a run: it ends the units that it has begun, saves its work, and frees its workers."""
     _require_owner(context, caller, id)
     return run_status(context.runs.amend(id, paused=True))
 
@@ -79,5 +88,8 @@ def prioritise_run(
 
 
 def _require_owner(context: Context, caller: User, id: str) -> None:
-    """An id never passes to another owner, so this needs no place in the commit that follows."""
+    """Raise unless the caller owns the run or is an admin.
+
+    A run never changes its owner, so this needs no place in the commit that follows.
+    """
     caller.require(context.runs.versioned_or_placeholder(id)[0].owner, f"Run {id}")

@@ -26,7 +26,7 @@ def list_users(context: Shared) -> list[UserInfo]:
 
 @router.get("/holdings")
 async def count_holdings(context: Shared) -> dict[str, int]:
-    """The bytes that count against each owner's quota."""
+    """Get the bytes that count against each owner's quota."""
     return await context.planning.run(partial(context.killable, partial(_holdings, context)))
 
 
@@ -42,7 +42,7 @@ def add_user(context: Shared, caller: Caller, name: str, settings: UserSettings)
 
 @router.patch("/users/{name}")
 def change_user(context: Shared, caller: Caller, name: str, settings: UserSettings) -> UserInfo:
-    """Only the settings that are given are changed."""
+    """Change a user's role, share or quotas. Only the settings that are given are changed."""
     caller.require_admin("change a user")
     user = context.users.change(name, lambda user: replace(user, **settings.given()))
     return UserInfo.model_validate(user)
@@ -50,7 +50,7 @@ def change_user(context: Shared, caller: Caller, name: str, settings: UserSettin
 
 @router.delete("/users/{name}", status_code=204)
 def remove_user(context: Shared, caller: Caller, name: str) -> None:
-    """Their tokens go with them. Their runs and observations stay."""
+    """Remove a user and their tokens. Their runs and observations stay."""
     caller.require_admin("remove a user")
     context.users.remove(name)
 
@@ -63,7 +63,7 @@ def list_tokens(context: Shared, caller: Caller, name: str) -> list[TokenInfo]:
 
 @router.post("/users/{name}/tokens")
 def issue_token(context: Shared, caller: Caller, name: str, new: NewToken) -> IssuedToken:
-    """The answer holds the only copy of the token."""
+    """Create a token for a user. The response holds the only copy of it."""
     caller.require(name, "That list of tokens")
     token, text = context.users.issue(name, new.label)
     return IssuedToken(id=token.id, label=token.label, created=token.created, token=text)
@@ -71,6 +71,9 @@ def issue_token(context: Shared, caller: Caller, name: str, new: NewToken) -> Is
 
 @router.delete("/users/{name}/tokens/{id}", status_code=204)
 def revoke_token(context: Shared, caller: Caller, name: str, id: Identifier) -> None:
-    """It can change nothing from now on, and within two seconds cannot read or upload."""
+    """Revoke a token.
+
+    It can change nothing from now on, and within two seconds cannot read or upload.
+    """
     caller.require(name, "That token")
     context.users.revoke(name, id)

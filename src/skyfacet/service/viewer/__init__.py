@@ -34,7 +34,7 @@ class PyramidInfo(Answer):
 
 
 class Unfinished(Answer):
-    """The tile is being made, and each request makes more of it: ask again."""
+    """The response while a viewer's tile is still being built. Each request builds more of it."""
 
     share: float
 
@@ -61,7 +61,8 @@ async def get_pyramid_tile(
     product: Product = "image",
     keep: Keep = "peaks",
 ) -> Response:
-    """Little-endian float32 [y, x], with NaN beyond the image. Level 0 is the image itself.
+    """Get a viewer's tile at a zoom level, as little-endian float32 [y, x] with NaN beyond the
+    image. Level 0 is the image itself.
 
     A cell of level k holds the greatest, or with `troughs` the least, of 2^k by 2^k pixels.
     """
