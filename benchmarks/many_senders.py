@@ -21,7 +21,7 @@ from benchmarks.commands import SKYFACET
 from skyfacet.api.schemas import NewObservation, SimulationRecipe
 from skyfacet.cli.parsing import settings, shard
 from skyfacet.client import Client
-from skyfacet.client.ingest import SEVERAL_SENDERS, Share, simulation_of
+from skyfacet.client.ingest import SEVERAL_SENDERS, SenderShare, simulation_of
 from skyfacet.errors import SkyfacetError
 from skyfacet.formats.ms import write_simulation
 
@@ -63,7 +63,7 @@ def write(
     """Write this machine's share of a simulation's dumps, in time order."""
     recipe = SimulationRecipe(preset=preset, seed=seed, options=settings(changes or []))
     simulation = simulation_of(recipe)
-    dumps = Share(*shard(sender)).take(simulation.tracks.dumps)
+    dumps = SenderShare(*shard(sender)).take(simulation.tracks.dumps)
     write_simulation(
         simulation, path, dumps=slice(dumps.start, dumps.stop), cross_hands=cross_hands
     )

@@ -21,7 +21,7 @@ from skyfacet.state.images import write_tile
 from skyfacet.state.records import SimulationSpec, encode
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import Calibrate, new_submission
-from skyfacet.workflows.base import Documents
+from skyfacet.workflows.base import RunDocuments
 from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
 from tests.support.commands import Shell
 from tests.support.gains import (
@@ -220,7 +220,7 @@ def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=
     tile = write_tile(runs.store, "models", simulation.model(*EVERYWHERE) / 2, 512, "float32")
     model = StoredImage(simulation.image, observation.pointing, 512, "float32", (tile,))
     solving = GainSolveSetup.of(calibration, [simulation.contents])
-    documents = Documents(id)
+    documents = RunDocuments(id)
     workflow = Calibrate(
         data=documents.dataset(observation, plan_of(LONG)),
         model=documents.image("model", model),

@@ -16,7 +16,7 @@ from skyfacet.service.context import Context
 from skyfacet.state.images import read_region
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import WORKFLOWS, new_submission
-from skyfacet.workflows.base import Documents
+from skyfacet.workflows.base import RunDocuments
 from tests.simulation.cluster import Cluster
 from tests.support.plans import observe, plan_of
 
@@ -37,7 +37,7 @@ def main() -> None:
     WORKFLOWS.append(examples["ImageBySign"])
 
     def submit(context: Context) -> None:
-        observation, documents = observe(context.catalog, context.store), Documents("run")
+        observation, documents = observe(context.catalog, context.store), RunDocuments("run")
         workflow = examples["ImageBySign"](data=documents.dataset(observation, plan))
         fields = {"owner": "me", "kind": "invert", "observation": observation}
         context.runs.submit(new_submission(workflow, documents, checkpoint_seconds=1, **fields))

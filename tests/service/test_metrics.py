@@ -84,9 +84,9 @@ ON_A_FULL_DISK = """
 mount -t tmpfs -o size=64k none "$1" || exit
 head -c 1M /dev/zero > "$1/filler"
 PROMETHEUS_MULTIPROC_DIR="$1/metrics" "$0" -c '
-from skyfacet.service.traffic import Traffic, reset_shared_counts
+from skyfacet.service.traffic import RequestCounters, reset_shared_counts
 reset_shared_counts()
-Traffic().record({"method": "GET"}, 200, 0.1, 0)'
+RequestCounters().record({"method": "GET"}, 200, 0.1, 0)'
 """
 
 

@@ -14,7 +14,7 @@ from skyfacet.state.records import Observation, SimulationSpec
 from skyfacet.state.runs import Submission
 from skyfacet.store import Store
 from skyfacet.workflows import Image, Prediction, new_submission
-from skyfacet.workflows.base import Documents
+from skyfacet.workflows.base import RunDocuments
 from skyfacet.workflows.image import Band
 
 GIB = 2**30
@@ -52,7 +52,7 @@ def one_pass(
     **imaging: Any,
 ) -> Submission:
     """A run with this plan: a predict if there is a model, and otherwise an `Image`."""
-    documents = Documents(id)
+    documents = RunDocuments(id)
     data = documents.dataset(observation, plan)
     if model:
         workflow = Prediction(data=data, model=documents.image("model", model))

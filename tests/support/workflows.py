@@ -14,8 +14,8 @@ from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.records import Observation, Run, Step
 from skyfacet.store import Ref
-from skyfacet.workflows.base import History, Outcome, Workflow
-from skyfacet.workflows.selfcal import Stage
+from skyfacet.workflows.base import History, StepOutcome, Workflow
+from skyfacet.workflows.selfcal import SelfcalStage
 from tests.support.selfcal import STEP_FIGURES
 
 REF = Ref("key", 0, "")
@@ -25,9 +25,9 @@ THIN = Dataset(replace(_SKY, id="thin", accepted=Tally(1, 1, Fraction(1))), REF,
 IMAGE_BYTES = PIXEL_BYTES
 
 
-def stage(series: str, cleaning: Cleaning, **settings: bool) -> Stage:
+def stage(series: str, cleaning: Cleaning, **settings: bool) -> SelfcalStage:
     """Return a cycle of self-calibration, whose gains take no room."""
-    return Stage(series, Cycle(cleaning, Calibration(), **settings), Solver(REF, 0))
+    return SelfcalStage(series, Cycle(cleaning, Calibration(), **settings), Solver(REF, 0))
 
 
 @dataclass(frozen=True)
@@ -65,7 +65,7 @@ class Stepped:
     def to_come(self) -> list[str]:
         return [each.name for each in self.history.forecast]
 
-    def latest(self, kind: str) -> Outcome | None:
+    def latest(self, kind: str) -> StepOutcome | None:
         """Return the last sound step of this kind that has finished."""
         return next((each for each in self.history.sound[::-1] if each.kind == kind), None)
 

@@ -60,9 +60,9 @@ def delete(
     with connect() as client:
         if older_than:
             before = time.time() - quantities.age(older_than)
-            targets = list(_old(client, before, owner, with_observations))
+            targets = list(_old_targets(client, before, owner, with_observations))
         else:
-            targets = list(_named(client, runs or [], observation or [], model or []))
+            targets = list(_named_targets(client, runs or [], observation or [], model or []))
         for name, remove in targets:
             try:
                 if not dry_run:
@@ -74,7 +74,7 @@ def delete(
                 print(f"Kept {name}. {error}", file=sys.stderr)
 
 
-def _named(
+def _named_targets(
     client: Client, runs: list[str], observations: list[str], models: list[str]
 ) -> Iterator[Target]:
     for run in map(client.status, runs):
@@ -85,7 +85,9 @@ def _named(
         yield f"model {model}", partial(client.delete_model, model)
 
 
-def _old(client: Client, before: float, owner: str | None, observations: bool) -> Iterator[Target]:
+def _old_targets(
+    client: Client, before: float, owner: str | None, observations: bool
+) -> Iterator[Target]:
     """Yield the runs and other data that are old enough for `delete --older-than`.
 
     An observation counts as being as recent as the last run of it that is kept.

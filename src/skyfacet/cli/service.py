@@ -45,7 +45,9 @@ def connect() -> Iterator[Client]:
     up.
     """
     with ExitStack() as stack:
-        address = None if service_exists() else stack.enter_context(_own_api(default_home()))
+        address = (
+            None if service_exists() else stack.enter_context(_serve_api_locally(default_home()))
+        )
         yield stack.enter_context(Client(locate=address))
 
 
@@ -59,7 +61,10 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
         with Client() as client:
             yield client, lambda: None
         return
-    with _own_api(default_home()) as address, _Workers(default_home()) as workers:
+    with (
+        _serve_api_locally(default_home()) as address,
+        _TemporaryCluster(default_home()) as workers,
+    ):
 
         def locate() -> Address:
             if workers.wanted:  # a request may have failed because a shared cluster stopped
@@ -71,7 +76,7 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
 
 
 @contextmanager
-def _own_api(home: Path) -> Iterator[Address]:
+def _serve_api_locally(home: Path) -> Iterator[Address]:
     from skyfacet.service.app import create_app
     from skyfacet.service.server import serving
     from skyfacet.state.backends import open_catalog
@@ -90,7 +95,7 @@ def _own_api(home: Path) -> Iterator[Address]:
         deletion.empty(place)
 
 
-class _Workers(ExitStack):
+class _TemporaryCluster(ExitStack):
     """A temporary cluster, started whenever the home has no cluster."""
 
     def __init__(self, home: Path) -> None:

@@ -46,7 +46,7 @@ def _load(context: typer.Context, path: Path | None) -> None:
             )
         if isinstance(value, dict):
             raise BadInputError(f"{path} makes {key} a table: write it as {key} = VALUE.")
-        context.default_map[options[key]] = _as_typed(value)
+        context.default_map[options[key]] = _as_command_text(value)
 
 
 File = Annotated[
@@ -97,7 +97,7 @@ def _options(command: Any) -> dict[str, str]:
     }
 
 
-def _as_typed(value: object) -> str | list[str]:
+def _as_command_text(value: object) -> str | list[str]:
     return list(map(str, value)) if isinstance(value, list) else str(value)
 
 

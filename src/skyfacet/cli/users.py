@@ -48,7 +48,7 @@ def add_user(
     settings = _settings(admin, share, max_runs, max_bytes)
     with connect() as client:
         client.users.add(name, settings)
-        _hand_over(client.users.issue(name, "first").token)
+        _print_token(client.users.issue(name, "first").token)
 
 
 @users.command("list")
@@ -107,14 +107,14 @@ def add_token(
 ) -> None:
     """Print a new token."""
     with connect() as client:
-        _hand_over(client.users.issue(_holder(client, user), label).token)
+        _print_token(client.users.issue(_token_owner(client, user), label).token)
 
 
 @tokens.command("list")
 def list_tokens(user: Holder = None, json: Json = False) -> None:
     """List the tokens' ids. The tokens themselves are not kept."""
     with connect() as client:
-        found = client.users.tokens(_holder(client, user))
+        found = client.users.tokens(_token_owner(client, user))
     if json:
         display.print_json(found)
         return
@@ -126,21 +126,21 @@ def list_tokens(user: Holder = None, json: Json = False) -> None:
 def revoke_token(id: Annotated[str, typer.Argument(metavar="ID")], user: Holder = None) -> None:
     """Make a token useless, within two seconds."""
     with connect() as client:
-        user = _holder(client, user)
+        user = _token_owner(client, user)
         if id not in [token.id for token in client.users.tokens(user)]:
             raise NotFoundError(f"{user} has no token {id}: `skyfacet tokens list` lists them.")
         client.users.revoke(user, id)
     print(f"Token {id} is revoked.")
 
 
-def _holder(client: Client, named: str | None) -> str:
+def _token_owner(client: Client, named: str | None) -> str:
     name = named or client.users.me().name
     if name == "cluster":
         raise BadInputError("The cluster's own token is no user's: name a user with --user.")
     return name
 
 
-def _hand_over(token: str) -> None:
+def _print_token(token: str) -> None:
     print(token)
     display.aside("Keep this token as SKYFACET_TOKEN: it cannot be shown again.")
 

@@ -183,7 +183,7 @@ class Api:
         return ImageInfo(**answer.json())
 
     def estimate(self, request: PlanRequest, chunks: int = 0) -> dict[str, float]:
-        manner = _planning(chunks)
+        manner = _planning_retry_policy(chunks)
         return self._request("POST", "/plans", manner, json=request.model_dump()).json()
 
     def submit(self, id: str, new: NewRun, chunks: int = 0) -> RunStatus:
@@ -191,7 +191,7 @@ class Api:
 
         Give the observation's number of `chunks`, to allow time for planning a large one.
         """
-        manner = _planning(chunks)
+        manner = _planning_retry_policy(chunks)
         return RunStatus(**self._request("PUT", _run(id), manner, json=new.model_dump()).json())
 
     def runs(self, recent: bool = False) -> list[RunStatus]:
@@ -279,7 +279,7 @@ class Api:
         return decode_chunk(self._request("GET", path, BULK).content)
 
 
-def _planning(chunks: int) -> RetryPolicy:
+def _planning_retry_policy(chunks: int) -> RetryPolicy:
     """Return timeouts long enough for the service to plan a run of this many chunks.
 
     Giving up too soon would only start the same long calculation on another node.

@@ -123,7 +123,7 @@ class Client(Jobs):
         """
         from skyfacet.client import ingest
 
-        own, share = ingest.Share(*sender), ingest.Share(*shard)
+        own, share = ingest.SenderShare(*sender), ingest.SenderShare(*shard)
         own.check("senders")
         share.check("shards")
         recordings = ingest.open_files(_listed(sources), processes=processes)
@@ -160,7 +160,7 @@ class Client(Jobs):
         if streamed:
             ingest.require_unused(self, name)
             return self.add_streamed(name, NewStreamedObservation(owner=self.owner, recipe=recipe))
-        share = ingest.Share(*shard)
+        share = ingest.SenderShare(*shard)
         share.check("shards")
         simulation = ingest.simulation_of(recipe)
         new = NewObservation(

@@ -124,7 +124,7 @@ class Connection:
                     content=_pieces(parts) if parts else None,  # type: ignore[arg-type]
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                 )
-                return _checked(_printable(response), trusted=url in address.urls)
+                return _checked(_without_control_characters(response), trusted=url in address.urls)
             except _MALFORMED:
                 raise BadInputError(f"Check SKYFACET_URL ({url}) and SKYFACET_TOKEN.") from None
             except httpx.RequestError as error:
@@ -158,7 +158,7 @@ class Connection:
         secure = not url.startswith("http://")
         with self._lock:
             if secure not in self._clients:
-                verify = secure and _trust()
+                verify = secure and _tls_context()
                 client = httpx.Client(transport=self._transport, verify=verify, trust_env=False)
                 self._clients[secure] = client
             return self._clients[secure]
@@ -202,7 +202,7 @@ def escape(name: str) -> str:
     return quote(name, errors="replace")
 
 
-def _trust() -> ssl.SSLContext:
+def _tls_context() -> ssl.SSLContext:
     """Build a TLS context that trusts the authorities in SKYFACET_CA_FILE, or else the system's."""
     path = os.environ.get("SKYFACET_CA_FILE") or None
     try:
@@ -228,7 +228,7 @@ def _pieces(parts: list[memoryview]) -> Iterator[memoryview]:
             yield part[start : start + _PIECE]
 
 
-def _printable(response: httpx.Response) -> httpx.Response:
+def _without_control_characters(response: httpx.Response) -> httpx.Response:
     """Replace control characters in a JSON response by spaces, since its text may be another
     user's.
     """

@@ -43,12 +43,12 @@ def cycles(
     shared = {name: value for name, value in solving.items() if value is not None}
     shared |= {name: getattr(final, name) for name in _METHOD}
     defaults = enumerate(default_cycles(count, done), done + 1)
-    chosen = {number: _changed(cycle, shared) for number, cycle in defaults}
+    chosen = {number: _with_settings(cycle, shared) for number, cycle in defaults}
     for text in texts:
         number, settings = _parsed(text)
         if number not in chosen:
             raise BadInputError(f"The run has no cycle {number} of its own: see --cycles.")
-        chosen[number] = _changed(chosen[number], settings)
+        chosen[number] = _with_settings(chosen[number], settings)
     return list(chosen.values())
 
 
@@ -73,7 +73,7 @@ def image_of(api: Api, parent: Parent, size: int | None, pixel: float | None) ->
     return ImageGeometry(own.size if size is None else size, own.pixel if pixel is None else pixel)
 
 
-def _changed(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
+def _with_settings(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
     """Return a cycle with these settings applied.
 
     A solution interval that is asked for is kept, unless `adaptive` is asked for too.

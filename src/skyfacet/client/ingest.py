@@ -30,7 +30,7 @@ from skyfacet.api.schemas import (
 from skyfacet.client.address import Locator
 from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
-from skyfacet.client.parallel import Progress, in_pool, in_threads, one_ahead, process_pool
+from skyfacet.client.parallel import Progress, in_pool, in_threads, prefetched, process_pool
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.sky import Stokes, stokes_name
@@ -67,7 +67,7 @@ _POLL_REST = 100  # times as long as the last such question took
 _PROGRESS_STEPS = 10**6
 
 
-class Share(NamedTuple):
+class SenderShare(NamedTuple):
     """One sender's place among several, as number i of n, counted from 0."""
 
     number: int = 0
@@ -118,7 +118,7 @@ def _read_renumbered(
     return (numbering.apply(*each) for each in read())
 
 
-class Job(NamedTuple):
+class SendTask(NamedTuple):
     """A batch of chunks for one sending process, with the indices to send and those to compare."""
 
     observation: ObservationInfo
@@ -141,11 +141,11 @@ class Source:
     indices: range  # those that are ours to send
     batches: Callable[[Spread], Iterable[list[Batch]]]
     files: NewDelivery | None = None  # which may have been edited since a first try
-    sender: Share = field(default_factory=Share)
+    sender: SenderShare = field(default_factory=SenderShare)
 
     @classmethod
     def from_recordings(
-        cls, recordings: Sequence[ChunkedFile], sender: Share, shard: Share
+        cls, recordings: Sequence[ChunkedFile], sender: SenderShare, shard: SenderShare
     ) -> Source:
         """Put files together, or raise `BadInputError` if they are not of one observation."""
         whole, numberings = recordings[0].description, [Numbering()]
@@ -170,7 +170,7 @@ class Source:
         return cls(whole.chunks, ours, batches, files, sender)
 
     @classmethod
-    def from_recipe(cls, recipe: SimulationRecipe, shard: Share) -> Source:
+    def from_recipe(cls, recipe: SimulationRecipe, shard: SenderShare) -> Source:
         count = simulation_of(recipe).chunk_count
         indices = shard.take(count)
         starts = range(0, len(indices), _CHUNKS_PER_BATCH)
@@ -222,7 +222,7 @@ def suitable_processes(visibilities: int) -> int:
 
 def require_unused(api: Api, name: str) -> None:
     with suppress(NotFoundError):
-        raise _reused(api.observation(name))
+        raise _name_taken_error(api.observation(name))
 
 
 def open_files(
@@ -284,10 +284,10 @@ class _Destination:
 
     observation: ObservationInfo
     numbering: Numbering
-    received: _Received
+    received: _ReceivedChunks
 
 
-class _Received:
+class _ReceivedChunks:
     """The set of chunk indices that the service has stored durably, held as ranges."""
 
     def __init__(self, progress: IngestProgress) -> None:
@@ -321,7 +321,7 @@ def ingest(
     nearby = nearby_urls(api.nodes(), source.machines)
     try:
         destinations = _declare_all(api, observations, source)
-        report = _Reporter(api, destinations, source, progress)
+        report = _IngestProgressReporter(api, destinations, source, progress)
         with closing(_send_all(api, destinations, source, processes, nearby)) as counts:
             for count in counts:
                 report.add(count)
@@ -368,7 +368,7 @@ def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) ->
     return api.seal(observation, count)
 
 
-class _Reporter:
+class _IngestProgressReporter:
     """A reporter of a whole ingest's progress, which polls the service for other
     senders' chunks.
     """
@@ -405,7 +405,7 @@ class _Reporter:
         Each sender weighs the same, since the size of one that has not begun is unknown.
         """
         found, source = self._api.ingest_progress(destination.observation), self._source
-        received = _Received(found)
+        received = _ReceivedChunks(found)
         deliveries = [each.indices for each in found.deliveries] or [range(source.chunk_count)]
         ours = received.count(_shifted(source.indices, destination.numbering.first_chunk))
         everyone = sum(received.count(each) / len(each) for each in deliveries)
@@ -441,10 +441,10 @@ def _open_all(
     for name, new in list(wanted.items())[1:]:
         with suppress(NotFoundError):
             if (found := api.observation(name)).fingerprint != new.fingerprint:
-                raise _reused(found)
+                raise _name_taken_error(found)
     observations = [api.open(name, new) for name, new in wanted.items()]
     if source.is_whole and all(each.state == "sealed" for each in observations):
-        raise _reused(observations[0])
+        raise _name_taken_error(observations[0])
     return observations
 
 
@@ -466,7 +466,7 @@ def _declare_all(
             given = delivery.window_numbers
             own = {number: given[asked] for number, asked in windows.items()} or given
             numbering, windows = Numbering(delivery.first_chunk, own), windows or own
-        received = _Received(api.ingest_progress(observation))
+        received = _ReceivedChunks(api.ingest_progress(observation))
         destinations.append(_Destination(observation, numbering, received))
     return destinations
 
@@ -485,28 +485,28 @@ def _send_all(
     """Send every missing chunk, and yield after each batch how many chunks it has dealt with."""
     by_stokes = {each.observation.pointing.stokes: each for each in destinations}
 
-    def jobs(lots: Iterable[list[Batch]]) -> Iterator[Job]:
+    def jobs(lots: Iterable[list[Batch]]) -> Iterator[SendTask]:
         for batch in chain.from_iterable(lots):
             to = by_stokes[batch.stokes]
             ours = {to.numbering.first_chunk + i for i in batch.indices if i in source.indices}
             missing = {index for index in ours if index not in to.received}
             compared = ours - missing if source.files else set()
             if missing or compared:
-                yield Job(to.observation, batch.renumbered(to.numbering), missing, compared)
+                yield SendTask(to.observation, batch.renumbered(to.numbering), missing, compared)
 
     if processes == 1:
         yield from map(partial(_send, api), jobs(source.batches(map)))
         return
-    send = partial(_send_apart, api.connection.locate, api.connection.patience, nearby)
+    send = partial(_send_in_subprocess, api.connection.locate, api.connection.patience, nearby)
     with process_pool(processes) as pool:
 
         def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
             return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
 
-        yield from in_pool(pool, send, jobs(one_ahead(source.batches(spread))), processes + 2)
+        yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
 
 
-def _send(api: Api, job: Job) -> int:
+def _send(api: Api, job: SendTask) -> int:
     observation = job.observation
 
     def deliver(parcel: dict[int, Chunk]) -> int:
@@ -522,10 +522,10 @@ def _send(api: Api, job: Job) -> int:
 
     wanted = job.missing | job.compared
     chunks = (each for each in job.batch.read() if each[0] in wanted)
-    return sum(in_threads(deliver, _parcels(chunks), UPLOADS_PER_PROCESS))
+    return sum(in_threads(deliver, _group_into_requests(chunks), UPLOADS_PER_PROCESS))
 
 
-def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
+def _group_into_requests(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
     """Group chunks into requests: small ones travel together, and large ones alone."""
     parcel: dict[int, Chunk] = {}
     samples = 0
@@ -539,7 +539,9 @@ def _parcels(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
         yield parcel
 
 
-def _send_apart(locate: Locator, patience: float, nearby: tuple[str, ...], job: Job) -> int:
+def _send_in_subprocess(
+    locate: Locator, patience: float, nearby: tuple[str, ...], job: SendTask
+) -> int:
     with threadpool_limits(1):
         return _send(_api_of_this_process(locate, patience, nearby), job)
 
@@ -556,5 +558,5 @@ def _api_of_this_process(locate: Locator, patience: float, nearby: tuple[str, ..
     return api
 
 
-def _reused(observation: ObservationInfo) -> ConflictError:
+def _name_taken_error(observation: ObservationInfo) -> ConflictError:
     return ConflictError(f"The name {observation.name} is already used: choose a new name.")

@@ -110,7 +110,7 @@ class Jobs(Api):
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
-        with self._sending(name, options, progress, image) as stored:
+        with self._model_uploader(name, options, progress, image) as stored:
             new = NewInvert(
                 owner=self.owner,
                 observation=name,
@@ -150,7 +150,7 @@ class Jobs(Api):
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names))
         defaults = default_cycles(done=parent.cycle if parent else 0)
-        with self._sending(name, options, progress, image) as stored:
+        with self._model_uploader(name, options, progress, image) as stored:
             new = NewSelfcal(
                 owner=self.owner,
                 observation=name,
@@ -176,7 +176,7 @@ class Jobs(Api):
         if stokes is None:
             return list(map(self.observation, names))
         parameters = stokes_in(stokes)
-        holders = [self._holders(name, parameters) for name in names]
+        holders = [self._stokes_observations(name, parameters) for name in names]
         return [
             each for of_one_parameter in zip(*holders, strict=True) for each in of_one_parameter
         ]
@@ -190,7 +190,7 @@ class Jobs(Api):
     ) -> RunStatus:
         """Queue a run that predicts a model, which may be the id of a complete invert run."""
         options = options or RunOptions()
-        with self._sending(name, options, progress) as stored:
+        with self._model_uploader(name, options, progress) as stored:
             new = NewPredict(
                 owner=self.owner, observation=name, model=stored(model), options=options
             )
@@ -214,7 +214,7 @@ class Jobs(Api):
         the `gains` of an earlier run, if one is named.
         """
         options = options or RunOptions()
-        with self._sending(name, options, progress) as stored:
+        with self._model_uploader(name, options, progress) as stored:
             new = NewSolve(
                 owner=self.owner,
                 observation=name,
@@ -246,11 +246,13 @@ class Jobs(Api):
         )
         return self._queue(new)
 
-    def _holders(self, name: str, parameters: Sequence[Stokes]) -> list[ObservationInfo]:
+    def _stokes_observations(
+        self, name: str, parameters: Sequence[Stokes]
+    ) -> list[ObservationInfo]:
         """Find the observation of each Stokes parameter of `name`, checking they share owner and
         source.
         """
-        holders = [self._holder(name, each) for each in parameters]
+        holders = [self._stokes_observation(name, each) for each in parameters]
         first = holders[0]
         with suppress(NotFoundError):
             first = self.observation(name)
@@ -262,7 +264,7 @@ class Jobs(Api):
                 )
         return holders
 
-    def _holder(self, name: str, stokes: Stokes) -> ObservationInfo:
+    def _stokes_observation(self, name: str, stokes: Stokes) -> ObservationInfo:
         for candidate in (stokes_name(name, stokes), name):
             with suppress(NotFoundError):
                 if (found := self.observation(candidate)).pointing.stokes == stokes:
@@ -270,7 +272,7 @@ class Jobs(Api):
         raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
 
     @contextmanager
-    def _sending(
+    def _model_uploader(
         self,
         name: str,
         options: RunOptions,

@@ -26,14 +26,16 @@ T = TypeVar("T")
 
 
 @dataclass(frozen=True, eq=False)
-class Group:
+class OptionGroup:
     """A group of related options, and the function that builds one settings object from them."""
 
     options: Mapping[str, inspect.Parameter]
     make: Callable[..., object]
 
     @classmethod
-    def of(cls, source: Callable[..., object], make: Any = None, **defaults: object) -> "Group":
+    def of(
+        cls, source: Callable[..., object], make: Any = None, **defaults: object
+    ) -> "OptionGroup":
         """Return the options of a class or a function, with other `defaults` if any are given."""
         options = {
             name: each.replace(default=defaults.get(name, each.default))
@@ -65,35 +67,35 @@ def _cleaning_if_asked(niter: int | None, **method: Any) -> Cleaning | None:
     return Cleaning(niter=niter, **method) if niter else None
 
 
-def _of_every_cycle() -> Group:
+def _shared_solve_options() -> OptionGroup:
     """Return the options of gain solving that all cycles of self-calibration share.
 
     Each cycle chooses its own mode, and `min_uv` already means the limit of the image.
     """
-    options = dict(Group.of(Calibration, seconds=None).options)
+    options = dict(OptionGroup.of(Calibration, seconds=None).options)
     options["solve_min_uv"] = options.pop("min_uv")
     own = "mode", "normalise", "balanced"
-    return Group({name: each for name, each in options.items() if name not in own}, dict)
+    return OptionGroup({name: each for name, each in options.items() if name not in own}, dict)
 
 
-Running = Annotated[RunOptions, Group.of(RunOptions)]
-Selecting = Annotated[Selection, Group.of(wording.selection)]
-Weights = Annotated[Weighting, Group.of(wording.weighting)]
-AnyCleaning = Annotated[Cleaning | None, Group.of(Cleaning, _cleaning_if_asked, niter=None)]
-FinalCleaning = Annotated[Cleaning, Group.of(Cleaning, **vars(FINAL_CLEANING))]
-Solving = Annotated[Calibration, Group.of(Calibration)]
-SolvingInCycles = Annotated[dict[str, Any], _of_every_cycle()]
+Running = Annotated[RunOptions, OptionGroup.of(RunOptions)]
+Selecting = Annotated[Selection, OptionGroup.of(wording.selection)]
+Weights = Annotated[Weighting, OptionGroup.of(wording.weighting)]
+AnyCleaning = Annotated[Cleaning | None, OptionGroup.of(Cleaning, _cleaning_if_asked, niter=None)]
+FinalCleaning = Annotated[Cleaning, OptionGroup.of(Cleaning, **vars(FINAL_CLEANING))]
+Solving = Annotated[Calibration, OptionGroup.of(Calibration)]
+SolvingInCycles = Annotated[dict[str, Any], _shared_solve_options()]
 
 
 def with_options(job: Callable[..., T]) -> Callable[..., T]:
     """Wrap a function so that it takes a keyword for each option, in place of each
     group of them.
     """
-    groups: dict[str, Group] = {}
+    groups: dict[str, OptionGroup] = {}
     flat: dict[str, inspect.Parameter] = {}
     for name, parameter in inspect.signature(job).parameters.items():
         match getattr(parameter.annotation, "__metadata__", ()):
-            case [Group() as group]:
+            case [OptionGroup() as group]:
                 groups[name] = group
                 for key, each in group.options.items():
                     flat[key] = each.replace(name=key, kind=each.KEYWORD_ONLY)

@@ -40,7 +40,7 @@ def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterat
         yield under_way.popleft().result()
 
 
-def one_ahead(items: Iterable[A]) -> Iterator[A]:
+def prefetched(items: Iterable[A]) -> Iterator[A]:
     """Yield the same items, fetching the next in a thread while the caller works on this one."""
 
     def draw(rest: Iterator[A]) -> list[A]:
@@ -101,7 +101,7 @@ def process_pool(width: int) -> Iterator[Executor]:
     context = multiprocessing.get_context("fork" if _may_fork() else "spawn")
     far_end, lifeline = context.Pipe(duplex=False)
     ends = far_end, lifeline
-    with far_end, lifeline, ProcessPoolExecutor(width, context, _hold_on, ends) as pool:
+    with far_end, lifeline, ProcessPoolExecutor(width, context, _start_pool_process, ends) as pool:
         try:
             pool.submit(int)  # a pool forks at its first task, which must come before any thread
             yield pool
@@ -130,7 +130,7 @@ def _may_fork() -> bool:
     return _forking_allowed.is_set() and psutil.Process().num_threads() == 1
 
 
-def _hold_on(far_end: Connection, lifeline: Connection) -> None:
+def _start_pool_process(far_end: Connection, lifeline: Connection) -> None:
     def exit_when_cut() -> None:
         wait([far_end])
         os._exit(1)

@@ -77,7 +77,7 @@ class RemoteImage:
             y, x = row * side, column * side
             return y, x, self.tile(row, column)[: size - y, : size - x]
 
-        return in_threads(piece, range(len(self.info.tiles)), self._at_once(side))
+        return in_threads(piece, range(len(self.info.tiles)), self._parallel_transfers(side))
 
     def region(self, y: slice, x: slice) -> NDArray[np.floating]:
         """Download the region [y, x] of the image, given ascending slices.
@@ -101,7 +101,7 @@ class RemoteImage:
             region[to_y, to_x] = fetch(row, column)[from_y, from_x]
 
         places = product(overlaps(rows, side), overlaps(columns, side))
-        deque(in_threads(fill, places, self._at_once(side)), maxlen=0)
+        deque(in_threads(fill, places, self._parallel_transfers(side)), maxlen=0)
         return region
 
     def _patch(self, row: int, column: int) -> NDArray[np.floating]:
@@ -110,7 +110,7 @@ class RemoteImage:
             pass
         return np.frombuffer(data, "<f4").reshape(SIDE, SIDE)
 
-    def _at_once(self, side: int) -> int:
+    def _parallel_transfers(self, side: int) -> int:
         return min(_TRANSFERS_AT_ONCE, 1 + _BYTES_AT_ONCE // (side**2 * self._dtype.itemsize))
 
 

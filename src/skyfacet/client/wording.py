@@ -67,9 +67,9 @@ def selection(
 ) -> Selection:
     return Selection(
         windows=None if spw is None else _windows(spw),
-        channels=_ends(channel_range, index),
-        frequencies=_ends(freq_range, quantities.frequency),
-        dumps=_ends(interval, index),
+        channels=_parse_range(channel_range, index),
+        frequencies=_parse_range(freq_range, quantities.frequency),
+        dumps=_parse_range(interval, index),
         times=time_range
         and (_seconds(time_range[0]) - TIME_SLACK, _seconds(time_range[1]) + TIME_SLACK),
     )
@@ -90,7 +90,7 @@ def _limit(end: str, written: "Written | None") -> dict[str, Any]:
     return {f"{end}_uv": waves}
 
 
-def _ends(pair: Sequence[Any] | None, read: Callable[[Any], T]) -> tuple[T, T] | None:
+def _parse_range(pair: Sequence[Any] | None, read: Callable[[Any], T]) -> tuple[T, T] | None:
     if pair is None:
         return None
     first, last = map(read, pair)

@@ -42,8 +42,7 @@ class ScatteredReads(NamedTuple):
 class VisibilityReader(ABC):
     """A reader of one field and one data column of a visibility file, in any format.
 
-    Its rows are numbered, and each has a `SpectralSetup`: a spectral window and its correlations. Each row
-    has one of the setups.
+    Its rows are numbered, and each has a `SpectralSetup`: a spectral window and its correlations.
 
     It is small and holds nothing open, so it can be sent to other processes.
     """

@@ -89,7 +89,7 @@ class Psf(Invert):
     READS_VISIBILITIES = False
 
     def grid(self, unit: Unit) -> Gridding:
-        return unit.invert(map(_of_a_point, map(unit.cached(self.preparation), unit.chunks)))
+        return unit.invert(map(_as_point_source, map(unit.cached(self.preparation), unit.chunks)))
 
     def _beam(self, image: StoredImage, store: Store) -> Beam | None:
         return fitted_beam(image, store)
@@ -124,6 +124,6 @@ def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:
     return fit_beam(read_region(store, psf, middle, middle), psf.geometry.pixel)
 
 
-def _of_a_point(chunk: Chunk) -> Chunk:
+def _as_point_source(chunk: Chunk) -> Chunk:
     ones = np.ones(chunk.sampling.shape[1], np.complex64)
     return replace(chunk, visibilities=np.broadcast_to(ones, chunk.sampling.shape), factors=None)

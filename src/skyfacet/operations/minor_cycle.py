@@ -12,12 +12,12 @@ from skyfacet.errors import BadInputError
 from skyfacet.killable import DeadlineError, ForkServer, call_with_scratch
 from skyfacet.operations.base import Facet, Gathered, Input, Job, Result
 from skyfacet.operations.survey import (
+    CleaningInputs,
     FacetBoxes,
-    Materials,
-    Report,
-    Surveying,
+    FacetStatistics,
+    ResidualOperation,
+    box_statistics,
     statistics_of,
-    surveys_in,
 )
 from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.finishing import NoiseFloor
@@ -41,14 +41,14 @@ MINOR_CYCLE_PROCESSES = ForkServer(
 """radler cannot be interrupted, so each box is cleaned in a process that can be killed."""
 
 
-class _Cleaned(NamedTuple):
+class _CleanedFacet(NamedTuple):
     tile: Ref | None
     iterations: int
     reached: bool  # the threshold, in every box
 
 
 @dataclass(frozen=True, kw_only=True)
-class MinorCycle(Surveying):
+class MinorCycle(ResidualOperation):
     """Clean the residual, and write the model with the components that were found."""
 
     KIND = "model"
@@ -59,7 +59,7 @@ class MinorCycle(Surveying):
     noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
 
-    def prepare(self, job: Job, store: Store) -> Materials:
+    def prepare(self, job: Job, store: Store) -> CleaningInputs:
         """Store the PSF's central part for the facets, and find the sidelobe that limits a round's
         depth.
 
@@ -67,18 +67,20 @@ class MinorCycle(Surveying):
         """
         materials, layout = super().prepare(job, store), job.layout
         side = widest_box(layout.facet_size, layout.image.size)
-        psf, sidelobe = _cut_out(store, job.run, self.psf, side)  # type: ignore[arg-type]
+        psf, sidelobe = _store_psf_centre(store, job.run, self.psf, side)  # type: ignore[arg-type]
         return replace(materials, psf=psf, sidelobe=max(sidelobe, damping(layout.image)))
 
-    def decide(self, job: Job, materials: Materials, reports: list[Report]) -> MinorCycleLimits:
+    def decide(
+        self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]
+    ) -> MinorCycleLimits:
         before = math.inf if self.noise_before is None else self.noise_before
-        surveys, sidelobe = surveys_in(reports), materials.sidelobe
+        surveys, sidelobe = box_statistics(reports), materials.sidelobe
         orders = choose_minor_cycle_limits(
             self.cleaning, surveys, sidelobe, self.iterations_done, before
         )
         return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders
 
-    def finish(self, facet: Facet, state: FacetBoxes, orders: MinorCycleLimits) -> _Cleaned:
+    def finish(self, facet: Facet, state: FacetBoxes, orders: MinorCycleLimits) -> _CleanedFacet:
         assert state.materials.psf
         layout = facet.job.layout
         side = widest_box(layout.facet_size, layout.image.size)
@@ -90,7 +92,7 @@ class MinorCycle(Surveying):
         for place, (components, iterations, reached) in results:
             model[place] += components
             total, all_reached = total + iterations, all_reached and reached
-        return _Cleaned(facet.write_tile(model) if model.any() else None, total, all_reached)
+        return _CleanedFacet(facet.write_tile(model) if model.any() else None, total, all_reached)
 
     def result(self, gathered: Gathered) -> Result:
         job, parts, reports = gathered.job, gathered.parts, gathered.reports
@@ -104,7 +106,7 @@ class MinorCycle(Surveying):
         tiles = (each.tile for each in parts)
         return Result(self.manifest_of(gathered, tiles, beam=None, unit="Jy/pixel"), statistics)
 
-    def _nothing_to_gain(self, job: Job, reports: list[Report]) -> bool:
+    def _nothing_to_gain(self, job: Job, reports: list[FacetStatistics]) -> bool:
         found, pixels = statistics_of(job, reports), job.layout.image.size**2
         return bool(self.floor and self.floor.is_reached(found["noise"], found["peak"], pixels))
 
@@ -126,7 +128,7 @@ class MinorCycle(Surveying):
 
 
 @lru_cache(maxsize=32)
-def _cut_out(store: Store, run: str, psf: Input, side: int) -> tuple[Ref, float]:
+def _store_psf_centre(store: Store, run: str, psf: Input, side: int) -> tuple[Ref, float]:
     """Store the middle of the PSF, and return its reference and its highest far sidelobe.
 
     Every round of a run wants the same.

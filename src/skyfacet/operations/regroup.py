@@ -51,7 +51,7 @@ class _Regrouping(Rewrite):
     def _read_plan(self, job: Job, store: Store) -> RegroupPlan:
         return RegroupPlan.decode(bytes(read(store, self.plan)))
 
-    def _sealed(self, gathered: Gathered, samples_read: SampleChecksum) -> Result:
+    def _seal_copy(self, gathered: Gathered, samples_read: SampleChecksum) -> Result:
         """Seal the regrouped observation, if the samples written are exactly those that were
         accepted.
         """
@@ -75,7 +75,7 @@ class SortLoads(_Regrouping):
         return _receipt(self._regrouper(unit).sort_load(unit.index))
 
     def result(self, gathered: Gathered) -> Result:
-        return self._sealed(
+        return self._seal_copy(
             gathered, sum((each.read for each in _reports(gathered)), SampleChecksum())
         )
 
@@ -132,7 +132,7 @@ class Gather(_Regrouping):
         blocks = (
             decode(_ScatteredBlock, read(store, ref)) for ref in self._blocks(gathered.job, store)
         )
-        return self._sealed(gathered, sum((each.read for each in blocks), SampleChecksum()))
+        return self._seal_copy(gathered, sum((each.read for each in blocks), SampleChecksum()))
 
     def _blocks(self, job: Job, store: Store) -> Sequence[Ref]:
         return self.scattered.read(store).scattered

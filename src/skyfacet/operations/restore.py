@@ -6,12 +6,12 @@ import numpy as np
 
 from skyfacet.operations.base import Facet, Gathered, Job, Result
 from skyfacet.operations.survey import (
+    CleaningInputs,
     FacetBoxes,
-    Materials,
-    Report,
-    Surveying,
+    FacetStatistics,
+    ResidualOperation,
+    box_statistics,
     statistics_of,
-    surveys_in,
 )
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
@@ -20,7 +20,7 @@ from skyfacet.store import Ref
 
 
 @dataclass(frozen=True, kw_only=True)
-class Restore(Surveying):
+class Restore(ResidualOperation):
     """The operation that makes the restored image, in Jy/beam, and lists its sources.
 
     It is given the mask, so that its peak can be compared with a round of cleaning's.
@@ -29,8 +29,8 @@ class Restore(Surveying):
     KIND = "restored"
     MAKES = ("image", "sources")
 
-    def decide(self, job: Job, materials: Materials, reports: list[Report]) -> float:
-        return median_noise(surveys_in(reports))
+    def decide(self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]) -> float:
+        return median_noise(box_statistics(reports))
 
     def finish(self, facet: Facet, state: FacetBoxes, orders: float) -> tuple[Ref, Ref]:
         def restore(scene: BoxImages) -> tuple[Pixels, bytes]:

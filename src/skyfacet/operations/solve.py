@@ -54,7 +54,7 @@ class Solver:
         solving = decode(GainSolveSetup, read(store, self.solving))
         return solving.with_joined_intervals(self.pooling) if self.pooling > 1 else solving
 
-    def gains(self, gathered: Gathered, shards: list["_Solved"]) -> StoredGains:
+    def gains(self, gathered: Gathered, shards: list["_SolvedShard"]) -> StoredGains:
         """Assemble the stored table of gains from the part that each facet has solved."""
         solving = self.read(gathered.job, gathered.store)
         summary = SolveStatistics.total(shard.fit for shard in shards).summary()
@@ -83,7 +83,7 @@ class Solve(Reduce):
 
     def grid(self, unit: Unit) -> Gridding:
         sums = _new_sums(unit, self.solver)
-        tally = sum((chunk.tally for chunk, _ in _summing(unit, sums)), Tally())
+        tally = sum((chunk.tally for chunk, _ in _adding_to_sums(unit, sums)), Tally())
         return _with_sums(Gridding.empty(tally), sums)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
@@ -107,7 +107,7 @@ class ResidualAndSolve(Residual):
 
     def grid(self, unit: Unit) -> Gridding:
         sums = _new_sums(unit, self.solver)
-        return _with_sums(self.grid_pairs(unit, _summing(unit, sums)), sums)
+        return _with_sums(self.grid_pairs(unit, _adding_to_sums(unit, sums)), sums)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels = None
@@ -115,7 +115,9 @@ class ResidualAndSolve(Residual):
             shape = [each.stop - each.start for each in facet.job.layout.facet_region(facet.index)]
             pixels, sums = np.split(sums.ravel(), [math.prod(shape)])
             pixels = pixels.reshape(shape)
-        return _Both(super().accumulator(facet, pixels), _GainSums(facet, self.solver, sums))
+        return _ImageAndGainSums(
+            super().accumulator(facet, pixels), _GainSums(facet, self.solver, sums)
+        )
 
     def result(self, gathered: Gathered) -> Result:
         image = self.image_of(gathered, (tile for tile, _ in gathered.parts))
@@ -131,7 +133,7 @@ def _new_sums(unit: Unit, solver: Solver) -> UnitGainSums:
     return UnitGainSums(unit.cached(solver.read), unit.job.layout.facet_count)
 
 
-def _summing(unit: Unit, sums: UnitGainSums) -> Iterator[tuple[Chunk, Visibilities]]:
+def _adding_to_sums(unit: Unit, sums: UnitGainSums) -> Iterator[tuple[Chunk, Visibilities]]:
     """Yield each chunk with its model visibilities, adding both to the solve's sums on the way.
 
     The sums are of the data as stored: new gains replace the old, and do not add to them.
@@ -148,7 +150,7 @@ def _with_sums(gridding: Gridding, sums: UnitGainSums) -> Gridding:
 # On a facet worker
 
 
-class _Solved(NamedTuple):
+class _SolvedShard(NamedTuple):
     tiles: list[Ref]
     fit: SolveStatistics
 
@@ -167,7 +169,7 @@ class _GainSums:
     def snapshot(self) -> NDArray[np.float64]:
         return self._shard.fold()[None].copy()
 
-    def finish(self, tally: Tally) -> _Solved:
+    def finish(self, tally: Tally) -> _SolvedShard:
         tiles, fits, step = [], [], intervals_per_tile(self._solving)
         calibration, reference = self._solving.calibration, self._solving.reference
         for first in range(0, self._shard.intervals, step):
@@ -178,11 +180,11 @@ class _GainSums:
                 ]
             tiles.append(self._facet.write("gains", b"".join(row.tobytes() for row, _ in solved)))
             fits += [fit for _, fit in solved]
-        return _Solved(tiles, SolveStatistics.total(fits))
+        return _SolvedShard(tiles, SolveStatistics.total(fits))
 
 
 @dataclass(frozen=True)
-class _Both:
+class _ImageAndGainSums:
     """One facet's running sums of both pixels and gain terms.
 
     One ledger and one checkpoint cover the two, so they never disagree.
@@ -198,7 +200,7 @@ class _Both:
     def snapshot(self) -> NDArray[np.float64]:
         return np.concatenate([self.image.snapshot().ravel(), self.gains.snapshot().ravel()])[None]
 
-    def finish(self, tally: Tally) -> tuple[Ref, _Solved]:
+    def finish(self, tally: Tally) -> tuple[Ref, _SolvedShard]:
         return self.image.finish(tally), self.gains.finish(tally)
 
 

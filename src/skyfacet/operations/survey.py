@@ -28,7 +28,7 @@ T = TypeVar("T")
 
 
 @dataclass(frozen=True)
-class Materials:
+class CleaningInputs:
     """The residual, model, mask and beam that every facet is cleaned or restored from."""
 
     residual: StoredImage
@@ -39,7 +39,7 @@ class Materials:
     sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
 
 
-class Report(NamedTuple):
+class FacetStatistics(NamedTuple):
     """The statistics of the residual in each box of one facet."""
 
     boxes: list[ResidualStatistics]
@@ -49,7 +49,7 @@ class Report(NamedTuple):
 class FacetBoxes:
     """One facet's residual and model with their margins, cut into boxes that are cleaned apart."""
 
-    def __init__(self, facet: Facet, materials: Materials) -> None:
+    def __init__(self, facet: Facet, materials: CleaningInputs) -> None:
         self.materials, self._facet = materials, facet
         image, beam = facet.job.layout.image, materials.beam
         self._box = whole = Box.around(facet.job.layout.facet_region(facet.index), image.size)
@@ -82,7 +82,7 @@ class FacetBoxes:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Surveying(PerFacet):
+class ResidualOperation(PerFacet):
     """The base of operations that begin by measuring a residual and its model.
 
     Its statistics describe those two, as they came.
@@ -99,23 +99,23 @@ class Surveying(PerFacet):
     def effort(self, data: Dataset) -> float:
         return 1e-6 * data.pixels
 
-    def prepare(self, job: Job, store: Store) -> Materials:
+    def prepare(self, job: Job, store: Store) -> CleaningInputs:
         beam = self.psf.image(store).beam
         if beam is None:
             raise BadInputError(
                 "There is no beam to clean with: check the flags and the selection."
             )
         model, mask = (each.image(store) if each else None for each in (self.model, self.mask))
-        return Materials(self.residual.image(store), model, mask, beam)
+        return CleaningInputs(self.residual.image(store), model, mask, beam)
 
-    def survey(self, facet: Facet, materials: Materials) -> tuple[FacetBoxes, Report]:
+    def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         def measure(scene: BoxImages) -> ResidualStatistics:
             core = own.restored(scene)[scene.box.inner]
             survey = scene.survey(self.cleaning.negative)
             return replace(survey, brightest=float(core.max()), faintest=float(core.min()))
 
         own = FacetBoxes(facet, materials)
-        return own, Report([found for _, found in own.each(measure)], facet.tiles_read)
+        return own, FacetStatistics([found for _, found in own.each(measure)], facet.tiles_read)
 
     def manifest_of(
         self, gathered: Gathered, tiles: Iterable[Ref | None], **labels: object
@@ -126,14 +126,14 @@ class Surveying(PerFacet):
         return gathered.manifest_like(self.residual, image=image)
 
 
-def surveys_in(reports: list[Report]) -> list[ResidualStatistics]:
+def box_statistics(reports: list[FacetStatistics]) -> list[ResidualStatistics]:
     """Return the measurements of every box of the image."""
     return [survey for report in reports for survey in report.boxes]
 
 
-def statistics_of(job: Job, reports: list[Report]) -> dict[str, float]:
+def statistics_of(job: Job, reports: list[FacetStatistics]) -> dict[str, float]:
     """Return the whole residual's statistics, in Jy/beam, and the flux of its model in Jy."""
-    surveys = surveys_in(reports)
+    surveys = box_statistics(reports)
     noise, brightest = median_noise(surveys), max(each.brightest for each in surveys)
     return {
         "noise": noise,

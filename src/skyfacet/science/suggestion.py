@@ -57,7 +57,8 @@ def suggest(
         pixel = _rounded_down(1 / (PIXELS_PER_FRINGE * reach))
         reasons.append(
             f"The baselines reach {reach:,.0f} wavelengths in u or v, for a finest fringe of "
-            f"{_format_angle(1 / reach)}; pixels of {_format_angle(pixel)} put {PIXELS_PER_FRINGE} across it."
+            f"{_format_angle(1 / reach)}; pixels of {_format_angle(pixel)} "
+            f"put {PIXELS_PER_FRINGE} across it."
         )
     if size is None:
         field, reason = _field(extents, reach)

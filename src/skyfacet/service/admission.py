@@ -17,8 +17,8 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError, Unavail
 from skyfacet.planning import Duties, Options, Plan, Resources, capacity
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.service.context import Context
-from skyfacet.service.inputs import Inputs
-from skyfacet.service.quotas import Usage, record_bytes, require_place
+from skyfacet.service.inputs import InvertInputs
+from skyfacet.service.quotas import Usage, record_bytes, require_queue_space
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.workflows import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
@@ -41,17 +41,17 @@ _CUT_CHUNKS = (
 def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     """Queue the run, unless an earlier try of the same request already has."""
     new = new.model_copy(update={"owner": caller.owner(new.owner)})
-    require_entitled(caller, new.options.priority)
+    require_priority_allowed(caller, new.options.priority)
     with suppress(NotFoundError):
-        return _same_run(context.runs.get(id), new)
-    require_place(context.runs.tickets().values(), context.limits.queued_runs, caller)
+        return _require_same_request(context.runs.get(id), new)
+    require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
     submission = context.killable(partial(_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     context.holdings.require_room(caller, Usage(run.stored_bytes, records))
     if isinstance(new, NewRegroup):
-        return _same_run(_submit_regrouping(context, new, submission, caller), new)
-    return _same_run(context.runs.submit(submission), new)
+        return _require_same_request(_submit_regrouping(context, new, submission, caller), new)
+    return _require_same_request(context.runs.submit(submission), new)
 
 
 def _submit_regrouping(
@@ -104,7 +104,7 @@ def _submission(context: Context, id: str, new: NewRun) -> Submission:
     )
 
 
-def require_entitled(caller: User, priority: Priority) -> None:
+def require_priority_allowed(caller: User, priority: Priority) -> None:
     if priority == "urgent":
         caller.require_admin("make a run urgent")
 
@@ -113,7 +113,7 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     """Plan an invert without running it, and return the plan's figures and an estimate
     of its time.
     """
-    observation, chunks, _ = Inputs(context, request).whole
+    observation, chunks, _ = InvertInputs(context, request).whole
     image, duties = request.image, duties_of(request)
     plan, resources = _plan(context, request.options, chunks, image, duties)
     source = capacity.source_of(observation.streamed, context.store.remote)
@@ -173,7 +173,7 @@ def _resources(nodes: list[Node]) -> Resources:
     )
 
 
-def _same_run(run: Run, new: NewRun) -> Run:
+def _require_same_request(run: Run, new: NewRun) -> Run:
     if run.provenance.settings != new.model_dump(mode="json"):
         raise ConflictError(f"There is already another run {run.id}: choose a new id.")
     return run

@@ -6,7 +6,7 @@ from skyfacet import __version__
 from skyfacet.api.schemas import NodeInfo, Problem
 from skyfacet.catalog import Catalog
 from skyfacet.service import viewer
-from skyfacet.service.callers import Callers
+from skyfacet.service.callers import Authenticator
 from skyfacet.service.context import BackendUrls, Context, Shared
 from skyfacet.service.gatekeeper import Gatekeeper
 from skyfacet.service.limits import Limits
@@ -24,7 +24,7 @@ from skyfacet.service.routes import (
     runs,
     users,
 )
-from skyfacet.service.traffic import Meter, Traffic
+from skyfacet.service.traffic import RequestCounters, RequestMeter
 from skyfacet.service.viewer import page
 from skyfacet.state.nodes import all_nodes
 from skyfacet.state.users import Users
@@ -46,7 +46,7 @@ def list_nodes(context: Shared, silent: bool = False) -> list[NodeInfo]:
 
     Any of their URLs serves this API.
     """
-    roll = drains.Roll(context.catalog)
+    roll = drains.ClusterSnapshot(context.catalog)
     alive = {node.name for node in roll.live}
     return [
         NodeInfo(
@@ -88,9 +88,9 @@ def create_app(
     for router in (page.router, maps.router, viewer.router, extents.router):
         app.include_router(router)
     answer_errors_with_problems(app)
-    app.add_middleware(Gatekeeper, callers=Callers(Users(catalog), token), limits=limits)
-    app.state.traffic = Traffic()
-    app.add_middleware(Meter, traffic=app.state.traffic)
+    app.add_middleware(Gatekeeper, callers=Authenticator(Users(catalog), token), limits=limits)
+    app.state.traffic = RequestCounters()
+    app.add_middleware(RequestMeter, traffic=app.state.traffic)
     _document_token(app)
     return app
 

@@ -20,7 +20,7 @@ Any other request asks afresh: a token that has just been revoked must not make 
 _LOOKUPS = 4  # at once, for each user; all tokens that are not yet known share as many
 
 
-class Callers:
+class Authenticator:
     """A cache that maps a request's token to its user. It is used only from the event loop."""
 
     def __init__(self, users: Users, cluster_token: str) -> None:
@@ -36,11 +36,13 @@ class Callers:
         if scheme.lower() == "bearer":
             if hmac.compare_digest(token.encode("latin-1"), self._cluster_token):
                 return CLUSTER
-            if (name := name_in(token)) and (user := await self._holder(name, token, afresh)):
+            if (name := name_in(token)) and (
+                user := await self._user_for_token(name, token, afresh)
+            ):
                 return user
         raise UnauthorisedError("The token is missing, wrong or revoked: set SKYFACET_TOKEN.")
 
-    async def _holder(self, name: str, token: str, afresh: bool) -> User | None:
+    async def _user_for_token(self, name: str, token: str, afresh: bool) -> User | None:
         now = time.monotonic()
         user, asked = self._known.get(name, (None, now))
         known = user is not None and user.holds(token)

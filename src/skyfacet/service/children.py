@@ -22,7 +22,7 @@ REUSE_SECONDS = 10.0
 _FORK_SERVER = ForkServer("skyfacet.service.app", "skyfacet.simulate")
 
 
-class Children:
+class ChildProcessPool:
     """A pool of killable child processes for the API's heavy work.
 
     Safe to share between threads. How many are busy is up to the callers' budgets.

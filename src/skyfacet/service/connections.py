@@ -105,9 +105,9 @@ class Server(uvicorn.Server):
                 self._batch = 1
                 return
             if len(self._open) >= self._limit:
-                self._make_room()
+                self._close_excess_connections()
             connection = _Connection(self)
-            task = asyncio.create_task(self._attend(peer, connection))
+            task = asyncio.create_task(self._serve_connection(peer, connection))
             self._open[task] = connection
             task.add_done_callback(partial(self._forget, peer))
         self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._backlog() else 1
@@ -119,7 +119,7 @@ class Server(uvicorn.Server):
         info = self._listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
         return int.from_bytes(info[24:28], sys.byteorder) > _MAX_ACCEPTED_AT_ONCE  # tcpi_unacked
 
-    async def _attend(self, peer: socket.socket, connection: _Connection) -> None:
+    async def _serve_connection(self, peer: socket.socket, connection: _Connection) -> None:
         loop = asyncio.get_running_loop()
         with suppress(OSError):  # the peer left, or failed at TLS
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -135,7 +135,7 @@ class Server(uvicorn.Server):
         self._open.pop(task, None)
         peer.close()
 
-    def _make_room(self) -> None:
+    def _close_excess_connections(self) -> None:
         """Close a tenth of the connections, always the oldest of the user who has the most.
 
         All unauthenticated clients count as one user. Strangers count as one.

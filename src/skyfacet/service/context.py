@@ -7,10 +7,10 @@ from typing import Annotated, Any, TypeVar
 from fastapi import Depends, Request
 
 from skyfacet.catalog import Catalog
-from skyfacet.service.children import Children
+from skyfacet.service.children import ChildProcessPool
 from skyfacet.service.limits import Budget, Limits
-from skyfacet.service.listing import Listing
-from skyfacet.service.quotas import Holdings
+from skyfacet.service.listing import RunListCache
+from skyfacet.service.quotas import StorageUsage
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.identity import open_cluster_store
@@ -47,16 +47,16 @@ class Context:
         Without the backends' `urls`, no child process can open them, so no work can be killed.
         """
         self._urls = urls
-        self._children = Children(limits) if urls else None
+        self._children = ChildProcessPool(limits) if urls else None
         self.catalog = catalog
         self.store = store
         self.limits = limits
         self.observations = Observations(catalog, store)
         self.models = Models(catalog, store)
         self.runs = Runs(catalog, store)
-        self.listing = Listing(self.runs)
+        self.listing = RunListCache(self.runs)
         self.users = Users(catalog)
-        self.holdings = Holdings(catalog, store, limits.catalog_bytes)
+        self.holdings = StorageUsage(catalog, store, limits.catalog_bytes)
         self.deletion = Deletion(catalog, store)
         self.uploads = Budget("uploads", limits.upload_bytes, BYTE_SHARES, limits.wait_seconds)
         self.downloads = Budget(

@@ -22,7 +22,10 @@ def _info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
     residuals = [step for step in kept if step.kind == "image"]
     solves = [step.statistics for step in kept or done if "snr" in step.statistics]
     began_with = done[0].statistics if done and len(done) == len(steps) else {}
-    found = {**(solves[-1] if solves else {}), **(_survey(run, residuals) or began_with)}
+    found = {
+        **(solves[-1] if solves else {}),
+        **(_residual_statistics(run, residuals) or began_with),
+    }
     thermal = _thermal_noise(run, done[-1]) if done else None
     passes = [step.observation.accepted.visibilities for step in done if step.reads_data]
     return CycleInfo.model_validate(
@@ -41,7 +44,7 @@ def _info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
     )
 
 
-def _survey(run: Run, residuals: list[Step]) -> dict[str, float]:
+def _residual_statistics(run: Run, residuals: list[Step]) -> dict[str, float]:
     """Return the figures of the latest of these residuals that a later step has measured."""
     for residual in reversed(residuals):
         later = run.steps[run.steps.index(residual) + 1 : run.steps_done]

@@ -13,7 +13,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from skyfacet.api.schemas import BusyError
 from skyfacet.errors import BadInputError, SkyfacetError
-from skyfacet.service.callers import Callers
+from skyfacet.service.callers import Authenticator
 from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.problems import problem
 from skyfacet.service.viewer.page import is_public
@@ -42,7 +42,7 @@ class Gatekeeper:
     client sends and reads.
     """
 
-    def __init__(self, app: ASGIApp, callers: Callers, limits: Limits) -> None:
+    def __init__(self, app: ASGIApp, callers: Authenticator, limits: Limits) -> None:
         self._app = app
         self._callers = callers
         self._limits = limits
@@ -50,7 +50,9 @@ class Gatekeeper:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         with suppress(_SlowReaderError):  # leaving an answer unfinished closes its connection
-            await self._answer(scope, self._paced(receive), self._paced_sending(send))
+            await self._answer(
+                scope, self._receive_with_timeout(receive), self._send_with_timeout(send)
+            )
 
     async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
         if not is_public(scope) and (refusal := await self._refusal(scope)):
@@ -84,7 +86,7 @@ class Gatekeeper:
             return problem(BadInputError(f"The body is too large: send at most {most} bytes."), 413)
         return None
 
-    def _paced(self, receive: Receive) -> Receive:
+    def _receive_with_timeout(self, receive: Receive) -> Receive:
         """Wrap ASGI's `receive`, to time out a client that stops sending or only trickles."""
         clock = asyncio.get_running_loop().time
         waited, received = 0.0, 0
@@ -105,7 +107,7 @@ class Gatekeeper:
 
         return paced
 
-    def _paced_sending(self, send: Send) -> Send:
+    def _send_with_timeout(self, send: Send) -> Send:
         """Wrap ASGI's `send`, to time out a client that stops reading or reads too slowly.
 
         Bodies go in pieces, or the server would buffer them whole.

@@ -17,7 +17,7 @@ LARGEST_OFFSET = 1e-3
 """Pixels between two centres, of observations or of a model, that still count as the same."""
 
 
-class Portion(NamedTuple):
+class ImageData(NamedTuple):
     """The data that go into one image: a whole observation, or a selection from several."""
 
     observation: Observation
@@ -25,7 +25,7 @@ class Portion(NamedTuple):
     picks: bytes | None = None
 
 
-class Inputs:
+class InvertInputs:
     """The observations that an invert reads, checked and split by sub-band and Stokes parameter."""
 
     def __init__(self, context: Context, request: PlanRequest) -> None:
@@ -50,7 +50,7 @@ class Inputs:
             return [selection]
         return selection.split((source.contents for source in self._sources), count)
 
-    def portion(self, stokes: Stokes | None, selection: Selection) -> Portion:
+    def portion(self, stokes: Stokes | None, selection: Selection) -> ImageData:
         """Return the selected data of one Stokes parameter, or of all if `stokes` is None."""
         pairs = zip(self._members, self._sources, strict=True)
         chosen = (pair for pair in pairs if stokes in (None, pair[0].pointing.stokes))
@@ -58,11 +58,11 @@ class Inputs:
         if stokes and len(self.stokes) == 1 and selection == self._request.selection:
             return self.whole
         if len(members) == 1 and not selection:
-            return Portion(members[0], sources[0])
+            return ImageData(members[0], sources[0])
         view = View.choose(members, sources, selection)
-        return Portion(view.observation, view, view.picks)
+        return ImageData(view.observation, view, view.picks)
 
-    def thinned(self, bands: Collection[Span], most: int) -> Portion:
+    def thinned(self, bands: Collection[Span], most: int) -> ImageData:
         """Return an even sample of the selected data, for early self-calibration: see
         `View.thinned`.
         """
@@ -70,7 +70,7 @@ class Inputs:
         if not isinstance(view, View):
             view = View.choose(self._members, self._sources, self._request.selection)
         thin = view.thinned(bands, most)
-        return Portion(thin.observation, thin, thin.picks)
+        return ImageData(thin.observation, thin, thin.picks)
 
     def _require_one_centre(self) -> None:
         first, *others = self._members

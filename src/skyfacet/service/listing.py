@@ -6,14 +6,14 @@ No answer is ever stale: the records are read for each request, and only their w
 import logging
 from collections.abc import Iterable
 
-from skyfacet.service.views import place_of, run_status
+from skyfacet.service.views import queue_position, run_status
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 
 log = logging.getLogger(__name__)
 
 
-class Listing:
+class RunListCache:
     """A cache of the JSON of each run's status, for listing runs. Safe to share between threads."""
 
     def __init__(self, runs: Runs) -> None:
@@ -21,16 +21,16 @@ class Listing:
         self._last: dict[str, tuple[Run, int | None, bytes]] = {}
 
     def recent(self) -> bytes:
-        self._last = last = self._worded(self._runs.recent())
-        return _array(text for _, _, text in last.values())
+        self._last = last = self._statuses_as_json(self._runs.recent())
+        return _json_array(text for _, _, text in last.values())
 
     def all(self) -> bytes:
-        return _array(text for _, _, text in self._worded(self._runs.all()).values())
+        return _json_array(text for _, _, text in self._statuses_as_json(self._runs.all()).values())
 
-    def _worded(self, runs: list[Run]) -> dict[str, tuple[Run, int | None, bytes]]:
+    def _statuses_as_json(self, runs: list[Run]) -> dict[str, tuple[Run, int | None, bytes]]:
         standing, worded = self._runs.standing(), {}
         for run in runs:
-            place = place_of(run, standing)
+            place = queue_position(run, standing)
             kept = self._last.get(run.id)
             if kept is None or kept[:2] != (run, place):
                 try:
@@ -42,5 +42,5 @@ class Listing:
         return worded
 
 
-def _array(texts: Iterable[bytes]) -> bytes:
+def _json_array(texts: Iterable[bytes]) -> bytes:
     return b"[%b]" % b",".join(texts)

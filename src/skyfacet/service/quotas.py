@@ -26,7 +26,7 @@ RECORD_OVERHEAD = 500
 """Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
 
 
-def require_place(queue: Collection[Ticket], most: int, user: User) -> None:
+def require_queue_space(queue: Collection[Ticket], most: int, user: User) -> None:
     """Raise `BusyError` if the user has queued too many runs, or the queue is full.
 
     A user with nothing queued is let into a full queue, or a few could shut out the rest.
@@ -68,7 +68,7 @@ class _Account:
     lock: threading.Lock = field(default_factory=threading.Lock)
 
 
-class Holdings:
+class StorageUsage:
     """The storage that each owner uses, counted from the records so that no total can drift."""
 
     def __init__(self, catalog: Catalog, store: Store, catalog_share: int) -> None:

@@ -11,7 +11,7 @@ from skyfacet.state import chunk_objects
 from skyfacet.state.observations import copy_id
 from skyfacet.state.records import Observation
 from skyfacet.workflows import Regroup
-from skyfacet.workflows.base import Documents
+from skyfacet.workflows.base import RunDocuments
 
 
 def regrouping_workflow(
@@ -19,7 +19,7 @@ def regrouping_workflow(
     new: NewRegroup,
     observation: Observation,
     resources: Resources,
-    documents: Documents,
+    documents: RunDocuments,
 ) -> Regroup:
     """Plan the regrouping of a sealed observation for these gridders. This stores nothing."""
     id = copy_id(documents.run, new.name, observation)

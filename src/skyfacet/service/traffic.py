@@ -51,7 +51,7 @@ def _can_count() -> bool:
         return False
 
 
-class Traffic:
+class RequestCounters:
     """Prometheus's counters of the requests that this node's API has answered."""
 
     def __init__(self) -> None:
@@ -93,10 +93,10 @@ class Traffic:
             log.log(level, "%s %a by %s answered %d", method, asked, who, status, extra=about)
 
 
-class Meter:
+class RequestMeter:
     """Middleware that counts and logs every request, including those that are refused."""
 
-    def __init__(self, app: ASGIApp, traffic: Traffic) -> None:
+    def __init__(self, app: ASGIApp, traffic: RequestCounters) -> None:
         self._app = app
         self._traffic = traffic
 

@@ -56,7 +56,7 @@ def step_infos(run: Run) -> list[StepInfo]:
     return list(map(StepInfo.model_validate, begun + later))
 
 
-def place_of(run: Run, standing: Standing) -> int | None:
+def queue_position(run: Run, standing: Standing) -> int | None:
     waits = run.state in ACTIVE and not run.paused and run.id in standing.waiting
     return standing.waiting.index(run.id) + 1 if waits else None
 

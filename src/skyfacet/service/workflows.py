@@ -21,17 +21,17 @@ from skyfacet.science.calibration.thinning import LEAST_PER_PIXEL, LEAST_THINNIN
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.context import Context
-from skyfacet.service.inputs import Inputs, Portion, same_centre
+from skyfacet.service.inputs import ImageData, InvertInputs, same_centre
 from skyfacet.state.artifacts import ArtifactKind, StoredImage
 from skyfacet.state.gains import gains_of
 from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.store import checksum
 from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate
-from skyfacet.workflows.base import Documents, Workflow
+from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.calibrate import is_usable
 from skyfacet.workflows.image import Band
-from skyfacet.workflows.selfcal import Stage
+from skyfacet.workflows.selfcal import SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 
@@ -60,7 +60,7 @@ class WorkflowBuilder:
     """All that the run reads, once `build` has returned."""
 
     def __init__(self, context: Context, run: str, planner: Planner) -> None:
-        self.documents = Documents(run)
+        self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
         """Of the model and the gains, for the run's provenance."""
         self.warnings: list[str] = []
@@ -71,7 +71,7 @@ class WorkflowBuilder:
             return self._prediction(new)
         if isinstance(new, NewSolve):
             return self._calibration(new)
-        inputs = Inputs(self._context, new)
+        inputs = InvertInputs(self._context, new)
         self.observation = inputs.whole.observation
         if isinstance(new, NewSelfcal):
             return self._selfcal(new, inputs)
@@ -85,7 +85,7 @@ class WorkflowBuilder:
         self.observation = observation = self._context.observations.get(new.observation)
         model, whole = (
             self._model(new.model),
-            Portion(observation, self._context.source(observation)),
+            ImageData(observation, self._context.source(observation)),
         )
         data = self._dataset(whole, model.geometry, None)
         return Prediction(data=data, model=self.documents.image("model", model))
@@ -96,7 +96,7 @@ class WorkflowBuilder:
         request = PlanRequest(
             observation=new.observation, image=model.geometry, selection=new.selection
         )
-        whole = Inputs(self._context, request).whole
+        whole = InvertInputs(self._context, request).whole
         self.observation = whole.observation
         if new.gains and not new.residual:
             raise BadInputError(
@@ -118,7 +118,7 @@ class WorkflowBuilder:
         )
 
     def _image(
-        self, new: NewInvert, inputs: Inputs, model: Input | None, gains: Input | None
+        self, new: NewInvert, inputs: InvertInputs, model: Input | None, gains: Input | None
     ) -> Image:
         selections, duties = inputs.sub_bands(), duties_of(new)
         names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
@@ -162,7 +162,7 @@ class WorkflowBuilder:
     def _clean(
         self,
         new: NewInvert | NewSelfcal,
-        inputs: Inputs,
+        inputs: InvertInputs,
         duties: Duties,
         cleanings: list[Cleaning],
         model: StoredImage | None = None,
@@ -189,7 +189,7 @@ class WorkflowBuilder:
         )
         return workflow, plan
 
-    def _selfcal(self, new: NewSelfcal, inputs: Inputs) -> SelfCalibrate:
+    def _selfcal(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
         solvings = [self._solving(each.calibration) for each in new.cycles]
         solvings = [
             replace(solving, centred=cycle.centres(len(solving.intervals.antennas)))
@@ -204,20 +204,22 @@ class WorkflowBuilder:
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
         clean, plan = self._clean(new, inputs, duties, cleanings)
         thinned, comparison, first = None, None, new.parent.cycle + 1 if new.parent else 1
-        if sample := _sample_for_cycles(new, inputs, solvings):
+        if sample := _thinned_data(new, inputs, solvings):
             duties = replace(duties, subtracting=True)
             plan = self._planner(sample.source, new.image, duties, plan.layout.facet_count)[0]
             thinned = self.documents.dataset(sample.observation, plan, sample.picks, thin=True)
         stages = [
-            Stage(str(number), cycle, self._solver(solving))
+            SelfcalStage(str(number), cycle, self._solver(solving))
             for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), first)
         ]
         if stages and not parent and all(each.calibration.cautious for each in new.cycles):
-            comparison = Stage(UNCALIBRATED, replace(new.cycles[-1], thin=False), stages[-1].solver)
+            comparison = SelfcalStage(
+                UNCALIBRATED, replace(new.cycles[-1], thin=False), stages[-1].solver
+            )
         if thinned and new.cycles[-1].thin:  # a deep model cannot follow a late shift of the sky
             solver = self._solver(replace(solvings[-1], centred=False))
             cycle = replace(new.cycles[-1], thin=False)
-            stages.append(Stage(str(first + len(stages)), cycle, solver, closing=True))
+            stages.append(SelfcalStage(str(first + len(stages)), cycle, solver, closing=True))
         return SelfCalibrate(
             **vars(clean),
             stages=tuple(stages),
@@ -279,7 +281,7 @@ class WorkflowBuilder:
 
     # Inputs
 
-    def _dataset(self, portion: Portion, image: ImageGeometry, duties: Duties | None) -> Dataset:
+    def _dataset(self, portion: ImageData, image: ImageGeometry, duties: Duties | None) -> Dataset:
         plan = self._planner(portion.source, image, duties, None)[0]
         return self.documents.dataset(portion.observation, plan, portion.picks)
 
@@ -366,9 +368,9 @@ class WorkflowBuilder:
         return [self._context.source(each).contents for each in members]
 
 
-def _sample_for_cycles(
-    new: NewSelfcal, inputs: Inputs, solvings: list[GainSolveSetup]
-) -> Portion | None:
+def _thinned_data(
+    new: NewSelfcal, inputs: InvertInputs, solvings: list[GainSolveSetup]
+) -> ImageData | None:
     """Choose the thinned data for early self-calibration, or None if that would save too little.
 
     They keep the weights that they have among all the data, and so need no density of their own.

@@ -99,8 +99,8 @@ class Tracks:
         order, _, ground = self._by_direction
         parts = [slice(None)]
         if directions[1] - directions[0] <= 2:
-            first = self._place_of(dump, directions[0], -_SLACK)
-            stop = self._place_of(dump, directions[1], _SLACK)
+            first = self._direction_index(dump, directions[0], -_SLACK)
+            stop = self._direction_index(dump, directions[1], _SLACK)
             parts = [slice(first, stop)] if first <= stop else [slice(first, None), slice(stop)]
         to_uv, found = self.projections[dump, :, :2].T.astype(np.float32), []
         for part in parts:
@@ -112,7 +112,7 @@ class Tracks:
     def wedge(self, share: float) -> "Tracks":
         """Keep, in each dump, only this share of the baselines, all in neighbouring directions."""
         order, steps = self._by_direction[0], np.arange(math.ceil(share * self.baselines))
-        firsts = (self._place_of(dump, _WEDGE_START) for dump in range(self.dumps))
+        firsts = (self._direction_index(dump, _WEDGE_START) for dump in range(self.dumps))
         kept = [np.sort(order.take(first + steps, mode="wrap")) for first in firsts]
         return replace(self, kept=np.array(kept))
 
@@ -159,7 +159,7 @@ class Tracks:
         order = np.sort(words).astype(np.int32)  # the low halves; ties go by baseline
         return order, directions[order], self._all_ground.astype(np.float32).take(order, axis=1)
 
-    def _place_of(self, dump: int, direction: float, shift: float = 0) -> int:
+    def _direction_index(self, dump: int, direction: float, shift: float = 0) -> int:
         """Return where a direction in the uv plane falls among the baselines sorted by
         direction.
         """
@@ -188,7 +188,7 @@ def design(
     """Design an array and an image that have a preset's figures, for dumps `seconds`
     after transit.
     """
-    shape = _concentrate(preset, frequencies, _projections(preset, seconds), rng)
+    shape = _concentrated_array(preset, frequencies, _projections(preset, seconds), rng)
     longest, deepest = shape.extent
     if preset.directions < 1:
         shape = replace(shape, antennas=shape.antennas.round(9)).wedge(preset.directions)
@@ -212,7 +212,7 @@ def convex_hull(points: NDArray[np.float64]) -> NDArray[np.float64]:
     return points if len(points) < 4 else points[ConvexHull(points, qhull_options="QJ").vertices]
 
 
-def _concentrate(
+def _concentrated_array(
     preset: Preset,
     frequencies: NDArray[np.float64],
     projections: NDArray[np.float64],

@@ -15,7 +15,7 @@ from skyfacet.simulate.presets import Preset
 _WAVES = 32
 
 
-class _Wander:
+class _RandomDrift:
     """A smooth random variation of each antenna's gain, in time or in frequency.
 
     Values a distance d apart are correlated by about exp(-d^2 / 2 scale^2).
@@ -51,10 +51,10 @@ class GainErrors:
     def __init__(self, preset: Preset, start: float, rng: np.random.Generator) -> None:
         count, self._start = preset.antennas, start
         hertz = preset.bandpass_scale * preset.bandwidth * preset.frequency
-        self._drift = _Wander(
+        self._drift = _RandomDrift(
             count, preset.gain_phase, preset.gain_amplitude, preset.gain_seconds, rng
         )
-        self._bandpass = _Wander(
+        self._bandpass = _RandomDrift(
             count, preset.bandpass_phase, preset.bandpass_amplitude, hertz, rng
         )
 

@@ -11,7 +11,7 @@ Sources = NDArray[np.void]
 _NARROWEST = 1.5  # pixels: a narrower Gaussian would be aliased in the model
 
 
-def populate(preset: Preset, rng: np.random.Generator) -> Sources:
+def make_sources(preset: Preset, rng: np.random.Generator) -> Sources:
     scene = _showpiece if preset.sky == "showpiece" else _test_pattern
     size, count = preset.size, preset.extended
     major = _NARROWEST + rng.uniform(0, min(size / 100, 8), count)

@@ -71,7 +71,7 @@ class Simulation:
         )
         self.tracks, self.image = arrays.design(figures, self.frequencies, seconds, array_rng)
         self.antenna_positions = self.tracks.itrf()
-        self.sky = Sky(self.image, scenes.populate(figures, sky_rng))
+        self.sky = Sky(self.image, scenes.make_sources(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
         self._bands = channel_blocks(self.frequencies)
         self.receivers = Receivers(figures, self.tracks, self._bands, receiver_rng)
@@ -134,7 +134,7 @@ class Simulation:
         columns, bands = self._blocks.uvw(block).T, [self.frequencies[b] for b in self._bands]
         extents = [
             group_extents(columns.take(rows, axis=1).T, edges)
-            for rows, edges in _some_groups(self._blocks.groups(block))
+            for rows, edges in _group_batches(self._blocks.groups(block))
         ]
         return spread_over_bands(np.concatenate(extents), bands).ravel()
 
@@ -158,7 +158,7 @@ class Simulation:
         out["weight_sum"] = np.concatenate(
             [
                 self.receivers.weight_sums(first_row + rows, edges)
-                for rows, edges in _some_groups(groups)
+                for rows, edges in _group_batches(groups)
             ]
         )
         return out.ravel()
@@ -261,7 +261,7 @@ class Simulation:
         return Chunk(sampling, values, weights)
 
 
-def _some_groups(groups: RowGroups) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
+def _group_batches(groups: RowGroups) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
     """Yield the rows and edges of a few groups at a time, which stay in the processor's cache."""
     firsts = groups.edges.searchsorted(np.arange(0, len(groups.order), _ROWS_AT_ONCE))
     for first, stop in pairwise(np.union1d(firsts, [len(groups)])):

@@ -72,7 +72,7 @@ class Sky:
         by_a, by_b = (np.empty((n, batch, len(self.sources)), complex) for n in (coarse, fine))
         sums = np.empty((batch, coarse, fine), complex)
         for slab in _slices(len(uvw), batch * _BATCHES_IN_SLAB):
-            first, ratio = self._progressions(uvw[slab], frequencies)
+            first, ratio = self._first_terms_and_ratios(uvw[slab], frequencies)
             for rows in _slices(len(first), batch):
                 n = rows.stop - rows.start
                 leap = _fill_powers(by_b[:, :n], 1, ratio[rows])
@@ -81,7 +81,7 @@ class Sky:
                 out[slab][rows] = sums[:n].reshape(n, -1)[:, :count]
         return out
 
-    def _progressions(
+    def _first_terms_and_ratios(
         self, uvw: NDArray[np.float64], frequencies: NDArray[np.float64]
     ) -> tuple[NDArray[np.complex128], NDArray[np.complex128]]:
         """Return each [row, source] visibility in the first channel, and its ratio between

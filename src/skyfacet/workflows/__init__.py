@@ -12,7 +12,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Run, Ticket, decode, encode
 from skyfacet.state.runs import Submission
 from skyfacet.store import Ref, Store, read
-from skyfacet.workflows.base import Documents, Workflow
+from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.image import Image
@@ -23,7 +23,7 @@ from skyfacet.workflows.selfcal import SelfCalibrate
 WORKFLOWS: list[type[Workflow]] = [Calibrate, Clean, Image, Prediction, Regroup, SelfCalibrate]
 
 
-def new_submission(workflow: Workflow, documents: Documents, **fields: Any) -> Submission:
+def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -> Submission:
     """Return a run at the first step of its workflow. `fields` are the rest of its record."""
     history = workflow.replay(())
     document = documents.add(

@@ -25,7 +25,7 @@ _NOT_YET = Ref("", 0, "")
 
 
 @dataclass(eq=False)
-class Outcome:
+class StepOutcome:
     """One step of a run as its workflow sees it: the operation, and its result if it
     has finished.
     """
@@ -71,13 +71,13 @@ class History:
     """The steps that a workflow has asked for in one replay, and which of them it has discarded."""
 
     def __init__(self, records: Sequence[Step]) -> None:
-        self.outcomes: list[Outcome] = []
+        self.outcomes: list[StepOutcome] = []
         self.warnings: list[str] = []
         self._records = records
 
     def run(
         self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
-    ) -> Outcome:
+    ) -> StepOutcome:
         """Add a step to the run, and return its outcome, which has results if it has finished.
 
         Its name must be unique, and is how users ask for its result. Its name must be its own, and
@@ -90,25 +90,25 @@ class History:
             series,
         ):
             raise ConflictError("Another version of Skyfacet began this run: submit it again.")
-        self.outcomes.append(Outcome(name, operation, data, series, chance, record))
+        self.outcomes.append(StepOutcome(name, operation, data, series, chance, record))
         return self.outcomes[-1]
 
     @property
-    def forecast(self) -> list[Outcome]:
+    def forecast(self) -> list[StepOutcome]:
         """The next step, and those that would follow if no result ended anything early."""
         return self.outcomes[len(self._records) :]
 
     @property
-    def sound(self) -> list[Outcome]:
+    def sound(self) -> list[StepOutcome]:
         """The steps that have finished, and have not been discarded."""
         return [each for each in self.outcomes if each.finished and not each.discarded]
 
-    def latest(self, kind: str) -> Outcome | None:
+    def latest(self, kind: str) -> StepOutcome | None:
         """Return the last step of this kind that has not been discarded."""
         alike = (each for each in reversed(self.outcomes) if each.kind == kind)
         return next((each for each in alike if not each.discarded), None)
 
-    def discard_from(self, first: Outcome) -> None:
+    def discard_from(self, first: StepOutcome) -> None:
         """Discard this step and all later ones, so that the run goes back to before it."""
         for each in self.outcomes[self.outcomes.index(first) :]:
             each.discarded = True
@@ -126,7 +126,7 @@ class Workflow(ABC):
         """Return the steps that general names, such as `image` and `gains`, stand for now."""
         return {}
 
-    def max_bytes(self, forecast: list[Outcome]) -> int:
+    def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
 
@@ -166,14 +166,14 @@ class Workflow(ABC):
         )
 
 
-def _chance_after(first: Outcome, later: Outcome) -> float:
+def _chance_after(first: StepOutcome, later: StepOutcome) -> float:
     """Return the probability that the step `later` is taken, given that the run has reached
     `first`.
     """
     return min(later.chance / first.chance, 1.0) if later.series == first.series else later.chance
 
 
-def _step_for(outcome: Outcome, share: float, later: list[Outcome]) -> Step:
+def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> Step:
     operation, data = outcome.operation, outcome.data
     readers = (each.operation for each in later if isinstance(each.operation, PerFacet))
     return Step(
@@ -193,7 +193,7 @@ def _step_for(outcome: Outcome, share: float, later: list[Outcome]) -> Step:
 
 
 @dataclass
-class Documents:
+class RunDocuments:
     """The plans and other small objects that a new run refers to, held until it is accepted.
 
     Nothing is stored until the run has been accepted.

@@ -29,7 +29,9 @@ class Calibrate(Workflow):
         else:
             solve = history.run("gains", Solve(model=self.model, solver=self.solver), self.data)
         if solve.finished and not is_usable(solve.statistics):
-            advice = f"Try longer intervals or a better model: {flagging(solve.statistics)}."
+            advice = (
+                f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}."
+            )
             history.warnings.append(advice)
 
     def aliases(self, history: History) -> dict[str, str]:
@@ -44,6 +46,6 @@ def is_usable(solve: Mapping[str, float]) -> bool:
     return solve.get("flagged_fraction", 0) <= MAX_FLAGGED
 
 
-def flagging(solve: Mapping[str, float]) -> str:
+def describe_flagging(solve: Mapping[str, float]) -> str:
     """Say how much a solve has flagged, as part of a warning."""
     return f"the solve flagged {solve['flagged_fraction']:.0%} of its gains"

@@ -8,7 +8,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
-from skyfacet.workflows.base import History, Outcome, Workflow
+from skyfacet.workflows.base import History, StepOutcome, Workflow
 from skyfacet.workflows.image import subtracting
 
 DIVERGED = 2.0
@@ -52,7 +52,7 @@ class Cleaner:
         self.gains = settings.gains
         """Those by which the next residual is corrected."""
         self.density: Input | None = None
-        self.psfs: dict[bool, Outcome] = {}
+        self.psfs: dict[bool, StepOutcome] = {}
         """The latest PSF of all the data (False), and of the thinned data (True)."""
 
     def begin(self) -> None:
@@ -78,7 +78,7 @@ class Cleaner:
             if round.finished and self.is_conclusive(round) and round.statistics["converged"]:
                 return
 
-    def needs_no_residual(self, round: Outcome) -> bool:
+    def needs_no_residual(self, round: StepOutcome) -> bool:
         """Return whether a round of minor cycles changed nothing or diverged, so needs no new
         residual.
         """
@@ -91,13 +91,13 @@ class Cleaner:
             return True
         return not round.statistics["iterations"] and gains_of(self.residual) == self.gains
 
-    def is_conclusive(self, round: Outcome) -> bool:
+    def is_conclusive(self, round: StepOutcome) -> bool:
         """Return whether a round measured the same kind of residual as the rest of its
         cycle will.
         """
         return True
 
-    def restore(self) -> Outcome:
+    def restore(self) -> StepOutcome:
         """Add the step that restores the image.
 
         That step measures the last major cycle, and if that diverged, the one before is restored.
@@ -105,7 +105,7 @@ class Cleaner:
         """
         self.update_psf(None)
         restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning)
-        image = self.run("image", restore, self._on_facets())
+        image = self.run("image", restore, self._cleaning_dataset())
         last = next(each for each in reversed(self.history.outcomes) if each.kind == "model")
         measured = image.finished and not (last.discarded or last.data.thin)
         if measured and self.discard_if_diverged(last, image):
@@ -113,7 +113,7 @@ class Cleaner:
             return self.restore()
         return image
 
-    def discard_if_diverged(self, round: Outcome, after: Outcome) -> bool:
+    def discard_if_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
         """Discard a round if the step that next measured the residual found a far higher peak."""
         diverged = after.statistics["peak"] > DIVERGED * round.statistics["peak"]
         if diverged:
@@ -127,7 +127,7 @@ class Cleaner:
 
     def run(
         self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
-    ) -> Outcome:
+    ) -> StepOutcome:
         return self.history.run(name, operation, data, series, chance)
 
     def make_psf(self, name: str, data: Dataset, gains: Input | None, series: str = "") -> None:
@@ -145,7 +145,7 @@ class Cleaner:
 
     def minor_cycle(
         self, label: str, cleaning: Cleaning, series: str, chance: float, lag: int = 0
-    ) -> Outcome:
+    ) -> StepOutcome:
         """Clean the latest residual.
 
         Args:
@@ -161,7 +161,7 @@ class Cleaner:
             noise_before=alike[-back].statistics["noise"] if len(alike) >= back else None,
             floor=self.noise_floor(cleaning, series, solves=bool(lag)),
         )
-        return self.run(f"model-{label}", operation, self._on_facets(), series, chance)
+        return self.run(f"model-{label}", operation, self._cleaning_dataset(), series, chance)
 
     def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
         """Return the level at which the next round may be skipped, if any."""
@@ -175,20 +175,20 @@ class Cleaner:
         return latest.result if latest else self.settings.model
 
     @property
-    def residual(self) -> Outcome:
+    def residual(self) -> StepOutcome:
         latest = self.history.latest("image")
         assert latest
         return latest
 
     @property
-    def rounds(self) -> list[Outcome]:
+    def rounds(self) -> list[StepOutcome]:
         """The finished rounds of minor cycles that have not been discarded.
 
         Each has measured the residual before it.
         """
         return [each for each in self.history.sound if isinstance(each.operation, MinorCycle)]
 
-    def rounds_like(self, round: Outcome) -> list[Outcome]:
+    def rounds_like(self, round: StepOutcome) -> list[StepOutcome]:
         """Return the kept rounds of the same cycle that worked on the same data,
         thinned or whole.
         """
@@ -199,16 +199,16 @@ class Cleaner:
         residual, psf = self.residual.result, self.psfs[self.residual.data.thin].result
         return {"residual": residual, "psf": psf, "model": self.model, "mask": self.settings.mask}
 
-    def _on_facets(self) -> Dataset:
+    def _cleaning_dataset(self) -> Dataset:
         return replace(self.residual.data, plan=self.settings.cleaning_plan)
 
 
-def gains_of(step: Outcome) -> Input | None:
+def gains_of(step: StepOutcome) -> Input | None:
     """Return the gains by which a residual or a PSF was corrected."""
     return step.operation.gains if isinstance(step.operation, Invert) else None
 
 
-def cleaning_of(round: Outcome) -> Cleaning:
+def cleaning_of(round: StepOutcome) -> Cleaning:
     """Return the settings of a round of minor cycles."""
     assert isinstance(round.operation, MinorCycle)
     return round.operation.cleaning

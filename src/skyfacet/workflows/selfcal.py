@@ -20,8 +20,8 @@ from skyfacet.science.calibration.selfcal import (
 from skyfacet.science.calibration.thinning import thermal_noise
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
-from skyfacet.workflows.base import History, Outcome
-from skyfacet.workflows.calibrate import flagging, is_usable
+from skyfacet.workflows.base import History, StepOutcome
+from skyfacet.workflows.calibrate import describe_flagging, is_usable
 from skyfacet.workflows.clean import CHANCE_OF_ANOTHER, Clean, Cleaner, cleaning_of, gains_of
 
 NOISIER = 3.0
@@ -42,7 +42,7 @@ _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
 
 
 @dataclass(frozen=True)
-class Stage:
+class SelfcalStage:
     """One cycle of a self-calibration run, with its name and its solver's settings."""
 
     series: str
@@ -55,9 +55,9 @@ class Stage:
 class SelfCalibrate(Clean):
     """Calibrate the data against their own image, and then clean them with the last gains."""
 
-    stages: tuple[Stage, ...]
+    stages: tuple[SelfcalStage, ...]
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
-    comparison: Stage | None = None
+    comparison: SelfcalStage | None = None
     """The solve that follows a clean without gains. Both are left out if errors are clear."""
     branch: str | None = None  # the series of another run that this one goes on from
     copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
@@ -79,7 +79,7 @@ class SelfCalibrate(Clean):
         gains = gains_of(residuals[-1]) if residuals else None
         return super().aliases(history) | ({"gains": gains.step} if gains and gains.step else {})
 
-    def max_bytes(self, forecast: list[Outcome]) -> int:
+    def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the quota that the run reserves, allowing for old images that will be deleted.
 
         See `expire_old_images`. One more is being written.
@@ -123,7 +123,7 @@ class SelfCalibrator(Cleaner):
             data = self._data_for(self.stages[0]) if self.stages else self.settings.data
             self.run(f"residual-{series}", self.imaging(data), data, series)
 
-    def cycle(self, stage: Stage) -> None:
+    def cycle(self, stage: SelfcalStage) -> None:
         """Clean, solve and image the residual, again and again until the noise stops falling."""
         series, count = stage.series, stage.cycle.cleaning.nmiter
         for place in range(count):
@@ -148,7 +148,7 @@ class SelfCalibrator(Cleaner):
             if last:
                 return
 
-    def clean_without_gains(self, stage: Stage) -> None:
+    def clean_without_gains(self, stage: SelfcalStage) -> None:
         """Clean deeply and solve against that model, to see whether the data need gains at all."""
         self.comparison = None
         self.major_cycles(UNCALIBRATED, SELDOM)
@@ -164,7 +164,7 @@ class SelfCalibrator(Cleaner):
                 "the gains that it found are no larger than their own uncertainty"
             )
         elif not (usable or can_lengthen):
-            self._end_without_gains(flagging(found))
+            self._end_without_gains(describe_flagging(found))
         else:
             if usable:
                 self._apply(solve)
@@ -173,7 +173,7 @@ class SelfCalibrator(Cleaner):
 
     def restore_the_better_image(self) -> None:
         """Restore. If the gains have not improved the image, restore the one without them."""
-        image, measure = self.restore(), self._measure_without_gains()
+        image, measure = self.restore(), self._round_measuring_uncalibrated()
         if not image.finished:
             return
         if measure and not measure.discarded:
@@ -196,7 +196,7 @@ class SelfCalibrator(Cleaner):
 
     # After a round of minor cycles
 
-    def _accept_round(self, round: Outcome) -> bool:
+    def _accept_round(self, round: StepOutcome) -> bool:
         """Check a round of minor cycles for divergence, and return whether its cycle goes on.
 
         Return whether the cycle goes on.
@@ -206,28 +206,28 @@ class SelfCalibrator(Cleaner):
             return False
         if _is_empty(round) and self.comparison:  # deeper cleaning may yet find a source
             return self._leave_out_first_cycle()
-        best = self._quietest()
+        best = self._lowest_noise_round()
         if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
             cause = f"it diverged, and the noise rose {rise:.1f} times"
-            return self._go_back(best, cause, "longer intervals or a lower --mgain")
+            return self._roll_back(best, cause, "longer intervals or a lower --mgain")
         if _is_empty(round):
-            return self._go_back(round, "no source is bright enough", "a lower auto_mask")
+            return self._roll_back(round, "no source is bright enough", "a lower auto_mask")
         return True
 
-    def _has_converged(self, round: Outcome, stage: Stage) -> bool:
+    def _has_converged(self, round: StepOutcome, stage: SelfcalStage) -> bool:
         if round.data.thin and not self._data_for(stage).thin:
             return False  # the cycle has yet to see its own data
         ended = round.statistics["converged"] or _has_stalled(self.rounds_like(round))
-        return bool(ended) and round is not self._measure_without_gains()
+        return bool(ended) and round is not self._round_measuring_uncalibrated()
 
-    def needs_no_residual(self, round: Outcome) -> bool:
+    def needs_no_residual(self, round: StepOutcome) -> bool:
         if round.series == UNCALIBRATED and _is_empty(round):
             self._end_without_gains("no source is bright enough")
             return True
         return super().needs_no_residual(round)
 
-    def is_conclusive(self, round: Outcome) -> bool:
-        return not round.data.thin and round is not self._measure_without_gains()
+    def is_conclusive(self, round: StepOutcome) -> bool:
+        return not round.data.thin and round is not self._round_measuring_uncalibrated()
 
     def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
         """Return the evidence for skipping the next round of cleaning, or None if there is none.
@@ -251,7 +251,7 @@ class SelfCalibrator(Cleaner):
 
     # Solving
 
-    def _solve(self, stage: Stage, label: str, fused: bool, chance: float) -> Outcome:
+    def _solve(self, stage: SelfcalStage, label: str, fused: bool, chance: float) -> StepOutcome:
         deep = takewhile(lambda each: cleaning_of(each).negative, reversed(self.rounds))
         fluxes = [each.statistics["model_flux"] for each in deep][::-1]
         solver = replace(
@@ -267,7 +267,7 @@ class SelfCalibrator(Cleaner):
         alone = Solve(model=self.model, solver=solver)
         return self.run(f"gains-{label}", alone, data, stage.series, chance)
 
-    def _accept_solve(self, solve: Outcome, stage: Stage, last: bool) -> bool:
+    def _accept_solve(self, solve: StepOutcome, stage: SelfcalStage, last: bool) -> bool:
         """Apply a solve's gains if they are good, or else give the next solve more data.
 
         Return whether the cycle goes on.
@@ -286,12 +286,14 @@ class SelfCalibrator(Cleaner):
         if (self._lengthen_intervals(solve, stage) and tries_left) or usable:
             return True
         model = self.history.latest("model")
-        return self._go_back(model or solve, flagging(found), "longer intervals or fewer bands")
+        return self._roll_back(
+            model or solve, describe_flagging(found), "longer intervals or fewer bands"
+        )
 
-    def _apply(self, solve: Outcome) -> None:
+    def _apply(self, solve: StepOutcome) -> None:
         self.gains = solve.result if safeguards.worth_applying(solve.statistics) else None
 
-    def _lengthen_intervals(self, solve: Outcome, stage: Stage) -> bool:
+    def _lengthen_intervals(self, solve: StepOutcome, stage: SelfcalStage) -> bool:
         """Lengthen the solution intervals if a solve's signal to noise is low.
 
         Return whether they have grown.
@@ -310,7 +312,7 @@ class SelfCalibrator(Cleaner):
         self.thinned = None
         return False
 
-    def _go_back(self, first: Outcome, cause: str, remedy: str) -> bool:
+    def _roll_back(self, first: StepOutcome, cause: str, remedy: str) -> bool:
         """Go back to the residual before `first`, and from there straight to the final clean.
 
         If the data were thinned then that may be the cause, so the cycles go on with all of them.
@@ -318,7 +320,7 @@ class SelfCalibrator(Cleaner):
         last, sound = self.history.outcomes[-1], self.history.sound
         earlier = reversed(sound[: sound.index(first)])
         good = next(each for each in earlier if each.kind == "image" and not each.expired)
-        if not gains_of(good) and self._measure_without_gains():
+        if not gains_of(good) and self._round_measuring_uncalibrated():
             return self._end_without_gains(f"in cycle {last.series} {cause}")
         self.history.discard_from(next(e for e in sound[sound.index(good) :] if e.kind == "model"))
         self.gains = gains_of(good)
@@ -339,7 +341,7 @@ class SelfCalibrator(Cleaner):
         return last.data.thin
 
     def _end_without_gains(self, reason: str) -> bool:
-        if measure := self._measure_without_gains():
+        if measure := self._round_measuring_uncalibrated():
             self.history.discard_from(measure)
         self.stages, self.without_gains = [], True
         self.history.warnings.append(
@@ -352,7 +354,7 @@ class SelfCalibrator(Cleaner):
 
     def run(
         self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
-    ) -> Outcome:
+    ) -> StepOutcome:
         self.expire_old_images(series)
         operation, data = self.settings.copies.get(name, (operation, data))
         return super().run(name, operation, data, series, chance)
@@ -386,7 +388,7 @@ class SelfCalibrator(Cleaner):
             return
         models = [each for each in sound if each.kind == "model"]
         ends = {(each.series, each.kind): each for each in sound}.values()
-        needed = {*ends, *models[-2:], *models[: models.index(self._quietest())][-1:]}
+        needed = {*ends, *models[-2:], *models[: models.index(self._lowest_noise_round())][-1:]}
         starts = [*map(sound.index, models), len(sound)]
         held = [sound[start:stop] for start, stop in pairwise(starts) if not sound[start].expired]
         begun = {each.series for each in self.history.outcomes} | {series}
@@ -399,20 +401,20 @@ class SelfCalibrator(Cleaner):
 
     # What has been found so far
 
-    def _data_for(self, stage: Stage) -> Dataset:
+    def _data_for(self, stage: SelfcalStage) -> Dataset:
         return self.thinned if self.thinned and stage.cycle.thin else self.settings.data
 
     @property
-    def _solves(self) -> list[Outcome]:
+    def _solves(self) -> list[StepOutcome]:
         return [e for e in self.history.sound if isinstance(e.operation, Solve | ResidualAndSolve)]
 
-    def _quietest(self) -> Outcome:
+    def _lowest_noise_round(self) -> StepOutcome:
         """Return the round that found the least noise, in as much of the data as the last saw."""
         rounds = self.rounds
         alike = (each for each in rounds if each.data.thin == rounds[-1].data.thin)
         return min(alike, key=lambda each: each.statistics["noise"])
 
-    def _measure_without_gains(self) -> Outcome | None:
+    def _round_measuring_uncalibrated(self) -> StepOutcome | None:
         """Return the round that followed the clean without gains, and so measured its residual."""
         for before, after in pairwise(self.history.outcomes):
             if before.name == f"gains-{UNCALIBRATED}" and after.kind == "model" and after.finished:
@@ -420,11 +422,11 @@ class SelfCalibrator(Cleaner):
         return None
 
 
-def _is_empty(round: Outcome) -> bool:
+def _is_empty(round: StepOutcome) -> bool:
     return not (round.statistics["iterations"] or round.statistics["model_flux"])
 
 
-def _has_stalled(rounds: list[Outcome]) -> bool:
+def _has_stalled(rounds: list[StepOutcome]) -> bool:
     """Return whether the last three rounds of cleaning have stopped lowering the noise.
 
     A model that is made afresh may swing, and is still improving while its peak falls.
@@ -437,7 +439,7 @@ def _has_stalled(rounds: list[Outcome]) -> bool:
     return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
 
 
-def _thermal_noise_by_thinning(rounds: list[Outcome]) -> float:
+def _thermal_noise_by_thinning(rounds: list[StepOutcome]) -> float:
     """Estimate the thermal noise from the last round on thinned data and the first on all of them.
 
     Return 0 unless the model had settled.

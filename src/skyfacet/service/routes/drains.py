@@ -19,7 +19,7 @@ from skyfacet.state.records import Node
 router = APIRouter(tags=["cluster"])
 
 
-class Roll:
+class ClusterSnapshot:
     """A snapshot of which nodes are alive, which one leads, and which are being drained."""
 
     def __init__(self, catalog: Catalog) -> None:
@@ -50,29 +50,29 @@ async def drain_node(context: Shared, caller: Caller, name: str, force: bool = F
 @router.get("/nodes/{name}/drain")
 def get_drain(context: Shared, name: str) -> DrainInfo:
     """Get a node's state of draining. Once it is `drained`, stopping it costs nothing."""
-    return DrainInfo(node=name, state=_roll_with(context.catalog, name).state(name))
+    return DrainInfo(node=name, state=_snapshot_with_node(context.catalog, name).state(name))
 
 
 @router.delete("/nodes/{name}/drain")
 def undrain_node(context: Shared, caller: Caller, name: str) -> DrainInfo:
     caller.require_admin("end a drain")
-    _roll_with(context.catalog, name)
+    _snapshot_with_node(context.catalog, name)
     end_drain(context.catalog, name)
     return DrainInfo(node=name, state="active")
 
 
-def _roll_with(catalog: Catalog, name: str) -> Roll:
-    roll = Roll(catalog)
+def _snapshot_with_node(catalog: Catalog, name: str) -> ClusterSnapshot:
+    roll = ClusterSnapshot(catalog)
     if name not in {*roll.drains, *(node.name for node in all_nodes(catalog))}:
         raise NotFoundError(f"There is no node {name!r}: `skyfacet nodes` lists them.")
     return roll
 
 
 def _drain(context: Context, name: str, force: bool) -> DrainInfo:
-    roll = _roll_with(context.catalog, name)
+    roll = _snapshot_with_node(context.catalog, name)
     if name in roll.drains:
         return DrainInfo(node=name, state=roll.state(name))
-    objections = list(_objections(context, roll, name))
+    objections = list(_reasons_not_to_drain(context, roll, name))
     if objections and not force:
         raise ConflictError(f"Without {name}, {objections[0]}: add a node, or give --force.")
     request_drain(context.catalog, name)
@@ -80,7 +80,7 @@ def _drain(context: Context, name: str, force: bool) -> DrainInfo:
     return DrainInfo(node=name, state="draining", warnings=warnings)
 
 
-def _objections(context: Context, roll: Roll, name: str) -> Iterator[str]:
+def _reasons_not_to_drain(context: Context, roll: ClusterSnapshot, name: str) -> Iterator[str]:
     drained = {name, *roll.drains}
     if roll.leads(name) and not heirs(roll.live, drained):
         yield "no node may lead"
@@ -92,11 +92,11 @@ def _objections(context: Context, roll: Roll, name: str) -> Iterator[str]:
     for run in map(context.runs.get, context.runs.waiting()):
         if run.state != "running" or run.paused:
             continue
-        if not _takes_room(context.runs.plan(run), rest, free):
+        if not _reserve_facet_memory(context.runs.plan(run), rest, free):
             yield f"run {run.id} has too little memory to go on"
 
 
-def _takes_room(plan: Plan, nodes: list[Node], free: dict[str, int]) -> bool:
+def _reserve_facet_memory(plan: Plan, nodes: list[Node], free: dict[str, int]) -> bool:
     """Return whether a run's facets fit in the nodes' free memory, and deduct them from `free`.
 
     This is an estimate, since only the coordinator knows where it will place facets.

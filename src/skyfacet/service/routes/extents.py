@@ -31,13 +31,15 @@ def _measure(context: Context, name: str) -> ImagingLimits:
     try:
         contents = source.contents
     except ConflictError:  # it was stored without them
-        return ImagingLimits(_reach(source), 0.0, 0.0, 0.0)
+        return ImagingLimits(_longest_baseline(source), 0.0, 0.0, 0.0)
     channels = [channel for window in contents.windows for channel in window.channels]
     widest = max(width / frequency for frequency, width in channels)
-    return ImagingLimits(_reach(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish)
+    return ImagingLimits(
+        _longest_baseline(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish
+    )
 
 
-def _reach(source: WholeSource) -> float:
+def _longest_baseline(source: WholeSource) -> float:
     """Find the longest unflagged baseline, in wavelengths along u or v.
 
     A footprint includes flagged rows, whose uvw may be wild, so the farthest chunks are read.
@@ -49,7 +51,7 @@ def _reach(source: WholeSource) -> float:
             break
         if reads == MAX_READS:
             return float(bounds[index])
-        found = max(found, _unflagged_reach(source.chunk(index, visibilities=False)))
+        found = max(found, _longest_unflagged_baseline(source.chunk(index, visibilities=False)))
     return found
 
 
@@ -59,7 +61,7 @@ def _bounds(summaries: np.ndarray) -> np.ndarray:
     return farthest * (summaries["weight_sum"] > 0)
 
 
-def _unflagged_reach(chunk: Chunk) -> float:
+def _longest_unflagged_baseline(chunk: Chunk) -> float:
     sampling = chunk.sampling
     highest = ((chunk.weights > 0) * sampling.frequencies).max(axis=1)
     return float((np.abs(sampling.uvw[:, :2]).max(axis=1) * highest).max() / SPEED_OF_LIGHT)

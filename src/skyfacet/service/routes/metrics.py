@@ -12,7 +12,7 @@ from prometheus_client.registry import Collector
 from skyfacet.catalog import Catalog
 from skyfacet.errors import UnavailableError
 from skyfacet.service.context import Shared
-from skyfacet.service.routes.drains import Roll
+from skyfacet.service.routes.drains import ClusterSnapshot
 from skyfacet.state.nodes import all_nodes, lease_beat
 from skyfacet.state.records import Run
 from skyfacet.state.runs import ACTIVE, Runs
@@ -54,13 +54,13 @@ def get_metrics(
     """
     registry = CollectorRegistry()
     if scope != "api":
-        registry.register(_Cluster(context.runs))
+        registry.register(_ClusterMetrics(context.runs))
     if scope != "cluster":
         registry.register(request.app.state.traffic.collector)
     return Response(generate_latest(registry), media_type=CONTENT_TYPE_LATEST)
 
 
-class _Cluster(Collector):
+class _ClusterMetrics(Collector):
     def __init__(self, runs: Runs) -> None:
         self._runs = runs
 
@@ -71,14 +71,14 @@ class _Cluster(Collector):
         """
         try:
             catalog = self._runs.catalog
-            found = [*_of_nodes(catalog), *_of_runs(self._runs), *_of_scrub(catalog)]
+            found = [*_node_metrics(catalog), *_run_metrics(self._runs), *_scrub_metrics(catalog)]
         except UnavailableError:
             found = []
         up = _gauge("catalog_up", "1 if this node could read it.", {(): bool(found)})
-        return [up, *found, *_of_store(self._runs.store)]
+        return [up, *found, *_store_metrics(self._runs.store)]
 
 
-def _of_store(store: Store) -> Iterator[Metric]:
+def _store_metrics(store: Store) -> Iterator[Metric]:
     """Yield the store's health as gauges. A figure that the store cannot tell has no sample."""
     try:
         health = store.health()
@@ -89,15 +89,15 @@ def _of_store(store: Store) -> Iterator[Metric]:
         yield _gauge(f"store_{field}", meaning, {} if value is None else {(): value})
 
 
-def _of_scrub(catalog: Catalog) -> Iterator[Metric]:
+def _scrub_metrics(catalog: Catalog) -> Iterator[Metric]:
     last = last_scrub(catalog)
     finished, damaged = ({(): last.finished}, {(): last.damaged}) if last else ({}, {})
     yield _gauge("scrub_timestamp_seconds", "When the last scrub finished.", finished)
     yield _gauge("scrub_damaged", "Observations, models and runs that it found damaged.", damaged)
 
 
-def _of_nodes(catalog: Catalog) -> Iterator[Metric]:
-    roll, known = Roll(catalog), all_nodes(catalog)
+def _node_metrics(catalog: Catalog) -> Iterator[Metric]:
+    roll, known = ClusterSnapshot(catalog), all_nodes(catalog)
     names = [node.name for node in roll.live]
     if leader := roll.leader:
         yield _gauge("leader", "The node that leads.", {(leader.node,): 1}, "node")
@@ -118,7 +118,7 @@ def _of_nodes(catalog: Catalog) -> Iterator[Metric]:
     yield kills
 
 
-def _of_runs(runs: Runs) -> Iterator[Metric]:
+def _run_metrics(runs: Runs) -> Iterator[Metric]:
     recent = runs.recent()
     counts = Counter(map(_state, recent))
     by_state = {(state,): counts[state] for state in (*ACTIVE, "paused")}
@@ -128,10 +128,10 @@ def _of_runs(runs: Runs) -> Iterator[Metric]:
     yield _gauge("oldest_queued_timestamp_seconds", "When it was submitted.", oldest)
     failed = {(): max((run.finished or 0 for run in recent if run.state == "failed"), default=0)}
     yield _gauge("last_failure_timestamp_seconds", "When a run last failed.", failed)
-    yield from _of_active_runs(runs, [run for run in recent if run.state in ACTIVE])
+    yield from _active_run_metrics(runs, [run for run in recent if run.state in ACTIVE])
 
 
-def _of_active_runs(runs: Runs, active: list[Run]) -> Iterator[Metric]:
+def _active_run_metrics(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     info = {(run.id, run.owner, run.kind, _state(run)): 1 for run in active}
     yield _gauge("run_info", "Each run that has not ended.", info, "run", "owner", "kind", "state")
     progress = {(run.id,): run.progress for run in active}

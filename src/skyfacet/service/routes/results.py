@@ -35,7 +35,7 @@ def step_named(context: Context, id: str, product: str) -> str:
     return run.resolve_product(product)
 
 
-def kept_manifest(context: Context, id: str, product: str) -> Manifest:
+def unexpired_manifest(context: Context, id: str, product: str) -> Manifest:
     run = context.runs.get(id)
     if product in run.agenda.expired:
         raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
@@ -48,7 +48,7 @@ def reading(context: Context, id: str, product: str) -> Iterator[None]:
     try:
         yield
     except DamagedError:
-        kept_manifest(context, id, product)
+        unexpired_manifest(context, id, product)
         raise
 
 
@@ -58,7 +58,7 @@ def get_manifest(context: Shared, id: Identifier, product: Product = "image") ->
     checksums.
     """
     name = step_named(context, id, product)
-    return manifest_info(name, kept_manifest(context, id, name))
+    return manifest_info(name, unexpired_manifest(context, id, name))
 
 
 @router.post("/verify")
@@ -79,7 +79,7 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
 
     Tiles go row by row.
     """
-    image = kept_manifest(context, id, product).image
+    image = unexpired_manifest(context, id, product).image
     ref = image.tiles[index] if image and index < len(image.tiles) else None
     if ref is None:
         raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")

@@ -10,7 +10,7 @@ from skyfacet.api.schemas import Identifier, NewRun, PlanRequest, Priority, RunS
 from skyfacet.service import admission
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.views import place_of, run_status
+from skyfacet.service.views import queue_position, run_status
 from skyfacet.state.users import User
 
 router = APIRouter(tags=["runs"])
@@ -56,7 +56,7 @@ async def get_run(context: Shared, id: Identifier) -> RunStatus:
     """
     run, live, standing = await run_in_threadpool(context.runs.glance, id)
     has_workers = live and live.placement
-    return run_status(run, live, None if has_workers else place_of(run, standing))
+    return run_status(run, live, None if has_workers else queue_position(run, standing))
 
 
 @router.post("/runs/{id}/cancel")
@@ -83,7 +83,7 @@ def prioritise_run(
     context: Shared, caller: Caller, id: Identifier, priority: Priority
 ) -> RunStatus:
     _require_owner(context, caller, id)
-    admission.require_entitled(caller, priority)
+    admission.require_priority_allowed(caller, priority)
     return run_status(context.runs.amend(id, priority=priority))
 
 

@@ -10,7 +10,7 @@ from skyfacet.api.schemas import CHECKSUM_HEADER, Answer, Identifier, Index
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.routes.results import Product, kept_manifest, reading, step_named
+from skyfacet.service.routes.results import Product, reading, step_named, unexpired_manifest
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level
@@ -84,7 +84,7 @@ async def get_pyramid_tile(
 
 
 def _image(context: Context, id: str, product: str) -> StoredImage:
-    image = kept_manifest(context, id, product).image
+    image = unexpired_manifest(context, id, product).image
     if image is None:
         raise NotFoundError(f"Run {id} has no image {product}: see its products.")
     return image
