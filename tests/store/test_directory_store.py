@@ -97,3 +97,18 @@ def test_an_unmounted_store_is_unavailable_rather_than_empty(tmp_path):
     for call in (store.get, store.put, store.delete, lambda _: list(store.keys("a/"))):
         with pytest.raises(UnavailableError):
             call("a/b")
+
+
+def test_only_bytes_in_the_page_cache_are_said_to_be_in_memory(tmp_path, monkeypatch):
+    store, read, outcomes = DirectoryStore(tmp_path), os.preadv, [errno.EAGAIN, 0, errno.EOPNOTSUPP]
+    store.put("key", b"data")
+
+    def without_waiting(descriptor, buffers, offset, flags):
+        assert flags == os.RWF_NOWAIT
+        if code := outcomes.pop(0):
+            raise OSError(code, os.strerror(code))
+        return read(descriptor, buffers, offset)
+
+    monkeypatch.setattr(os, "preadv", without_waiting)
+    assert not store.is_in_memory("absent", 0)
+    assert [store.is_in_memory("key", 2) for _ in range(4)] == [False, True, False, False]

@@ -59,3 +59,10 @@ def test_a_unit_that_fails_gives_back_all_its_room(cache_key: CacheKey) -> None:
         next(reads).result()
     with cache_key.ahead.reading(cache_key.read, tens(*range(9))):
         assert cache_key.begun() == [0, 1, 2, 3]
+
+
+def test_chunks_in_memory_are_left_until_they_are_wanted(cache_key: CacheKey) -> None:
+    with cache_key.ahead.reading(cache_key.read, tens(0, 1, 2, 3), lambda i: i != 2) as reads:
+        assert cache_key.begun() == [2]
+        assert next(reads).result() == 0 and cache_key.begun() == [2, 0]
+        assert [read.result() for read in reads] == [1, 2, 3]

@@ -1,6 +1,7 @@
 """Bounds on the memory of each process, in bytes."""
 
 import math
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -76,6 +77,7 @@ def chunk_sample_bytes(chunks: Boxes) -> Floats:
     return np.minimum(each, most * chunks.visibilities.clip(max=LARGEST_CHUNK))
 
 
+@lru_cache(maxsize=256)  # a search asks several times for each layout
 def tower_bytes(layout: Layout) -> int:
     """The scratch of the largest tower, with its image and its w-screen."""
     return scratch_bytes(layout) + 48 * math.prod(layout.image_shape(largest_tower(layout)[0]))

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import DamagedError
 from skyfacet.state.chunk_format import split_sections
-from skyfacet.store import Bytes, Ref, Store, checksum, read, read_ranges
+from skyfacet.store import Bytes, Ref, Store, checksum, is_in_memory, read, read_ranges
 
 LOCATION = np.dtype(
     [
@@ -92,6 +92,10 @@ class StoredChunk:
             with suppress(DamagedError):
                 return read_ranges(store, self._replacement_key, start, ranges)
             raise
+
+    def is_in_memory(self, store: Store) -> bool:
+        """Judge by a byte of the visibilities that is far from any chunk's coordinates."""
+        return is_in_memory(store, self.key, self.offset + 3 * sum(self.section_sizes) // 4)
 
     def repair(self, store: Store, data: Bytes) -> None:
         """Store the chunk's encoded bytes as its replacement, if the original is damaged."""

@@ -13,7 +13,7 @@ from functools import cache, partial
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Bytes, Health, Store, exists
+from skyfacet.store import Bytes, Health, Store, exists, is_in_memory
 
 RECHECK_SECONDS = 30.0
 """How long a successful check is trusted. A missing object always causes a fresh check."""
@@ -79,6 +79,9 @@ class IdentifiedStore:
         except NotFoundError:
             self.check()
             raise
+
+    def is_in_memory(self, key: str, offset: int) -> bool:
+        return is_in_memory(self._store, key, offset)
 
     def keys(self, prefix: str) -> Iterator[str]:
         return self._checked().keys(prefix)

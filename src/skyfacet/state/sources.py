@@ -49,6 +49,10 @@ class OpenChunk(ABC):
     def max_bytes(self, visibilities: bool = True) -> int:
         """Give a bound on the memory that `read` takes."""
 
+    def is_in_memory(self) -> bool:
+        """Tell whether `read` is known not to wait for a disk or a network."""
+        return False
+
 
 class ChunkSource(ABC):
     """A reader of an observation's chunks by index, whether they are stored or generated.
@@ -202,6 +206,9 @@ class OpenStoredChunk(OpenChunk):
     def max_bytes(self, visibilities: bool = True) -> int:
         sizes = self.stored.section_sizes
         return sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
+
+    def is_in_memory(self) -> bool:
+        return self.stored.is_in_memory(self.store)
 
 
 def _with_shared_frequencies(sampling: Sampling) -> Sampling:

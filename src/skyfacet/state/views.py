@@ -171,6 +171,9 @@ class _OpenCutChunk(OpenChunk):
         rows, channels = self.sampling.shape
         return self.whole.max_bytes(visibilities) + 4 * rows * channels  # a copy of the weights
 
+    def is_in_memory(self) -> bool:
+        return self.whole.is_in_memory()
+
 
 class _SetBitIndex:
     """An index of the positions of the 1 bits in a bitmap.

@@ -103,6 +103,15 @@ def exists(store: Store, key: str) -> bool:
     return True
 
 
+def is_in_memory(store: Store, key: str, offset: int) -> bool:
+    """Tell whether this byte of an object is known to be readable without a wait.
+
+    It is only a hint. Stores that can tell have a method of this name, and the rest need none.
+    """
+    probe = getattr(store, "is_in_memory", None)
+    return bool(probe and probe(key, offset))
+
+
 def find_missing(store: Store, keys: Iterable[str]) -> list[str]:
     """Return those of the keys that have no object. Several are asked for at once."""
     keys = list(dict.fromkeys(keys))

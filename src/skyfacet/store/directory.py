@@ -9,6 +9,7 @@ import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from io import FileIO
 from pathlib import Path
 
 import numpy as np
@@ -42,6 +43,7 @@ class DirectoryStore:
         self._incoming = self._root / ".incoming"  # no key starts with a dot
         self._durable_folders: set[Path] = set()
         self._next_sweep = 0.0
+        self._tells_what_is_cached = True
         if create:
             self._create()
 
@@ -71,18 +73,31 @@ class DirectoryStore:
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         with self._unavailable_on_failure():
             try:
-                file = (self._root / check_key(key)).open("rb")
+                file = self._open(key)
             except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
                 self._require_mounted()
                 raise NotFoundError(f"The store has no object {key}.") from None
             with file:
                 size = max(os.fstat(file.fileno()).st_size - start, 0)
-                if start:
-                    file.seek(start)
                 # NumPy neither clears the memory nor faults it in 4 KB at a time. A mapping
                 # would save the copy, but would turn a disk error into SIGBUS.
                 data = np.empty(size if length is None else min(size, length), np.uint8).data
-                return data[: file.readinto(data)]
+                done = 0
+                while done < len(data) and (
+                    more := os.preadv(file.fileno(), [data[done:]], start + done)
+                ):
+                    done += more
+                return data[:done]
+
+    def is_in_memory(self, key: str, offset: int) -> bool:
+        """Tell whether the page cache holds this byte, if the file system will say."""
+        try:
+            if self._tells_what_is_cached:
+                with self._open(key) as file:
+                    return os.preadv(file.fileno(), [bytearray(1)], offset, os.RWF_NOWAIT) == 1
+        except OSError as error:
+            self._tells_what_is_cached = error.errno != errno.EOPNOTSUPP
+        return False
 
     def keys(self, prefix: str) -> Iterator[str]:
         top = self._root / check_key(prefix.removesuffix("/")) if prefix else self._root
@@ -101,6 +116,9 @@ class DirectoryStore:
         with self._unavailable_on_failure():
             self._require_mounted()
             return Health(shutil.disk_usage(self._root).used, max(self._room(), 0))
+
+    def _open(self, key: str) -> FileIO:
+        return FileIO(f"{self._root}/{check_key(key)}")
 
     def _create(self) -> None:
         with self._unavailable_on_failure():

@@ -34,7 +34,7 @@ from skyfacet.scheduler.messages import (
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.records import encode
 from skyfacet.state.runs import folder
-from skyfacet.state.sources import ChunkSource
+from skyfacet.state.sources import ChunkSource, OpenChunk
 from skyfacet.state.views import open_source
 from skyfacet.store import Store, write
 from skyfacet.transform import (
@@ -161,7 +161,7 @@ class Gridder(Actor[_State]):
         operation = job.operation
         assert isinstance(operation, Reduce)
         with self._attempt(job, attempt, released, number) as (state, check):
-            opened = list(self._readers.map(state.source.open_member, chunks))
+            opened = self._open_chunks(state.source, chunks)
             samplings = [each.sampling for each in opened]
             visibilities = operation.READS_VISIBILITIES
             sizes = [(place, each.max_bytes(visibilities)) for place, each in enumerate(opened)]
@@ -169,7 +169,8 @@ class Gridder(Actor[_State]):
             def read(place: int) -> Chunk:
                 return opened[place].read(visibilities)
 
-            with self._ahead.reading(read, sizes) as reads, self._core:
+            ahead = self._ahead.reading(read, sizes, lambda place: opened[place].is_in_memory())
+            with ahead as reads, self._core:
                 turn = _Turn()
                 stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
                 unit = GridderUnit(
@@ -190,6 +191,14 @@ class Gridder(Actor[_State]):
         if (found := self._state(job).attempts.get(attempt)) is None:
             raise GoneError
         return found.outcome.result()
+
+    def _open_chunks(self, source: ChunkSource, chunks: list[ChunkOrPart]) -> list[OpenChunk]:
+        """Read a unit's coordinates, several at once unless the first and last are in memory."""
+        if len(chunks) < 3:
+            return list(self._readers.map(source.open_member, chunks))
+        first, last = self._readers.map(source.open_member, (chunks[0], chunks[-1]))
+        each = map if first.is_in_memory() and last.is_in_memory() else self._readers.map
+        return [first, *each(source.open_member, chunks[1:-1]), last]
 
     @served_by("serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
@@ -232,7 +241,7 @@ class Gridder(Actor[_State]):
         operation = job.operation
         assert isinstance(operation, Map)
         with self._attempt(job, attempt, released, number) as (state, check):
-            samplings = deque(self._readers.map(state.source.sampling, chunks))
+            samplings = deque(each.sampling for each in self._open_chunks(state.source, chunks))
             with self._core:
                 turn = _Turn()
                 check()

@@ -14,8 +14,10 @@ T = TypeVar("T")
 @dataclass(eq=False)
 class _Unit(Generic[T]):
     read: Callable[[int], T]
+    is_in_memory: Callable[[int], bool]
     unread: deque[tuple[int, int]]  # index and size
-    begun: deque[tuple[Future[T], int]] = field(default_factory=deque)  # likewise with its size
+    begun: deque[tuple[int, int, Future[T] | None]] = field(default_factory=deque)
+    """Likewise, with the read that is under way, or None if it is left until it is wanted."""
 
 
 class ReadAhead:
@@ -23,6 +25,9 @@ class ReadAhead:
 
     Chunks that are being read, that wait or that are in use take at most `size` bytes. The chunk
     that is wanted now is read even without room, so no unit can wait for another for ever.
+
+    A chunk that is in memory already is read only when it is wanted, by the thread that wants it.
+    That saves switching between threads, and leaves the chunk in the processor's cache.
     """
 
     def __init__(self, readers: Executor, size: int) -> None:
@@ -33,10 +38,13 @@ class ReadAhead:
 
     @contextmanager
     def reading(
-        self, read: Callable[[int], T], sizes: Iterable[tuple[int, int]]
+        self,
+        read: Callable[[int], T],
+        sizes: Iterable[tuple[int, int]],
+        is_in_memory: Callable[[int], bool] = lambda _: False,
     ) -> Iterator[Iterator[Future[T]]]:
         """Begins at once. Asking for the next read says that the last is no longer in use."""
-        unit = _Unit(read, deque(sizes))
+        unit = _Unit(read, is_in_memory, deque(sizes))
         try:
             with self._lock:
                 self._units.append(unit)
@@ -54,7 +62,7 @@ class ReadAhead:
             with self._lock:
                 if not unit.begun:
                     self._begin(unit)
-            yield unit.begun[0][0]
+            yield unit.begun[0][2] or _finished(unit.read(unit.begun[0][0]))
             with self._lock:
                 self._let_go(unit)
                 self._fill()
@@ -70,9 +78,17 @@ class ReadAhead:
     def _begin(self, unit: _Unit[T]) -> None:
         index, size = unit.unread.popleft()
         self._room -= size
-        unit.begun.append((self._readers.submit(unit.read, index), size))
+        read = None if unit.is_in_memory(index) else self._readers.submit(unit.read, index)
+        unit.begun.append((index, size, read))
 
     def _let_go(self, unit: _Unit[T]) -> None:
-        read, size = unit.begun.popleft()
-        read.cancel()
+        _, size, read = unit.begun.popleft()
+        if read:
+            read.cancel()
         self._room += size
+
+
+def _finished(value: T) -> Future[T]:
+    future = Future[T]()
+    future.set_result(value)
+    return future
