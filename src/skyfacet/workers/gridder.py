@@ -124,7 +124,7 @@ class Gridder(Actor[_State]):
 
     def __init__(self, store: Store, memory: int) -> None:
         super().__init__(store, memory)
-        self._core = threading.Lock()
+        self._core, self._restoring = threading.Lock(), threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._ahead = ReadAhead(self._readers, IO_BYTES)
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
@@ -134,10 +134,12 @@ class Gridder(Actor[_State]):
         self._tidy_soon()
 
     def _new_state(self, job: Job) -> _State:
-        # So that the job's peak is its own. An abandoned attempt may hold the core for long.
-        if not self._jobs and self._core.acquire(timeout=0.1):
-            self._reserve.workspace(job.layout, job.sample_bytes)
-            self._core.release()
+        # So that the job's peak is its own. An abandoned attempt may hold the core for long, but
+        # restoring the reserve stops after the step that it is in.
+        with self._restoring:
+            if not self._jobs and self._core.acquire(timeout=0.1):
+                self._reserve.workspace(job.layout, job.sample_bytes)
+                self._core.release()
         return _State(open_source(self._store, job.observation), UnitLog(self._log_writer))
 
     def _holding(self, job: str, state: _State) -> Holding:
@@ -318,7 +320,7 @@ class Gridder(Actor[_State]):
     def _return_memory(self) -> None:
         if self._jobs:
             return super()._return_memory()
-        with self._core:
+        with self._core, self._restoring:
             return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
 
     def _sole_workspace(self, job: Job) -> Workspace:
