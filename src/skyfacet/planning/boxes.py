@@ -34,7 +34,9 @@ _STEEPEST = 1e4
 
 @dataclass(frozen=True)
 class Boxes:
-    """Regions with their contents. The last axis of every array is the region.
+    """Bounding boxes of chunks or work units on the uv grid, with counts of what each holds.
+
+    The last axis of every array is the region.
 
     Merging regions takes the greatest of their `bounds`, and the sum of their `counts`.
     """
@@ -47,7 +49,10 @@ class Boxes:
 
     @property
     def low(self) -> NDArray[np.floating]:
-        """[axis, box]. Cells and slabs are whole numbers, and both ends are included."""
+        """Each box's lower bounds, as [axis, box].
+
+        Cells and slabs are whole numbers, and both ends are included.
+        """
         return -self.bounds[:AXES]
 
     @property
@@ -56,7 +61,7 @@ class Boxes:
 
     @property
     def spans(self) -> NDArray[np.floating]:
-        """[axis, box]: `high - low`."""
+        """The length of each box along each axis, as [axis, box]."""
         return self.bounds[AXES:] + self.bounds[:AXES]
 
     @property
@@ -65,22 +70,26 @@ class Boxes:
 
     @property
     def rows(self) -> NDArray[np.floating]:
-        """A row counts once for each chunk that it is in."""
+        """The number of rows in each box, where a row counts once for each chunk that it is in."""
         return self.counts[1]
 
     @property
     def points(self) -> NDArray[np.floating]:
-        """The samples that are expected to be gridded one by one."""
+        """The number of samples in each box that are expected to be gridded one by one."""
         return self.counts[2]
 
     @property
     def steps(self) -> NDArray[np.floating]:
-        """The steps that the other rows' rays are expected to have."""
+        """The expected number of steps along the rays of each box's rows that are
+        gridded as rays.
+        """
         return self.counts[3]
 
     @property
     def track_cells(self) -> NDArray[np.floating]:
-        """The sum over rows of |du| + |dv| from the first channel to the last."""
+        """The total length of each box's uv tracks in cells: |du| + |dv| across the band, over all
+        rows.
+        """
         return self.counts[4]
 
     @property
@@ -94,7 +103,10 @@ class Boxes:
 
     @property
     def may_have_rays(self) -> NDArray[np.bool_]:
-        """Even where none are expected, short rows or joined sub-bands can make some."""
+        """Whether each box might have rows that are gridded as rays.
+
+        Even where none are expected, short rows or joined sub-bands can make some.
+        """
         return (self.steps > 0) | (self.visibilities > 4 * self.rows)
 
     def middles(self, axis: int) -> NDArray[np.floating]:
@@ -104,16 +116,21 @@ class Boxes:
         return type(self)(self.bounds.take(indices, axis=-1), self.counts.take(indices, axis=-1))
 
     def thinned(self, most: int) -> Self:
-        """Evenly spaced boxes, each with the contents of those that it stands for."""
+        """Return at most `most` evenly spaced boxes, with their counts scaled up to
+        stand for all.
+        """
         sample = self.take(np.linspace(0, len(self) - 1, min(most, len(self))).astype(int))
         return sample.scaled(len(self) / len(sample))
 
     def scaled(self, factors: Floats | float) -> Self:
-        """The same boxes, with so many times as much in them."""
+        """Return the same boxes, with their counts multiplied by `factors`."""
         return type(self)(self.bounds, self.counts * factors)
 
     def merged(self, order: NDArray[np.integer], starts: NDArray[np.integer]) -> Self:
-        """One box around each group, the groups being those of `order` from each start on."""
+        """Merge groups of boxes into one each.
+
+        `starts` gives where each group begins in `order`.
+        """
         bounds = [np.maximum.reduceat(row.take(order), starts) for row in self.bounds]
         counts = [np.add.reduceat(row.take(order), starts, dtype=float) for row in self.counts]
         return type(self)(np.array(bounds, float), np.array(counts))
@@ -122,7 +139,7 @@ class Boxes:
 def chunk_boxes(
     lattice: Lattice, footprints: NDArray[np.void], chunks: NDArray[np.integer] | None = None
 ) -> Boxes:
-    """Place footprints on a lattice's grid.
+    """Convert chunks' footprints, in wavelengths, to bounding boxes in cells of the grid.
 
     Args:
         lattice: The grid.
@@ -139,14 +156,14 @@ def chunk_boxes(
 
 
 def slope_across(directions: NDArray[np.floating]) -> NDArray[np.floating]:
-    """The cells by which a ray moves across its radial axis for each cell along it, from 0 to 1."""
+    """Return the cells that a ray moves sideways for each cell along its main axis, from 0 to 1."""
     return np.abs(directions - 2 * np.rint(directions / 2))
 
 
 def steps_per_cell(
     lattice: Lattice, directions: NDArray[np.floating], slopes: NDArray[np.floating]
 ) -> Floats:
-    """Estimate how finely the transform resamples a ray."""
+    """Estimate how many steps a ray is resampled to, for each cell of its length."""
     rate = (1.04 + slope_across(directions)) / lattice.kernel.oversampling
     rate = rate + 2 * np.minimum(np.abs(slopes), 1) / lattice.w_oversampling
     return np.maximum(OVERSAMPLING * rate + BLOCK / TILE / 2, 1)  # it is rounded up

@@ -1,4 +1,4 @@
-"""How long an invert takes on a cluster, and what it asks of it meanwhile.
+"""Estimating how long an invert takes on a cluster, and the memory and bandwidth that it needs.
 
 The seconds are a sum of terms, whose factors benchmarks/capacity.py fits to recorded runs.
 docs/scaling.md says how well they fit. They leave out planning, other runs and faults.
@@ -26,7 +26,7 @@ def source_of(streamed: bool, remote: bool) -> Source:
 
 
 def terms(plan: Mapping[str, float], nodes: int, gridders: int, source: Source) -> Terms:
-    """`plan` is a `Plan.summary`."""
+    """Compute the terms of the estimate of an invert's time, from a `Plan.summary`."""
     return Terms(
         gridding=plan["core_seconds"] / gridders,
         fetching=(source == "network") * VISIBILITY_BYTES * plan["visibilities"] / nodes,
@@ -40,7 +40,10 @@ def estimate(
     source: Source,
     factors: Terms = SECONDS_FOR_EACH,
 ) -> dict[str, float]:
-    """Memory and rates are for the whole cluster, and the rates are means over the pass."""
+    """Estimate an invert's time, memory and data rates on a cluster of this size.
+
+    Memory and rates are for the whole cluster, and the rates are means over the pass.
+    """
     found = terms(plan, nodes, gridders, source)
     seconds = sum(term * factor for term, factor in zip(found, factors, strict=True))
     stored = (source != "generated") * VISIBILITY_BYTES * plan["visibilities"]

@@ -18,7 +18,10 @@ _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 
 
 
 def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_tile: int) -> Plan:
-    """Its `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes."""
+    """Adapt a pass's plan for a step that cleans or restores.
+
+    The result's `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes.
+    """
     layout = _without_tiny_facets(plan.layout)
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
@@ -48,7 +51,7 @@ def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_til
 
 
 def _without_tiny_facets(layout: Layout) -> Layout:
-    """The layout of the passes, or one with fewer facets that serves only for cleaning.
+    """Return a layout whose facets are large enough to clean, with fewer of them if need be.
 
     Near the horizon the transform needs many small facets. One that is a few beams across is too
     small to measure the noise in, and its share of the iterations is too small to clean with.

@@ -20,7 +20,7 @@ from skyfacet.transform.units import LATTICE_SHARE
 
 
 class Work(NamedTuple):
-    """What units have to do, as an array for each term, or the seconds for one of each."""
+    """The amounts of each kind of work in units, or the seconds that one of each kind takes."""
 
     chunks: Any
     rows: Any
@@ -84,7 +84,7 @@ _BATCH_RAGGEDNESS = 0.3  # a run of chunks along a space-filling curve is not a 
 
 @dataclass(frozen=True)
 class CostModel:
-    """The costs of units in one pass.
+    """A model of the time and memory that work units take in one pass.
 
     Attributes:
         layout: The grid.
@@ -113,7 +113,7 @@ class CostModel:
         return np.where(merged, in_lattices, _ray_bytes(units)) + POINT_BYTES * units.points
 
     def batches(self, units: Boxes) -> Floats:
-        """Estimate how many times each unit runs its towers."""
+        """Estimate how many batches each unit is gridded in, for want of memory."""
         return self._batches(units, self._lattices(units, any_lattice_fits=False)[1])
 
     def work(self, units: Boxes, any_lattice_fits: bool = False) -> Work:
@@ -172,7 +172,7 @@ class CostModel:
 
 
 def least_seconds(chunks: Boxes) -> float:
-    """Estimate the core-seconds of a whole pass without its towers, which need a layout."""
+    """Estimate a lower bound on a pass's core-seconds: its gridding alone, without the FFTs."""
     each = SECONDS_FOR_EACH
     return float(
         chunks.visibilities.sum(dtype=float) * each.visibilities
@@ -182,7 +182,9 @@ def least_seconds(chunks: Boxes) -> float:
 
 
 def fold_seconds(layout: Layout) -> float:
-    """Estimate the core-seconds to fold one plane, on all the facets."""
+    """Estimate the core-seconds to transform one w-plane's spectrum into pixels, on all
+    the facets.
+    """
     rows, _ = layout.spectrum_shape
     points = (rows + layout.facet_size) * layout.padded_size
     return layout.facet_count * (points * FOLD_POINT + layout.facet_size**2 * SCREEN_POINT)

@@ -37,7 +37,7 @@ _CHUNKS_IN_CACHE = 2**15
 
 @dataclass(frozen=True)
 class ChunkGroups:
-    """All the chunks of an observation, in groups.
+    """An observation's chunks, with neighbours merged into groups so that planning is quicker.
 
     Attributes:
         footprints: [group] of `FOOTPRINT`, with the rows of all its chunks.
@@ -119,7 +119,7 @@ def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
 def _neighbours(
     image: ImageGeometry, footprints: NDArray[np.void], max_size: int
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return the chunks in the order of the curve, and where each group starts among them."""
+    """Group neighbouring chunks. Return them in Z-order, and where each group starts among them."""
     keys = curve_keys(image, footprints)
     order = np.argsort(keys, kind="stable")
     firsts = np.flatnonzero(np.diff(keys[order] >> 3 * _GROUP_BITS, prepend=-1))
@@ -135,7 +135,7 @@ def _neighbours(
 
 
 def _merged(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[np.void]:
-    """Make one footprint around those from each start on."""
+    """Merge consecutive footprints into one for each group, given where the groups start."""
     out = np.empty(len(starts), FOOTPRINT)
     for axis in range(3):
         out["low"][:, axis] = np.minimum.reduceat(footprints["low"][:, axis], starts)

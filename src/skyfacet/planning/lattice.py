@@ -1,4 +1,4 @@
-"""From the accuracy and the image to facets, padding, window and oversampling."""
+"""Choosing the facets, padding, window and oversampling that give an image the wanted accuracy."""
 
 import math
 from collections.abc import Iterator
@@ -32,7 +32,10 @@ _W_KERNEL_SHARE = 0.165
 def candidate_lattices(
     image: ImageGeometry, resources: Resources, options: Options
 ) -> Iterator[Lattice]:
-    """At least one lattice that meets the accuracy, best first. Later ones have smaller facets."""
+    """Yield ways to cut the image into facets that meet the accuracy, best first.
+
+    Later ones have smaller facets.
+    """
     if not FINEST_ACCURACY <= options.accuracy <= COARSEST_ACCURACY:
         raise BadInputError(
             f"An accuracy of {options.accuracy:g} cannot be met, as results are single precision: "
@@ -47,7 +50,9 @@ def candidate_lattices(
 
 
 def with_support(lattice: Lattice, support: int, accuracy: float) -> Lattice:
-    """The same facets with a wider kernel: dearer for each sample, cheaper for each layer."""
+    """Return the same facets with a wider kernel, which costs more for a sample and less for a
+    layer.
+    """
     period = _period(lattice.facets_per_axis, support, accuracy)
     # Its taper is steeper, which magnifies what the window leaks at the image's edge.
     window_bins = lattice.window_bins + (support - lattice.support) // 2
@@ -75,7 +80,10 @@ def _usable(image: ImageGeometry, accuracy: float) -> list[Lattice]:
 
 
 def _is_comfortable(lattice: Lattice, resources: Resources) -> bool:
-    """Enough facets to share out, but no more, since each one widens every subgrid."""
+    """Return whether there are enough facets to share among the workers, and they suit the field.
+
+    More than enough are not wanted, since each one widens every subgrid.
+    """
     image = lattice.image
     wanted = min(max(resources.facet_workers, min(resources.gridders, 16)), 64)
     shared_out = lattice.facet_count >= wanted or lattice.facet_size <= 256
@@ -87,7 +95,9 @@ def _is_comfortable(lattice: Lattice, resources: Resources) -> bool:
 
 
 def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None:
-    """None if the image cannot be cut this way."""
+    """Cut the image into `side` by `side` facets at this accuracy, or return None if it
+    cannot be.
+    """
     allowed = _allowed(accuracy)
     least = math.ceil(image.size / (FACET_QUANTA * side))
     for quantum in (int(fast_size(least)), least):
@@ -117,5 +127,5 @@ def _period(side: int, support: int, accuracy: float) -> int:
 
 @cache
 def _oversampling(support: int, error: float) -> float:
-    """The least for which a kernel errs no more than this along one axis."""
+    """Return the least oversampling at which a kernel's error along one axis is within `error`."""
     return next(value for value in count(1.5, 1 / 16) if Kernel(support, value).error <= error)

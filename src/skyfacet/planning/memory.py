@@ -51,7 +51,7 @@ _PEER = MIB // 4  # a connection to another worker
 
 
 def image_bytes(layout: Layout, units: Boxes) -> Floats:
-    """Bound all the subgrid images of each unit."""
+    """Return an upper bound on the bytes of all the subgrid images of each work unit."""
     towers = shapes.largest_towers(layout, units)
     # Each is rounded up to a fast size, and `towers.orders` is only their mean.
     orders = np.maximum(1.04 * (towers.orders + 1), fast_size(towers.orders))
@@ -59,19 +59,21 @@ def image_bytes(layout: Layout, units: Boxes) -> Floats:
 
 
 def row_bytes(units: Boxes) -> Floats:
-    """Bound what each unit holds of its rows, beside their samples."""
+    """Return an upper bound on the bytes of each work unit's coordinates and other data by row."""
     return units.rows * np.where(units.may_have_rays, _ROW + _RAY, _ROW) + units.chunks * float(
         _CHUNK
     )
 
 
 def joined_bytes(sample_bytes: float) -> int:
-    """Bound the chunks that an invert holds until the last of their rows' sub-bands has come."""
+    """Return an upper bound on the bytes of chunks that wait for their rows' other sub-bands."""
     return 12 * max_joined_samples(sample_bytes)
 
 
 def chunk_sample_bytes(chunks: Boxes) -> Floats:
-    """Bound the samples of each chunk, which a unit holds however little memory it is given."""
+    """Return an upper bound on the bytes of each chunk's samples, the least that a unit
+    must hold.
+    """
     most = MAX_STEPS_PER_CHANNEL * costs.STEP_BYTES
     each = 2 * costs.STEP_BYTES * chunks.steps + most * chunks.points
     return np.minimum(each, most * chunks.visibilities.clip(max=LARGEST_CHUNK))
@@ -79,12 +81,12 @@ def chunk_sample_bytes(chunks: Boxes) -> Floats:
 
 @lru_cache(maxsize=256)  # a search asks several times for each layout
 def tower_bytes(layout: Layout) -> int:
-    """The scratch of the largest tower, with its image and its w-screen."""
+    """Return the bytes of scratch for the largest w-tower, with its image and its w-screen."""
     return scratch_bytes(layout) + 48 * math.prod(layout.image_shape(largest_tower(layout)[0]))
 
 
 def term_bytes(footprints: NDArray[np.void], duties: Duties) -> int:
-    """What each row of a chunk adds to an outbox in a solve: a term for each band that it meets."""
+    """Return the bytes that each row adds to a gridder's output in a gain solve."""
     if not duties.solving:
         return 0
     starts, ends = np.transpose(duties.solving.bands)
@@ -96,14 +98,20 @@ def term_bytes(footprints: NDArray[np.void], duties: Duties) -> int:
 
 
 def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float = 0) -> int:
-    """Contributions in flight at a worker: room for a subgrid's, or for a unit's to one facet."""
+    """Return the bytes of contributions that a worker may have in flight.
+
+    That is room for all of one subgrid's, or for all of a unit's to one facet.
+    """
     of_subgrid = layout.contribution_bytes(largest_tower(layout)[0]) * layout.facet_count
     of_unit = unit_image_bytes * (PADDED_QUANTA / layout.covered_quanta) ** 2
     return max(16 * MIB, of_subgrid, math.ceil(of_unit + unit_term_bytes))
 
 
 def facet_credit_bytes(credit: int, cap: int) -> int:
-    """More, where memory is plentiful: a pull mostly waits, so it takes several to fill a node."""
+    """Return a facet worker's allowance for bytes in flight, raised where memory is plentiful.
+
+    A transfer mostly waits, so it takes several at once to keep a node busy.
+    """
     return max(credit, min(cap // 64, 64 * MIB))
 
 
@@ -112,7 +120,7 @@ def spectrum_bytes(layout: Layout) -> int:
 
 
 def duty_bytes(image: ImageGeometry, chunks: Boxes, duties: Duties) -> int:
-    """A gridder's arrays for one chunk and the last, its tiles of the weight grid and its lists.
+    """Return the bytes that a gridder needs for imaging weights and for subtracting a model.
 
     A unit's patches of density are no larger than its subgrid images, nor a shard than a facet.
     """
@@ -122,7 +130,7 @@ def duty_bytes(image: ImageGeometry, chunks: Boxes, duties: Duties) -> int:
 
 
 def calibration_bytes(chunks: Boxes, duties: Duties, term_bytes: int) -> int:
-    """Likewise its corrected chunks and tiles of gains, and a chunk's terms while it sorts them."""
+    """Return the bytes that a gridder needs for applying gains and for solving them."""
     samples = min(int(chunks.visibilities.max()), LARGEST_CHUNK)
     rows = min(int(chunks.rows.max()), samples)
     correcting = 24 * samples + 96 * rows + GAIN_CACHE_BYTES + _INTERVALS
@@ -131,7 +139,9 @@ def calibration_bytes(chunks: Boxes, duties: Duties, term_bytes: int) -> int:
 
 
 def facet_bytes(layout: Layout, slots: int, duties: Duties) -> int:
-    """A facet that subtracts has a model's pixels and spectra too."""
+    """Return the bytes of one facet with `slots` spectra, and of its model if the pass
+    subtracts.
+    """
     accumulator = pixel_bytes(layout) + slots * spectrum_bytes(layout)
     model = (duties.subtracting and duties.imaging) * (accumulator - pixel_bytes(layout) // 2)
     kept = duties.keeping * 4 * layout.facet_size**2
@@ -139,7 +149,7 @@ def facet_bytes(layout: Layout, slots: int, duties: Duties) -> int:
 
 
 def shard_bytes(layout: Layout, duties: Duties) -> int:
-    """A facet's sums for gains, and the copy of them that is being saved or loaded."""
+    """Return the bytes of a facet's sums for gains, with the copy that is being saved or loaded."""
     if not duties.solving:
         return 0
     intervals = math.ceil(len(duties.solving) / layout.facet_count)
@@ -147,24 +157,26 @@ def shard_bytes(layout: Layout, duties: Duties) -> int:
 
 
 def solver_bytes(duties: Duties) -> int:
-    """A facet worker solves one interval at a time, with a weighted copy of its sums."""
+    """Return the bytes that a facet worker needs to solve for one interval's gains."""
     if not duties.solving:
         return 0
     return _SOLUTIONS + _INTERVALS + (2 + 2 * duties.centring) * duties.interval_bytes
 
 
 def pixel_bytes(layout: Layout) -> int:
-    """A facet's pixels, and the copy of them that is being saved or loaded."""
+    """Return the bytes of a facet's pixels, with the copy that is being saved or loaded."""
     return 2 * 8 * layout.facet_size**2
 
 
 def overhead_bytes(credit: int) -> int:
-    """A message in flight exists in the sender's or receiver's array and in transport buffers."""
+    """Return the bytes that a worker needs for messages in flight, with their transport buffers."""
     return 3 * credit + _SPARE
 
 
 def facet_overhead_bytes(layout: Layout, credit: int, gridders: int) -> int:
-    """A facet worker also talks to every gridder, and hands the store large objects in parts."""
+    """Return the bytes that a facet worker needs besides its facets: for messages,
+    saving and FFTs.
+    """
     storing = min(8 * layout.facet_size**2, 96 * MIB)
     folding = 8 * min(BLOCK_POINTS, layout.facet_size**2) + 128 * layout.padded_size
     return overhead_bytes(credit) + gridders * _PEER + storing + FOLD_THREADS * folding

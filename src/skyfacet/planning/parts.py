@@ -97,7 +97,9 @@ def plan_with_parts(
 
 
 def _left_by(duties: Duties, resources: Resources) -> Resources:
-    """Take from each gridder roughly the share of its room that these duties will use."""
+    """Return the resources less the gridders' memory that weighting, subtracting or
+    gains will use.
+    """
     share = 0.35 * duties.subtracting + 0.1 * (duties.weighting + duties.correcting)
     room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
     return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))
@@ -106,7 +108,7 @@ def _left_by(duties: Duties, resources: Resources) -> Resources:
 def too_large(
     found: NDArray[np.void], image: ImageGeometry, resources: Resources
 ) -> NDArray[np.bool_]:
-    """Say which of these footprints would take too much memory, even alone.
+    """Return a mask of the chunks that would not fit in a gridder's memory, even alone.
 
     This comes before the choice of a layout, so it asks whether either of two modest ones would do.
     """
@@ -129,7 +131,7 @@ def too_large(
 
 
 def _max_slabs(image: ImageGeometry, resources: Resources) -> float:
-    """Limit a chunk's depth in w to well within the planes that facets can hold at once.
+    """Return the greatest depth in w, in slabs, that a chunk may have before it is cut into parts.
 
     A deeper one makes facets fold planes again, which matters only if the image is vast.
     """
@@ -141,7 +143,7 @@ def _max_slabs(image: ImageGeometry, resources: Resources) -> float:
 
 
 def _needs(found: NDArray[np.void], image: ImageGeometry, resources: Resources) -> Floats:
-    """Find the room that a gridder must have for each footprint, which may be overwritten."""
+    """Estimate the gridder's memory that each chunk needs. The footprints may be overwritten."""
     lattice = next(candidate_lattices(image, resources, Options()))
     lattice = with_support(lattice, SUPPORTS[-1], Options().accuracy)
     deepest = 0.9 * MAX_SLABS / lattice.cells_per_wavelength[2]  # rows beyond may be flagged
@@ -217,7 +219,9 @@ class SplitChunks:
         return ChunkPart.from_row(self.parts[place]) if is_part else self.first_chunk + number
 
     def named_in(self, plan: Plan) -> Plan:
-        """Turn a plan that was made for `footprints` into one that names chunks and their parts."""
+        """Convert a plan that was made for `footprints` into one that names chunks and
+        their parts.
+        """
         if not len(self.parts):
             return plan
         chunks, places = plan.chunks.copy(), np.flatnonzero(np.isin(plan.chunks, self.numbers))
@@ -267,7 +271,7 @@ def _require_few_enough(parts: int, chunks: int) -> None:
 
 @dataclass(frozen=True)
 class _Node:
-    """Some rows and channels of a chunk, in the tree of its halves."""
+    """Some rows and channels of an oversized chunk, during its recursive halving."""
 
     chunk: int
     sampling: Sampling  # of the whole chunk
@@ -287,7 +291,10 @@ class _Node:
         return footprints(self.sampling.uvw[self.rows], [self.frequencies])[0]
 
     def halves(self) -> list[Self]:
-        """Cut the longest side, whether that is between rows or along them. One sample has none."""
+        """Split this piece of a chunk in two along its longest side, by rows or by channels.
+
+        A single sample gives no halves. One sample has none.
+        """
         points = mirror_to_positive_v(self.sampling.uvw[self.rows])
         scales = np.array([1, 1, _W_COST])
         low, high = points.min(axis=0), points.max(axis=0)
@@ -307,7 +314,10 @@ class _Node:
         return [replace(self, rows=self.rows[half]) for half in (lower, ~lower)]
 
     def as_row(self) -> tuple[object, ...]:
-        """The fields of `PART`. These bounds are inside every cut, so they hold no other rows."""
+        """Return this piece of a chunk as the fields of a `PART` record.
+
+        These bounds are inside every cut, so they hold no other rows.
+        """
         points = mirror_to_positive_v(self.sampling.uvw[self.rows])
         rows, channels = (
             (self.rows[0], self.rows[-1] + 1),
@@ -317,7 +327,10 @@ class _Node:
 
 
 def _leaves(nodes: list[_Node], too_large: TooLarge) -> Iterator[tuple[_Node, np.void]]:
-    """Halve a level at a time, so that many footprints are judged at once."""
+    """Halve pieces of chunks until none is too large, and yield each with its footprint.
+
+    It goes a level at a time, so that many footprints are judged at once.
+    """
     while nodes:
         found = np.array([node.footprint() for node in nodes])
         level, nodes = zip(nodes, found, too_large(found), strict=True), []

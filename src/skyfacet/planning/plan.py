@@ -16,6 +16,8 @@ SAMPLED_CHUNKS = 4096
 
 @dataclass(frozen=True, eq=False)
 class Plan:
+    """How a pass is cut into work units and facets, with the memory and time that each needs."""
+
     layout: Layout
     slots: int  # spectra that a facet may hold at once
     visibilities: int
@@ -47,7 +49,10 @@ class Plan:
         return len(self.costs)
 
     def unit(self, index: int) -> NDArray[np.uint32]:
-        """Its chunks. Units are numbered in the order that they are best done in."""
+        """Return the indices of one work unit's chunks.
+
+        Units are numbered in the order that they are best done in.
+        """
         return self.chunks[self.edges[index] : self.edges[index + 1]]
 
     def members(self, index: int) -> list[ChunkOrPart]:
@@ -59,7 +64,10 @@ class Plan:
         return members
 
     def sample(self) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
-        """Few enough chunks to draw, evenly spread over the pass, and the unit of each."""
+        """Choose a few chunks, evenly spread over the pass, to draw.
+
+        Return them and each one's unit.
+        """
         count = len(self.chunks)
         places = np.linspace(0, count - 1, min(count, SAMPLED_CHUNKS)).round().astype(int)
         return self.chunks[places], np.searchsorted(self.edges, places, side="right") - 1

@@ -51,7 +51,7 @@ def make_plan(
     resources: Resources,
     options: Options = Options(),  # noqa: B008 (frozen)
 ) -> Plan:
-    """Plan a pass, in either direction.
+    """Plan an invert or a predict: choose its layout, and cut the chunks into work units.
 
     Args:
         image: The image or model.
@@ -86,7 +86,7 @@ def make_plan(
 
 
 def _require_enough_slots(plan: Plan, given: Resources, fit: Callable[[Resources], Plan]) -> None:
-    """Refuse a pass that would mostly fold the same planes again, if more memory would help."""
+    """Raise if facets have too little memory for their w-planes, and would mostly repeat FFTs."""
     hosts = min(given.facet_workers, plan.layout.facet_count)
     threads = hosts * min(memory.FOLD_THREADS, math.ceil(given.gridders / given.facet_workers))
     once_each = plan.layout.plane_count * costs.fold_seconds(plan.layout)
@@ -123,7 +123,8 @@ def _nearest_fit(
 
 
 def _plan_on(lattice: Lattice, groups: ChunkGroups, options: Options, resources: Resources) -> Plan:
-    """Layout and units depend on each other, so guess one, cut the other, and choose again.
+    """Plan with one choice of facets, by choosing the layout and the units in turn until they
+    agree.
 
     The plan's `chunks` are the numbers of groups.
     """
@@ -156,7 +157,9 @@ def _core_seconds(plan: Plan, resources: Resources) -> float:
 
 
 def _faulting_seconds(layout: Layout, gridders: int) -> float:
-    """Estimate what it costs to fault in the towers' scratch, beyond what gridders keep ready."""
+    """Estimate the core-seconds of page faults on scratch memory beyond what gridders
+    keep ready.
+    """
     return gridders * max(0, memory.tower_bytes(layout) - _READY_SCRATCH) * costs.FRESH_BYTE
 
 
@@ -170,7 +173,7 @@ class _Budget(NamedTuple):
 
 
 class _Search:
-    """The choice of a layout and of units, on one lattice."""
+    """The search for the best layout and work units, for one choice of facets and kernel."""
 
     def __init__(
         self, lattice: Lattice, groups: ChunkGroups, resources: Resources, options: Options
@@ -276,7 +279,7 @@ class _Search:
         return order[np.lexsort((keys[starts.cumsum() - 1] * batched[owners], owners))]
 
     def _layouts(self) -> Iterator[Layout]:
-        """Each width of subgrid with each thickness of plane."""
+        """Yield the candidate layouts: each width of subgrid with each thickness of w-plane."""
         shared = {f.name: getattr(self._lattice, f.name) for f in fields(Lattice)}
         bounds = self._chunks.bounds.max(axis=1).astype(int)
         (u, v, slab), high = (-bounds[:3]).tolist(), tuple(bounds[AXES : AXES + 3].tolist())
@@ -335,11 +338,16 @@ class _Search:
         return _Budget(least + rest - samples, images, model, (taken + least) / self._room)
 
     def _by_planes(self, layout: Layout) -> bool:
-        """Say whether units must go plane by plane. Any order is better, if memory is ample."""
+        """Return whether units must be done in order of w-plane, because facets cannot hold all
+        planes. Any order is better, if memory is ample.
+        """
         return layout.plane_count > max(2, self._affordable_slots(layout) // 2)
 
     def _affordable_slots(self, layout: Layout, overhead: int = 0) -> float:
-        """Leave a quarter of the room, for other runs and for the facets of a lost worker."""
+        """Return how many w-planes' spectra each facet has memory for.
+
+        A quarter of the room is left for other runs, and for the facets of a lost worker.
+        """
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
         bare, one = (memory.facet_bytes(layout, slots, self._duties) for slots in (0, 1))
         return (min(0.75 * spare, spare - overhead) / self._facets_each - bare) // (one - bare)
@@ -347,7 +355,7 @@ class _Search:
     def _slots_and_folds(
         self, layout: Layout, units: Boxes, overhead: int = 0
     ) -> tuple[int, float]:
-        """How many spectra a facet should hold, and how many folds that comes to."""
+        """Choose how many spectra a facet holds, and estimate how many plane FFTs that leads to."""
         first, last = shapes.plane_range(layout, units)
         order = np.argsort(first + last, kind="stable")
         if not self._by_planes(layout):
@@ -375,7 +383,7 @@ def _side_of(subgrids: int) -> int:
 
 
 def _widest(boxes: Boxes, count: int) -> Boxes:
-    """Pick those that are likely to have the largest images."""
+    """Pick the chunks that are likely to have the largest subgrid images."""
     chosen = []
     for size in (boxes.chunk_area, boxes.chunk_area * (boxes.spans[SLAB] + 8)):
         chosen.append(np.argsort(size, kind="stable")[-count:])
@@ -391,7 +399,9 @@ def _excess(plan: Plan, resources: Resources) -> float:
 
 
 def _cap_for(peak: int, cap: int) -> int:
-    """The same cap if the peak fits it, or else whole mebibytes with some room to spare."""
+    """Return a memory limit that `peak` fits in: `cap` if it does, or else a larger one in whole
+    MiB.
+    """
     return cap if peak <= memory.SLACK * cap else math.ceil(1.05 * peak / memory.SLACK / MIB) * MIB
 
 

@@ -50,6 +50,8 @@ _CHUNK = np.dtype(
 
 @dataclass(frozen=True, eq=False)
 class RegroupPlan:
+    """How an observation's chunks are divided into loads and uv buckets for regrouping."""
+
     load_bytes: int  # the most that a gridder holds of its input at once
     bands: SubBands
     longest_baseline: float  # metres, leaving out wild rows
@@ -71,12 +73,12 @@ class RegroupPlan:
 
     @property
     def bucket_sizes(self) -> NDArray[np.int64]:
-        """Estimate each bucket's visibilities."""
+        """The estimated number of visibilities in each bucket of the uv plane."""
         counts = np.diff(self.block_buckets)
         return (np.add.reduceat(self.load_sizes, self.block_loads[:-1]) // counts).repeat(counts)
 
     def load(self, index: int) -> list[int]:
-        """List a load's chunks."""
+        """List the chunks of one load, which a gridder reads and sorts together."""
         return self.chunks[self.load_edges[index] : self.load_edges[index + 1]].tolist()
 
     def buckets_of_load(self, index: int) -> NDArray[np.int64]:
@@ -93,7 +95,9 @@ class RegroupPlan:
         return range(*self.block_loads[block : block + 2]), index - int(self.block_buckets[block])
 
     def task_plan(self, sizes: NDArray[np.int64]) -> Plan:
-        """Give the plan by which loads or buckets of so many visibilities are handed out."""
+        """Return the `Plan` by which loads or buckets of these sizes, in visibilities, are
+        scheduled.
+        """
         gridder_bytes = PROCESS_BYTES + IO_BYTES + _COPIES * self.load_bytes
         return task_plan(sizes, _UNIT_SECONDS + _VISIBILITY_SECONDS * sizes, gridder_bytes)
 
@@ -113,7 +117,7 @@ class RegroupPlan:
 
 
 def load_bytes_for(gridder_memory: int, gridders: int, visibilities: int) -> int:
-    """Choose the size of a load: what fits a gridder, but small enough to keep them all at work."""
+    """Choose how many bytes a gridder sorts at once: what fits, but few enough to keep all busy."""
     room = (SLACK * gridder_memory - PROCESS_BYTES - IO_BYTES) / _COPIES
     share = 12 * visibilities / (_LOADS_PER_GRIDDER * gridders)
     return int(max(_MIN_LOAD_BYTES, min(room, MAX_LOAD_BYTES, share)))
@@ -126,7 +130,7 @@ def plan_regrouping(
     load_bytes: int,
     shuffle: bool | None = None,
 ) -> RegroupPlan:
-    """Plan from the chunk table, and from the coordinates of a sample of the chunks.
+    """Plan a regrouping from the chunk table, and from the coordinates of a sample of the chunks.
 
     Args:
         summaries: every chunk's SUMMARY, some at a time.
@@ -187,7 +191,9 @@ def _brief(summaries: NDArray[np.void]) -> NDArray[np.void]:
 def _cut_in_time(
     sizes: NDArray[np.int64], times: NDArray[np.float64], limit: int
 ) -> NDArray[np.int64]:
-    """Cut a sequence into runs within the limit, between times where that wastes under half."""
+    """Cut chunks in time order into loads of at most `limit` bytes, between dumps where that is
+    cheap.
+    """
     ends, edges = np.cumsum(sizes), [0]
     times = np.ascontiguousarray(times)
     while (start := edges[-1]) < len(sizes):
@@ -222,7 +228,7 @@ def _sub_bands(table: NDArray[np.void], contents: Contents | None) -> SubBands:
 
 
 def _sample_places(sizes: NDArray[np.int64], rows: NDArray[np.uint32]) -> NDArray[np.intp]:
-    """Choose chunks evenly by bytes. A large one may be chosen more than once."""
+    """Sample chunks evenly by their bytes. A large one may be chosen more than once."""
     count = int(np.clip(_SAMPLED_ROWS // rows.mean(), 8, _SAMPLED_CHUNKS))
     # Steps of the golden ratio cannot fall in time with a pattern that repeats in every dump.
     shares = np.arange(1, count + 1) * (math.sqrt(5) - 1) / 2 % 1
@@ -259,7 +265,9 @@ def _bytes_by_band(table: NDArray[np.void], bands: SubBands) -> NDArray[np.float
 def _bucket_starts(
     keys: NDArray[np.uint32], band_bytes: NDArray[np.float64], bucket_bytes: float
 ) -> NDArray[np.int64]:
-    """Cut the sub-bands, laid end to end and each in the order of the keys, into equal buckets."""
+    """Choose the boundaries of buckets that hold equal bytes, by sub-band and then by
+    place in uv.
+    """
     ends = np.cumsum(band_bytes)
     count = math.ceil(ends[-1] / bucket_bytes)
 

@@ -1,4 +1,4 @@
-"""What a plan is made for."""
+"""The inputs of planning: the workers, the accuracy, and the extra work that a pass does."""
 
 from dataclasses import dataclass, field
 
@@ -18,7 +18,9 @@ class Resources:
 
 @dataclass(frozen=True)
 class Duties:
-    """What a pass does beyond a plain invert or predict, which takes memory."""
+    """The work that a pass does beyond a plain invert or predict, for which it needs
+    more memory.
+    """
 
     weighting: bool = False  # or summing the density for it
     subtracting: bool = False  # a model, from the data that it inverts
@@ -30,12 +32,16 @@ class Duties:
 
     @property
     def interval_bytes(self) -> int:
-        """Of the sums for gains."""
+        """The bytes of one solution interval's sums in a gain solve, or 0 if the pass does not
+        solve.
+        """
         return interval_bytes(len(self.solving.antennas), self.centring) if self.solving else 0
 
 
 @dataclass(frozen=True)
 class Options:
+    """The accuracy that a plan must reach, and any choices that the user has fixed."""
+
     accuracy: float = 1e-6
     facets: int | None = None  # in all, so a square number; None lets the planner choose
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included

@@ -35,7 +35,10 @@ _MIN_ROWS_TO_MERGE = MARGIN_NODES**2  # fewer are fewer than the rays of the sma
 
 @dataclass(frozen=True)
 class Towers:
-    """The towers of each unit. The last axis of every array is the unit."""
+    """The estimated number and size of each work unit's w-towers.
+
+    The last axis of every array is the unit.
+    """
 
     count: Floats
     planes: Floats  # that the towers at one place in (u, v) are in
@@ -45,7 +48,7 @@ class Towers:
 
     @property
     def area(self) -> Floats:
-        """The cells of the uv plane that they cover."""
+        """The cells of the uv plane that each unit's w-towers cover."""
         return self.count / self.planes * self.cells.prod(axis=0)
 
 
@@ -81,7 +84,9 @@ def towers(layout: Layout, boxes: Boxes, merged: NDArray[np.bool_] | bool = Fals
 
 
 def largest_towers(layout: Layout, boxes: Boxes) -> Towers:
-    """Bound each unit's towers: their number, and the sum of the areas of their images."""
+    """Return upper bounds on the number of each unit's w-towers, and on the area of
+    their images.
+    """
     rays = boxes.may_have_rays
     may_merge = rays & (boxes.rows >= _MIN_ROWS_TO_MERGE)
     steepest = np.maximum(-boxes.low[SLOPE], boxes.high[SLOPE])
@@ -98,7 +103,7 @@ def _towers(
     margin_slabs: NDArray[Any],
     caution: int,
 ) -> Towers:
-    """`caution` is 0 for what is expected and 1 for the most that there can be."""
+    """Estimate each unit's w-towers, with `caution` 0 for the expected and 1 for the worst case."""
     low, high, spans = boxes.low, boxes.high, boxes.spans
     extra = 2 * margin_cells + TILE * (1 + caution)
     sides = spans[:2] + extra

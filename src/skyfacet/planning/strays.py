@@ -28,7 +28,10 @@ def trim_outlier_rows(
     sampling: Callable[[int], Sampling],
     chunk: Callable[[int], Chunk] | None = None,
 ) -> NDArray[np.void]:
-    """Give `chunk` for an invert, which leaves flagged rows out too. A predict fills them."""
+    """Shrink the footprints of chunks whose outlying rows the pass will leave out.
+
+    Give `chunk` for an invert, which leaves flagged rows out too. A predict fills them.
+    """
     edge = 0.5 / image.pixel
     breadth, depth = _reach(footprints, edge)
     typical = depth[:: len(depth) // _TYPICAL_CHUNKS + 1]
@@ -50,7 +53,10 @@ def trim_outlier_rows(
 
 
 def _reach(footprints: NDArray[np.void], edge: float) -> tuple[NDArray[np.float32], ...]:
-    """The largest |u| or |v| of each, and the largest |w|. Both are 0 if it is off the grid."""
+    """Return each footprint's largest |u| or |v|, and its largest |w|.
+
+    Both are 0 if it is off the grid.
+    """
     low, high = footprints["low"].T, footprints["high"].T
     touches = (np.maximum(low[0], low[1]) < edge) & (np.minimum(high[0], high[1]) > -edge)
     u, v, w = (np.where(touches, np.maximum(-low[axis], high[axis]), 0) for axis in range(3))
@@ -58,7 +64,7 @@ def _reach(footprints: NDArray[np.void], edge: float) -> tuple[NDArray[np.float3
 
 
 def _on_grid(sampling: Sampling, image: ImageGeometry) -> NDArray[np.bool_]:
-    """The rows that have a sample on the grid, or all but have."""
+    """Return a mask of the rows that have a sample on the uv grid, or within rounding of it."""
     waves = sampling.frequencies.min() / SPEED_OF_LIGHT
     return np.abs(sampling.uvw[:, :2]).max(axis=1) * waves * image.pixel < 0.5 + 1e-9
 

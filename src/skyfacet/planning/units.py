@@ -44,7 +44,7 @@ Indices = NDArray[np.int64]
 
 @dataclass(frozen=True)
 class Partition:
-    """Some chunks, divided into units."""
+    """A division of some chunks into work units."""
 
     order: NDArray[np.uint32]  # chunk indices, unit after unit
     sizes: Indices
@@ -63,7 +63,7 @@ class Partition:
 
     @property
     def owners(self) -> Indices:
-        """The unit of each of `order`."""
+        """The number of the work unit that each chunk in `order` belongs to."""
         return np.arange(len(self.sizes)).repeat(self.sizes)
 
     def boxes(self, chunks: Boxes) -> Boxes:
@@ -73,19 +73,21 @@ class Partition:
         return type(self)(self.order[chosen.repeat(self.sizes)], self.sizes[chosen])
 
     def take(self, units: Indices) -> Self:
-        """These units, in this order."""
+        """Return the partition of only these work units, in this order."""
         sizes = self.sizes[units]
         shifts = self.edges[units] - (sizes.cumsum() - sizes)
         return type(self)(self.order[shifts.repeat(sizes) + np.arange(sizes.sum())], sizes)
 
     def halved(self, upper: NDArray[np.bool_]) -> Self:
-        """Each unit as two: first its chunks that are not `upper`, and then those that are."""
+        """Split each work unit in two: first its chunks that are not `upper`, and then those that
+        are.
+        """
         halves = 2 * self.owners + upper
         sizes = np.bincount(halves, minlength=2 * len(self.sizes))
         return type(self)(self.order[np.argsort(halves, kind="stable")], sizes)
 
     def sampled(self, most: int) -> Self:
-        """At most so many chunks of each unit, from all over it."""
+        """Keep at most `most` chunks of each work unit, evenly spread over it."""
         if self.sizes.max() <= most:
             return self
         sizes = np.minimum(self.sizes, most)
@@ -99,7 +101,7 @@ class Partition:
 
 @dataclass(frozen=True)
 class Cutter:
-    """A k-d tree over the chunks, grown a level at a time until no leaf is worth halving.
+    """A k-d tree that cuts chunks into work units, halving them until none is worth halving.
 
     Attributes:
         costs: The layout, and what units cost on it.
@@ -159,7 +161,9 @@ class Cutter:
         )
 
     def _shortest(self, share: float) -> float:
-        """The seconds below which units would be too many, or too frequent, for the coordinator."""
+        """Return the shortest seconds that a unit should last, so as not to overload the
+        coordinator.
+        """
         crowd = self.gridders - UNHURRIED_GRIDDERS
         in_long_pass = min(share / _MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH)
         return max(SHORTEST_UNIT, in_long_pass, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
@@ -272,7 +276,7 @@ class Cutter:
 
 
 def _either_side(reducer: np.ufunc, bins: Floats, cuts: Indices) -> Floats:
-    """Reduce [field, ..., bin] up to each cut, and then likewise beyond each.
+    """Reduce the bins on each side of every candidate cut, given as [field, ..., bin].
 
     A cut is the flat index of the bin before it. Returns [field, 2 * cut].
     """

@@ -1,4 +1,4 @@
-"""Contributions: what one subgrid and one facet have to say to each other.
+"""Contributions: the part of a subgrid's image that one facet needs, or the reverse.
 
 Along each axis, a contribution is the spectrum of the subgrid's image under the facet's window.
 Both are smooth, so the few bins around the subgrid hold all of it.
@@ -20,7 +20,11 @@ Array = NDArray[np.complex128]
 def cut_contributions(
     lattice: Lattice, subgrid: Subgrid, image: Array, facets: Sequence[int]
 ) -> Array:
-    """[facet, y bin, x bin]. Neighbours in the list that share a row share half the work."""
+    """Cut a subgrid's [y, x] image into its contributions to some facets, as [facet, y bin, x bin].
+
+    Facets that are next to each other in the list and in one row share half the work. Neighbours in
+    the list that share a row share half the work.
+    """
     along_y, along_x = _windowed(lattice, subgrid.y), _windowed(lattice, subgrid.x)
     out = np.empty((len(facets), subgrid.y.bins, subgrid.x.bins), np.complex128)
     strip = np.empty((subgrid.y.bins, image.shape[1]), np.complex128)
@@ -36,7 +40,9 @@ def cut_contributions(
 
 
 def join_contributions(lattice: Lattice, subgrid: Subgrid, contributions: Sequence[Array]) -> Array:
-    """The subgrid's image from every facet's contribution: the adjoint of `cut_contributions`."""
+    """Build a subgrid's image from every facet's contribution: the adjoint of
+    `cut_contributions`.
+    """
     if len(contributions) != lattice.facet_count:
         raise ValueError("a subgrid needs one contribution from every facet")
     along_y, along_x = _windowed(lattice, subgrid.y), _windowed(lattice, subgrid.x)
@@ -52,14 +58,16 @@ def join_contributions(lattice: Lattice, subgrid: Subgrid, contributions: Sequen
 
 
 def _under(position: int, band: Band) -> slice:
-    """The points of a subgrid's image that lie under a padded facet."""
+    """Return the points of a subgrid's image that lie under one padded facet, along one axis."""
     first = position * FACET_QUANTA * band.order
     return slice(first, first + band.bins)
 
 
 @lru_cache(maxsize=64)  # each facet worker asks for the same subgrids
 def _windowed(lattice: Lattice, band: Band) -> PrunedTransform:
-    """The FFT under the window, which is scaled and turned to give the band's bins in order."""
+    """Build the windowed FFT from a subgrid's image under one facet to the band's bins,
+    in order.
+    """
     turns = band.first_bin * np.arange(band.bins) % band.bins / band.bins
     window = lattice.window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
     return PrunedTransform(band.bins, 0, window)

@@ -25,7 +25,7 @@ BLOCK_POINTS = 150_000
 
 
 class _Axis:
-    """One axis of a facet: its pixels, its bins and the way between them."""
+    """One axis of a facet: its pixels, its Fourier bins, and the transform between them."""
 
     def __init__(self, layout: Layout, pixels: slice, bins: range) -> None:
         self.pixels = np.arange(pixels.start, pixels.stop)
@@ -56,8 +56,11 @@ class _Facet:
         subgrids: Sequence[Subgrid],
         contributions: Sequence[Array],
     ) -> None:
-        """Plane by plane, those already here first, in one call each: many short calls would leave
-        threads queueing for the GIL. A band is rounded up, and so may overhang the spectrum."""
+        """Add contributions to the facet's spectra, or copy them out, one w-plane at a time.
+
+        Planes already in memory go first. Each takes one native call, since many short calls would
+        leave threads queueing for the GIL. A band is rounded up, and so may overhang the spectrum.
+        """
         planes = {subgrid.plane for subgrid in subgrids}
         y, x = self._y.bins, self._x.bins
         for plane in sorted(planes, key=lambda plane: (plane not in self._spectra, plane)):
@@ -68,7 +71,11 @@ class _Facet:
             step(spectrum_of(plane)[:, : len(x)], self._layout.padded_size, arrays, firsts)
 
     def _in_blocks(self, lines: int, step: Callable[[slice], None], coarser: int = 4) -> None:
-        """Take a step on all the lines. One that needs no scratch can take more at a time."""
+        """Apply `step` to all the lines of an array, in blocks that are shared among threads.
+
+        A step that needs no scratch memory can take blocks that are `coarser`. One that needs no
+        scratch can take more at a time.
+        """
         size = max(1, coarser * BLOCK_POINTS // self._layout.facet_size // 8) * 8  # whole vectors
         blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))
         list(self._spread(step, blocks))
@@ -80,7 +87,7 @@ class _Facet:
     def _correct(
         self, pixels: NDArray[np.floating], out: NDArray[np.floating], gain: float
     ) -> None:
-        """Undo the gridding kernel's taper."""
+        """Divide a facet's pixels by the gridding kernel's taper, and scale them by `gain`."""
         terms = self._layout.w_kernel.correction_terms
 
         def correct(rows: slice) -> None:
@@ -98,7 +105,10 @@ class _Facet:
 
 
 class FacetAccumulator(_Facet):
-    """One facet of an image in the making. `pixels` is the result of an earlier `fold`."""
+    """The running sum of the contributions to one facet of a dirty image.
+
+    `pixels` is the result of an earlier `fold`.
+    """
 
     def __init__(
         self,
@@ -119,20 +129,27 @@ class FacetAccumulator(_Facet):
         self._trade(_native.add_bins, self._spectrum, subgrids, contributions)
 
     def fold(self) -> NDArray[np.float64]:
-        """All that was added, as uncorrected [y, x] pixels. Later calls change the same array."""
+        """Transform all pending spectra into the facet's pixels, and return those, uncorrected, as
+        [y, x]. Later calls change the same array.
+        """
         while self._spectra:
             self._fold_oldest()
         return self._pixels
 
     def finish(self, gridded_weight: float) -> NDArray[np.float32]:
-        """The facet in Jy/beam."""
+        """Return the finished facet in Jy/beam, corrected for the kernel and divided by
+        the weight.
+        """
         out = np.empty(self.shape, np.float32)
         self._correct(self.fold(), out, 1 / gridded_weight)
         return out
 
     def _zeros(self, shape: tuple[int, int], dtype: type) -> NDArray[Any]:
-        """Written at once. A page of `np.zeros` that is read first is faulted in twice, and the
-        second time interrupts every thread."""
+        """Allocate an array of zeros, and touch all its pages at once.
+
+        A page of `np.zeros` that is read first is faulted in twice, and the second time interrupts
+        every thread.
+        """
         array: NDArray[Any] = np.empty(shape, dtype)
         self._in_blocks(len(array), lambda rows: array[rows].fill(0))
         return array
@@ -163,7 +180,10 @@ class FacetAccumulator(_Facet):
 
 
 class FacetModel(_Facet):
-    """One facet of a model in Jy/pixel: the adjoint of `FacetAccumulator`."""
+    """One facet of a model in Jy/pixel, from which subgrids' contributions are cut for degridding.
+
+    It is the adjoint of `FacetAccumulator`.
+    """
 
     def __init__(
         self,
@@ -180,13 +200,15 @@ class FacetModel(_Facet):
     def extract(
         self, subgrids: Sequence[Subgrid], out: Sequence[Array] | None = None
     ) -> Sequence[Array]:
-        """Each subgrid's contribution, in `out` if that is given."""
+        """Cut the model's contribution to each subgrid, into `out` if that is given."""
         out = out or [np.empty((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
         self._trade(_native.copy_bins, self.prepare, subgrids, out)
         return out
 
     def prepare(self, plane: int) -> Array:
-        """Have the plane's spectrum ready, so that `extract` need not wait for it."""
+        """Compute and cache the model's spectrum on one w-plane, so that `extract` need
+        not wait.
+        """
         spectrum = self._spectra.pop(plane, None)
         if spectrum is None:
             if len(self._spectra) == self._slots:

@@ -19,11 +19,13 @@ from skyfacet.transform._native import TERMS
 
 @dataclass(frozen=True)
 class Kernel:
+    """A gridding kernel along one axis, with its support in cells and the grid's oversampling."""
+
     support: int  # taps
     oversampling: float
 
     def correction(self, x: NDArray[np.floating]) -> NDArray[np.float64]:
-        """1 / taper(x)."""
+        """Return the grid correction, 1 / taper(x), at image positions x in turns for each cell."""
         # Fitted to the least error.
         narrowing = min(0.96 + 0.002 * self.support, 1.018 - 0.02 * self.oversampling)
         beta = np.pi * self.support * (1 - 0.5 / self.oversampling) * narrowing
@@ -32,7 +34,10 @@ class Kernel:
 
     @property
     def correction_terms(self) -> list[float]:
-        """`correction` as a polynomial, highest power first. It is good to 3e-9 or better."""
+        """The grid correction as a polynomial's coefficients, highest power first.
+
+        It is good to 3e-9 or better.
+        """
         x = chebyshev.chebpts1(48)
         reach, powers = 0.5 / self.oversampling, np.arange(21)
         terms = chebyshev.cheb2poly(chebyshev.chebfit(x, self.correction(reach * x), powers))
@@ -40,7 +45,9 @@ class Kernel:
 
     @property
     def terms(self) -> NDArray[np.float64]:
-        """[power, tap]: the weights as polynomials in the offset -1..1, highest power first."""
+        """The kernel's taps as polynomials in the offset from -1 to 1, as [power, tap], highest
+        first.
+        """
         x = chebyshev.chebpts1(48) / (2 * self.oversampling)
         offsets = chebyshev.chebpts1(32)
         taps, wanted = self._responses(x, offsets)
@@ -51,7 +58,9 @@ class Kernel:
 
     @property
     def error(self) -> float:
-        """The worst relative error along one axis, over all pixels and sample positions."""
+        """The kernel's worst relative error along one axis, over all pixels and sample
+        positions.
+        """
         offsets = np.linspace(-1, 1, 65)
         taps, wanted = self._responses(np.linspace(0, 0.5 / self.oversampling, 65), offsets)
         return float(np.abs(taps @ polynomial.polyval(offsets, self.terms[::-1]) - wanted).max())
@@ -76,7 +85,9 @@ class Kernel:
     def _responses(
         self, x: NDArray[np.floating], offsets: NDArray[np.floating]
     ) -> tuple[np.ndarray, np.ndarray]:
-        """What each tap gives at x after correction, and what a sample at each offset should."""
+        """Return each tap's corrected response at x, and the exact response of a sample at each
+        offset.
+        """
         cells = np.arange(self.support) - (self.support - 1) / 2
         taps = np.exp(2j * np.pi * np.outer(x, cells)) * self.correction(x)[:, None]
         return taps, np.exp(1j * np.pi * np.outer(x, offsets))

@@ -35,7 +35,8 @@ _SLOPES = ("across", "up")
 
 
 class RayLattice:
-    """The lattice for some rays of one density.
+    """A grid of rays at evenly spaced slopes, into which many rows' rays are merged before
+    gridding.
 
     Attributes:
         size: Doubles that its values take in the unit's store.
@@ -76,7 +77,9 @@ class RayLattice:
         return rays
 
     def cleared(self, store: NDArray[np.float64], offset: int) -> _native.LatticeValues:
-        """Set its values at `offset` in the store to 0, and return the native view of them."""
+        """Zero the lattice's values at `offset` in the unit's buffer, and return a native view of
+        them.
+        """
         values = store[offset : offset + self.size].reshape(-1, *self._shape, BLOCK_DOUBLES)
         values.fill(0)
         origin, spacing = tuple(self._origin), tuple(self._spacing)
@@ -132,7 +135,7 @@ def choose_lattices(
 
 
 def _dense_shells(layout: Layout, rays: NDArray[np.void]) -> Iterator[NDArray[np.intp]]:
-    """Yield the members of each range of radius that is worth a lattice.
+    """Yield the rays in each range of radius where they are dense enough to merge into a lattice.
 
     A lattice is as fine as its outermost step needs, so inner rays may be better off with one of
     their own. The best division is found by dynamic programming over half octaves of radius.
@@ -163,7 +166,9 @@ def _dense_shells(layout: Layout, rays: NDArray[np.void]) -> Iterator[NDArray[np
 
 
 def estimated_saving(steps: Any, points: Any) -> Any:
-    """Estimate the seconds that a lattice saves, for numbers or for arrays of them."""
+    """Estimate the seconds saved by merging rays of `steps` steps into a lattice of `points`
+    points.
+    """
     return steps * (GRIDDED_STEP - MERGED_STEP) - points * LATTICE_POINT
 
 
@@ -172,7 +177,9 @@ def _kernel(layout: Layout) -> Kernel:
 
 
 def _cells_per_node(layout: Layout) -> NDArray[np.float64]:
-    """Return the cells of v and the slabs of w from one node to the next, at the outermost step."""
+    """Return the spacing of a lattice's rays at their outermost step, in cells of v and
+    slabs of w.
+    """
     sigmas = np.array([layout.kernel.oversampling, layout.w_oversampling])
     return np.minimum(sigmas / _kernel(layout).oversampling, 1)
 

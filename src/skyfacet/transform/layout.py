@@ -46,13 +46,13 @@ _FAST_SIZES = np.unique(
 
 
 def fast_size(least: ArrayLike) -> NDArray[np.int64]:
-    """The smallest length of an efficient FFT that is no less than `least`."""
+    """Return the smallest length, no less than `least`, for which an FFT is efficient."""
     return _FAST_SIZES[np.searchsorted(_FAST_SIZES, least)]
 
 
 @dataclass(frozen=True)
 class Band:
-    """A subgrid along one axis: its contributions are the 6 * order bins from `first_bin` on."""
+    """A subgrid's range of Fourier bins along one axis: 6 * order of them, from `first_bin` on."""
 
     first_bin: int
     order: int
@@ -64,6 +64,8 @@ class Band:
 
 @dataclass(frozen=True)
 class Subgrid:
+    """A rectangle of the uv grid on one w-plane, which a gridder transforms by itself."""
+
     plane: int
     y: Band
     x: Band
@@ -102,17 +104,22 @@ class Lattice:
 
     @property
     def covered_quanta(self) -> int:
-        """Across all the facets, with the padding of the outer ones."""
+        """The width of all the facets and their outer padding, in units of `quantum` pixels."""
         return FACET_QUANTA * self.facets_per_axis + 2 * MARGIN_QUANTA
 
     @property
     def cells(self) -> int:
-        """Across the whole oversampled grid, which nothing ever holds."""
+        """The number of cells across the whole oversampled uv grid, which is never held
+        in memory.
+        """
         return self.period * self.quantum
 
     @property
     def middle(self) -> int:
-        """The pixel where X = 0. The last facet may overhang the image, so it can exceed size/2."""
+        """The pixel at the centre of the array of facets.
+
+        The last facet may overhang the image, so it can exceed size/2.
+        """
         return self.facets_per_axis * self.facet_size // 2
 
     @property
@@ -125,13 +132,18 @@ class Lattice:
 
     @property
     def cells_per_wavelength(self) -> NDArray[np.float64]:
-        """(a, b, t) = (u, v, w) times this. The signs are those of l and m against x and y."""
+        """The factors that convert (u, v, w) in wavelengths to cells and slabs of the grid.
+
+        The signs are those of l and m against x and y.
+        """
         across = self.cells * self.image.pixel
         return np.array([across, -across, self.w_oversampling * self.image.depth])
 
     @property
     def turns_per_cell(self) -> tuple[float, float, float]:
-        """The phase that a sample needs because X, Y and z are not 0 at the phase centre."""
+        """The phase, in turns for each cell along each axis, that shifts the origin to the phase
+        centre.
+        """
         shift = (self.middle - self.image.size // 2) / self.cells
         return shift, shift, 0.5 / self.w_oversampling
 
@@ -143,13 +155,16 @@ class Lattice:
 
     @property
     def drift(self) -> float:
-        """Cells by which a w-screen moves power along u or v, for each layer that it spans."""
+        """The cells by which the w term spreads a sample along u or v, for each layer of w."""
         slope = self.farthest / math.sqrt(1 - 2 * self.farthest**2)
         across, _, up = self.cells_per_wavelength
         return float(slope * across / up)
 
     def facet_region(self, facet: int) -> tuple[slice, slice]:
-        """The facet's [y, x] pixels. Facets are numbered row by row."""
+        """Return the slices [y, x] of the image that a facet covers.
+
+        Facets are numbered row by row.
+        """
         y, x = (
             slice(i * self.facet_size, min((i + 1) * self.facet_size, self.image.size))
             for i in divmod(facet, self.facets_per_axis)
@@ -157,7 +172,7 @@ class Lattice:
         return y, x
 
     def screen(self, y: NDArray[np.number], x: NDArray[np.number], height: float = 1) -> Screen:
-        """height * z[y, x], in turns of phase. z is 1 - n, centred and scaled to a layer of w."""
+        """Return the w-screen for a plane at `height`: the phase height * z[y, x], in turns."""
         y_squared, x_squared = (
             ((along - self.image.size / 2) * self.image.pixel) ** 2 for along in (y, x)
         )
@@ -165,18 +180,22 @@ class Lattice:
         return Screen(y_squared, x_squared, scale / self.image.depth, scale / 2)
 
     def window(self, points: int) -> NDArray[np.float64]:
-        """The Kaiser-Bessel window at evenly spaced points, from a padded facet's first pixel."""
+        """Return the facets' Kaiser-Bessel window at evenly spaced points across a padded facet."""
         beta = np.pi * self.window_bins / 2
         across = np.arange(points) * (2 / points) - 1
         return np.i0(beta * np.sqrt(1 - across**2)) / np.i0(beta)
 
     def bleed(self, slabs: ArrayLike) -> NDArray[np.float64]:
-        """Cells by which a contribution reaches beyond samples so many slabs from their plane."""
+        """Return the cells by which samples spread in a contribution, `slabs` away from their
+        w-plane.
+        """
         from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
         return self.support / 2 + (np.asarray(slabs) + GROUP / 2) * self.drift + from_window
 
     def band(self, low: float, high: float, slabs: float) -> Band:
-        """The band that holds the contributions of samples between two cell positions."""
+        """Return the range of bins that holds the contributions of samples between two cell
+        positions.
+        """
         order = int(fast_size((high - low + 2 * self.bleed(slabs) + 2) / self.period))
         middle = (low + high) / 2 * PADDED_QUANTA / self.period
         return Band(round(middle - (PADDED_QUANTA * order - 1) / 2), order)
@@ -190,7 +209,9 @@ class Lattice:
 
 @dataclass(frozen=True)
 class Layout(Lattice):
-    """A lattice, with the part of it that one observation fills, cut into planes and subgrids."""
+    """The geometry of a pass: its facets, and the used part of the grid in w-planes and
+    subgrids.
+    """
 
     low: tuple[int, int, int]  # the least and greatest (cell of u, cell of v, slab) with samples
     high: tuple[int, int, int]
@@ -206,21 +227,27 @@ class Layout(Lattice):
         return (self.high[2] - self.low[2]) // self.plane_slabs + 1
 
     def plane_height(self, plane: int) -> float:
-        """Where the plane lies along t: in the middle of its slabs."""
+        """Return a w-plane's position along w, in slabs. It lies in the middle of its own."""
         return self.low[2] + plane * self.plane_slabs + (self.plane_slabs - 1) / 2
 
     def first_layer_height(self, slab: int, plane: int) -> float:
-        """How far above a plane the lowest of a slab's layers lies."""
+        """Return how far above a w-plane the lowest layer lies that a slab's samples are gridded
+        onto.
+        """
         return slab - (GROUP - 1) / 2 - self.plane_height(plane)
 
     def subgrid(self, plane: int, tiles_u: range, tiles_v: range, slabs: range) -> Subgrid:
-        """The smallest that holds the contributions of samples in this box."""
+        """Return the smallest subgrid that holds the contributions of samples in these tiles and
+        slabs.
+        """
         reach = max(abs(slab - self.plane_height(plane)) for slab in (slabs[0], slabs[-1])) + 0.5
         y, x = (self.band(t.start * TILE, t.stop * TILE, reach) for t in (tiles_v, tiles_u))
         return Subgrid(plane, y, x)
 
     def spectrum_bins(self, axis: int) -> range:
-        """The bins of a facet's spectrum, along u (0) or v (1), that the observation can reach."""
+        """Return the bins of a facet's spectrum, along u (0) or v (1), that the observation can
+        reach.
+        """
         bleed = self.bleed(self.plane_slabs / 2 + MARGIN_SLABS) + MARGIN_CELLS
         scale = PADDED_QUANTA / self.period
         first = math.floor((self.low[axis] - bleed) * scale)
@@ -229,5 +256,7 @@ class Layout(Lattice):
 
     @property
     def spectrum_shape(self) -> tuple[int, int]:
-        """Wide enough for a row of pixels too, so that it can be transformed in place."""
+        """The shape of a facet's spectrum on one w-plane, widened so that its FFT can be done in
+        place.
+        """
         return len(self.spectrum_bins(1)), max(len(self.spectrum_bins(0)), self.facet_size)

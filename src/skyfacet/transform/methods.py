@@ -22,7 +22,10 @@ _MAX_SLOPE = 2.4
 
 @dataclass(frozen=True)
 class Methods:
-    """The rows of a unit, divided between the two methods. Rows without samples are in neither."""
+    """The rows of a work unit, divided into those gridded channel by channel and along their rays.
+
+    Rows without samples are in neither.
+    """
 
     points: list[list[PointRows]]  # for each set of rows
     rays: NDArray[np.void]  # [ray] of `RAY`, set after set
@@ -31,7 +34,7 @@ class Methods:
 
 
 def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> Methods:
-    """Grid each row along its ray wherever that is quicker."""
+    """Choose for each row the quicker way to grid it: channel by channel, or along its ray."""
     candidates = [np.flatnonzero(each.counts >= MIN_RAY_CHANNELS) for each in sets]
     rays, swapped, chosen = _trace(layout, sets, candidates)
     edges = chosen.searchsorted(np.cumsum([0, *map(len, candidates)]))

@@ -20,7 +20,7 @@ _TRACK_DOUBLES = 6  # the native record of one row
 
 
 class PointRows:
-    """Some of a set of rows.
+    """Rows whose channels are gridded one by one, rather than along their rays.
 
     Args:
         rows: The geometry of the whole set.
@@ -63,13 +63,17 @@ class PointRows:
         weights: NDArray[np.float32],
         store: NDArray[np.float64],
     ) -> None:
-        """Put their weighted visibilities in the store. Both arrays are of a whole chunk."""
+        """Copy these rows' weighted visibilities from a whole chunk's arrays into the unit's
+        buffer. Both arrays are of a whole chunk.
+        """
         for channels, values in self._blocks(band, store):
             own = weights[:, channels] if weights.shape[1] > 1 else weights
             _native.widen(visibilities[:, channels], own, self._rows, values)
 
     def unload(self, band: SubBand, store: NDArray[np.float64], out: NDArray[np.complex64]) -> None:
-        """Copy their degridded values into a chunk's [row, channel]: the adjoint of `load`."""
+        """Copy these rows' degridded values into a chunk's [row, channel]: the adjoint
+        of `load`.
+        """
         for channels, values in self._blocks(band, store):
             _native.narrow(values, self._rows, out[:, channels])
 

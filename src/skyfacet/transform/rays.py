@@ -65,7 +65,7 @@ def trace_rays(
     lowest: NDArray[np.float64],
     highest: NDArray[np.float64],
 ) -> tuple[NDArray[np.void], NDArray[np.bool_]]:
-    """Find the ray of each row.
+    """Find the ray of each row: the line through the origin on which its channels lie.
 
     Args:
         layout: The grid that the rays cross.
@@ -107,7 +107,7 @@ def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
 
 
 def row_resampler(layout: Layout) -> _native.RowResampler:
-    """Make the native object that takes channels to steps, and back."""
+    """Make the native object that resamples a row's channels to even steps on its ray, and back."""
     return _native.RowResampler(*_row_kernel(), layout.turns_per_cell)
 
 

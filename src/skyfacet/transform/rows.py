@@ -18,7 +18,7 @@ _MAX_GAP = 0.25  # between joined sub-bands, as a share of the width of the late
 
 
 class SubBand:
-    """The channels of one chunk.
+    """The channels of one chunk, sorted by frequency for gridding.
 
     Attributes:
         waves: [channel], wavelengths for each metre, in ascending order.
@@ -86,7 +86,7 @@ class RowSet:
             self.counts = self._on_grid * sampling.weighted_rows
 
     def check_skipped(self, weights: NDArray[np.float32]) -> None:
-        """Refuse to leave out a row that has weight after all, since it would still be counted."""
+        """Raise if a row that was skipped as unweighted has weight after all."""
         if weights[self._skipped].any():
             raise ValueError("a row that the coordinates call unweighted has weight")
 
@@ -103,14 +103,19 @@ class RowSet:
         return _native.sum_rows(weights, counts)
 
     def clear_ungridded(self, band: SubBand, visibilities: NDArray[np.complex64]) -> None:
-        """Set to 0 the samples of a sub-band, in ascending order, that were not degridded."""
+        """Zero those samples of a sub-band that were not degridded.
+
+        Its channels must be ascending.
+        """
         if len(partial := np.flatnonzero(self.counts < band.channels.stop)):
             inside = np.array(band.channels) < self.counts[partial, None]
             visibilities[partial] = np.where(inside, visibilities[partial], 0)
 
 
 def max_joined_samples(memory: float) -> int:
-    """Return how many samples may be joined, so that their rays are sure to fit in `memory`."""
+    """Return how many samples may be gridded as one set of rows, so that their rays fit in
+    `memory`.
+    """
     return min(MAX_JOINED_SAMPLES, int(memory // _MAX_SAMPLE_BYTES))
 
 
@@ -142,7 +147,7 @@ def row_sets(
 def _continues(
     first: Sampling, bands: list[SubBand], sampling: Sampling, band: SubBand, max_samples: int
 ) -> bool:
-    """Say whether a chunk has the rows of `first`, and channels just beyond those of `bands`."""
+    """Return whether a chunk has the rows of `first`, and channels just beyond those of `bands`."""
     channels = sum(len(each.waves) for each in (*bands, band))
     low, high = min(each.waves[0] for each in bands), max(each.waves[-1] for each in bands)
     gap = max(band.waves[0] - high, low - band.waves[-1])

@@ -29,13 +29,13 @@ MAX_TO_SORT = 2**49
 
 @dataclass(frozen=True)
 class Contents:
-    """What some towers hold: channels that are gridded one by one, and [ray] of `RAY`."""
+    """The samples that go into w-towers: rows gridded channel by channel, and rays."""
 
     points: Sequence[PointRows]
     rays: NDArray[np.void]
 
     def survey(self, survey: _native.Survey) -> NDArray[np.int64]:
-        """Return the survey's boxes around them."""
+        """Add these samples to a survey of bounding boxes, and return its boxes."""
         for rows in self.points:
             rows.survey(survey)
         survey.add_rays(self.rays)
@@ -44,7 +44,7 @@ class Contents:
 
 @dataclass(frozen=True)
 class Tower:
-    """The smallest box of tiles and slabs around the samples in one subgrid."""
+    """A w-tower: the stack of w layers of one subgrid, shrunk to the box around its samples."""
 
     index: int  # of its subgrid, among those of its `Towers`
     position: tuple[int, int, int]  # its column, row and plane among them, each from 0
@@ -52,7 +52,7 @@ class Tower:
 
 
 def whole_survey() -> _native.Survey:
-    """Make a survey that finds one box around all that it is given."""
+    """Make a native survey that finds one bounding box around all the samples that it is given."""
     return _native.Survey((0, 0, 0), (1, 1, 1), (1, 1, 1))
 
 
@@ -68,7 +68,10 @@ def largest_tower(layout: Layout) -> tuple[Subgrid, range, range]:
 
 
 def scratch_bytes(layout: Layout) -> int:
-    """Bound the scratch for one group of a tower's layers. A small tower touches only its start."""
+    """Return an upper bound on the scratch memory for transforming any w-tower of this layout.
+
+    A small tower touches only its start.
+    """
     subgrid, u, v = largest_tower(layout)
     slabs = range(layout.plane_slabs + 2 * MARGIN_SLABS)
     return max(
@@ -78,26 +81,26 @@ def scratch_bytes(layout: Layout) -> int:
 
 
 class Workspace:
-    """Memory that units may use one after another, since fresh pages cost a tenth of a pass."""
+    """Buffers that a gridder reuses from unit to unit, since fresh pages cost a tenth of a pass."""
 
     def __init__(self) -> None:
         self._scratch = self._store = np.empty(0, np.uint8)
 
     def scratch(self, size: int) -> NDArray[np.uint8]:
-        """Return all the memory for towers, which has at least `size` bytes of any contents."""
+        """Return the reusable buffer for w-towers, uninitialised and of at least `size` bytes."""
         if len(self._scratch) < size:
             self._scratch = _aligned(size)
         return self._scratch
 
     def store(self, size: int) -> NDArray[np.uint8]:
-        """Return all the memory for samples, which has at least `size` bytes of any contents."""
+        """Return the reusable buffer for samples, uninitialised and of at least `size` bytes."""
         if len(self._store) < size:
             self._store = _aligned(size)
         return self._store
 
 
 class Towers:
-    """The towers of a unit: the box around its samples, cut evenly along u and v, and by plane.
+    """The w-towers of a work unit: the box around its samples, cut along u and v, and by w-plane.
 
     Only towers that hold samples exist.
 
@@ -147,7 +150,7 @@ class Towers:
 
 
 class SortedBatch:
-    """Samples that are in the unit's store together, sorted for the towers that hold them."""
+    """A batch of a work unit's samples, sorted by the w-tower that each falls in."""
 
     def __init__(
         self,

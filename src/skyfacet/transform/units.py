@@ -64,7 +64,8 @@ def _new_array(shape: tuple[int, int]) -> NDArray[np.complex64]:
 
 
 class Unit:
-    """Some chunks that lie together on the grid.
+    """A work unit: some chunks that lie together on the uv grid, and are gridded or degridded at
+    once.
 
     To grid the difference between data and a model, give `invert` chunks that are made from what
     `predict` yields, one by one. The two directions then share all their geometry and memory.
@@ -192,7 +193,8 @@ class Unit:
                 yield self._unload(index, band, allocate((rows.shape[0], len(band.waves))))
 
     def _lay_out_store(self, lattice_size: int, max_size: int) -> None:
-        """Cut the sets of rows into batches that fit, and give every sample its place in the store.
+        """Cut the unit's rows into batches that fit in memory, and place every sample in its
+        buffer.
 
         The lattices come first, then the rays that wait to be merged, then what waits for towers.
         """
@@ -278,7 +280,9 @@ class Unit:
         return self._sorted[1]
 
     def _load(self, index: int, arriving: Iterator[Chunk]) -> Tally:
-        """Put a set's weighted samples in the store, and return what its chunks count as."""
+        """Copy one set of rows' weighted samples into the buffer, and return their
+        chunks' tally.
+        """
         rows, tally, held = self._sets[index], Tally(), {}
         for band, chunk in zip(rows.sub_bands, islice(arriving, len(rows.sub_bands)), strict=True):
             if chunk.visibilities.shape != (rows.shape[0], len(band.waves)):
