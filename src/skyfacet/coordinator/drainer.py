@@ -39,7 +39,9 @@ class Drainer:
             vacate(schedule, self.leaving, now)
 
     async def report(self, schedules: Iterable[Schedule]) -> None:
-        """Record which nodes are clear of these, which must be all that hold any."""
+        """Record in the catalog which draining nodes hold no more work, given all the active
+        schedules.
+        """
         if not self._drains:
             return
         occupied = [occupied_nodes(schedule) for schedule in schedules]

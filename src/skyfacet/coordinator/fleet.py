@@ -62,11 +62,13 @@ Role = type[Gridder] | type[FacetWorker]
 
 
 class WorkerLostError(Exception):
-    """The worker has been retired, and the coordinator's schedules already know."""
+    """A call failed because its worker has been given up, as the schedules have already
+    been told.
+    """
 
 
 class Clock:
-    """Seconds for which this process has run, so that its own pause expires no deadline."""
+    """A clock that stops while this process is paused, so that a pause expires no deadline."""
 
     LONGEST_STEP = 1.0
 
@@ -89,7 +91,10 @@ class _Member:
 
 
 class Fleet:
-    """The workers of one coordinator. Use it from the coordinator's event loop only."""
+    """The set of workers that a coordinator starts, calls, watches and replaces.
+
+    Use it from the coordinator's event loop only.
+    """
 
     def __init__(
         self,
@@ -143,7 +148,9 @@ class Fleet:
         self._unannounced: list[tuple[Worker, bool]] = []  # with whether it may have facets
 
     def inherit(self, rosters: Mapping[str, Roster], leader: Leader | None) -> None:
-        """Adopt these rosters' workers if they live, except those of a leader that fell silent."""
+        """Adopt the live workers of earlier coordinators, except those on a leader that fell
+        silent.
+        """
         self._rosters.update({node: dict(roster.workers) for node, roster in rosters.items()})
         if leader:
             self._epoch, self._not_awaited = leader.epoch, leader.deposed
@@ -155,12 +162,18 @@ class Fleet:
 
     @property
     def adopting(self) -> bool:
-        """Whether `inheritance` may still lack what some workers hold. This ends for good."""
+        """Whether some inherited workers have yet to report what they hold.
+
+        Once false, it stays so. This ends for good.
+        """
         return self._unheard != set() and self._clock.now() < self._adoption_ends
 
     @property
     def settling(self) -> bool:
-        """A facet worker is about to be ready. Placing facets without it would crowd the rest."""
+        """Whether a facet worker is about to be ready, so that placing facets should wait for it.
+
+        Placing facets without it would crowd the rest.
+        """
         now = self._clock.now()
         replacing = (until for node, until in self._replacing.items() if node in self._heard)
         return any(now < until for until in (*self._joining.values(), *replacing))
@@ -172,14 +185,16 @@ class Fleet:
         return self.speeds.sluggish.union(behind_slow_links if self.links.slow else ())
 
     def is_benched(self, gridder: Worker) -> bool:
-        """Return whether it is behind a slow link, and others can take any unit that it could."""
+        """Return whether a gridder should get no units: its link is slow, and others can do its
+        work.
+        """
         slow = self.links.slow
         return gridder.node in slow and any(
             each.node not in slow and each.memory >= gridder.memory for each in self.gridders
         )
 
     def reconcile(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
-        """Staff each new raylet as its node's record asks, and retire the staff of dead ones."""
+        """Start workers on each node that has joined Ray, and give up the workers of dead nodes."""
         working = {node.name: node for node in nodes if node.cores}
         for name in working.keys() - self._known:
             self._await_node(name)
@@ -207,7 +222,10 @@ class Fleet:
             self._adoption_ends = self._clock.now() + ADOPTION_SECONDS
 
     async def changed_rosters(self, most: int) -> dict[str, Roster]:
-        """Wait until rosters have changed, and return up to `most`. The caller must commit them."""
+        """Wait until some nodes' rosters of workers have changed, and return up to `most` of them.
+
+        The caller must commit them.
+        """
         while not self._unwritten:
             self._roster_changed.clear()
             await self._roster_changed.wait()
@@ -228,7 +246,9 @@ class Fleet:
         *args: P.args,
         **kwargs: P.kwargs,
     ) -> T:
-        """The worker's reply or its exception, or else `WorkerLostError` within `seconds`."""
+        """Call a worker's method and return its reply, or raise `WorkerLostError`
+        within `seconds`.
+        """
         if (member := self._members.get(worker)) is None:
             raise WorkerLostError
         reply = asyncio.wrap_future(self._runtime.send(worker.name, method, *args, **kwargs))
@@ -241,7 +261,7 @@ class Fleet:
             del member.calls[outcome]
 
     def announce(self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs) -> None:
-        """Call every facet worker, and wait for none."""
+        """Call a method on every facet worker, without waiting for replies."""
         for worker in self.facet_workers:
             self._spawn(self._tell(worker, method, *args, **kwargs))
 
@@ -274,7 +294,7 @@ class Fleet:
     # Finding failures
 
     def tick(self) -> None:
-        """Retire the workers and nodes that are overdue, and tell their peers.
+        """Give up the workers and nodes that have not answered in time, and tell their peers.
 
         Raises:
             DeposedError: If a worker has heard from a later coordinator.
@@ -338,7 +358,9 @@ class Fleet:
                 outcome.set_exception(WorkerLostError())
 
     def _announce_losses(self) -> None:
-        """Tell the peers of retired workers, which would each take many seconds to find out."""
+        """Tell other workers which ones have been given up, which they would take seconds to find
+        out.
+        """
         lost, self._unannounced = self._unannounced, []
         if names := [worker.name for worker, _ in lost]:
             # Gridders call facet workers, but never each other.
@@ -353,7 +375,7 @@ class Fleet:
             self._joining[node] = self._clock.now() + SETTLE_SECONDS
 
     def _staff(self, raylet: str, node: Node, alive: Mapping[str, str]) -> None:
-        """Adopt the raylet's workers from the node's roster, and start those that it lacks."""
+        """Adopt the workers that a node's roster lists, and start those that the node lacks."""
         self._raylets[raylet], self._node_of[raylet] = [], node.name
         self._addresses[node.name] = node.host
         self._await_node(node.name)
@@ -384,7 +406,9 @@ class Fleet:
     async def _employ(
         self, role: Role, raylet: str, node: str, memory: int, inherited: str | None
     ) -> None:
-        """Keep one worker of this role on the raylet, for as long as the raylet lives."""
+        """Keep one worker of this role running on a node, for as long as that node's
+        raylet lives.
+        """
         staff = self._raylets.get(raylet)
         while staff is not None and self._raylets.get(raylet) is staff:  # not a later spell's
             worker = Worker(inherited or self._enrol(role, raylet, node), node, memory)
@@ -412,7 +436,9 @@ class Fleet:
             await asyncio.sleep(RESTART_SECONDS)
 
     def _enrol(self, role: Role, raylet: str, node: str) -> str:
-        """Name a new worker. It is on every roster from now on, so none can have it killed."""
+        """Choose a new worker's name, and put it on its node's roster so that it will not be
+        killed. It is on every roster from now on, so none can have it killed.
+        """
         self._serial += 1
         name = worker_name(node, role.__name__, self.fence, self._serial)
         self._rosters[node][name] = raylet
@@ -420,7 +446,7 @@ class Fleet:
         return name
 
     async def _welcome(self, role: Role, worker: Worker, seconds: float) -> None:
-        """Make the first call, which also shuts every earlier coordinator out of the worker."""
+        """Make the first call to a worker, which also makes it refuse every earlier coordinator."""
         epoch, lost = self._epoch, self._unadopted
         pid, holdings = await self.call(worker, seconds, Actor.introduce, epoch, lost)
         while holdings and not self.adopting:
@@ -442,7 +468,7 @@ class Fleet:
                 self._not_awaited = None
 
     async def _watch_gridder(self, worker: Worker) -> None:
-        """Ping it whenever it has answered no other call for a while, until it is lost."""
+        """Ping a gridder whenever it has answered no other call for a while, until it is lost."""
         while member := self._members.get(worker):
             period = max(1.0, len(self._members) / GRIDDER_PINGS_PER_SECOND)
             if (left := member.heard + period - self._clock.now()) > 0:

@@ -1,4 +1,7 @@
-"""Freeing the space of what nothing names. The leader does it, though any process safely could."""
+"""Deleting stored objects that no record refers to.
+
+The leader does it, though any process safely could.
+"""
 
 import asyncio
 import logging
@@ -22,7 +25,9 @@ IDLE_UPLOAD_SECONDS = 3600.0
 
 
 def chores(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
-    """Endless loops, apart so that emptying a vast observation delays nothing else."""
+    """Return the endless clean-up loops, which are separate so that a vast deletion delays no
+    other.
+    """
     deletion = Deletion(runs.catalog, runs.store)
     return [
         partial(_sweep, runs.unswept, deletion.sweep_run),
@@ -33,7 +38,9 @@ def chores(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
 
 
 async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) -> None:
-    """Try each item once in each round, so that one which always fails holds up no other."""
+    """Repeatedly find things to delete and clear them, so that one which fails holds up
+    no other.
+    """
     while True:
         found = await retry_until_available(find)
         await asyncio.sleep(SWEEP_SECONDS)

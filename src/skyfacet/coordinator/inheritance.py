@@ -25,7 +25,10 @@ def new_job_id(run: Run) -> str:
 
 
 def _job_prefix(run: Run) -> str:
-    """Two jobs with the same prefix compute the same thing, even if a run's id is used again."""
+    """Return the prefix of the ids of all jobs that carry out the run's present step.
+
+    Two jobs with the same prefix compute the same thing, even if a run's id is used again.
+    """
     return f"{run.id}/{checksum(encode(run.step), encode(run.submitted))}/"
 
 
@@ -36,21 +39,21 @@ class InheritedJob:
 
     @property
     def facets(self) -> dict[int, Incarnation]:
-        """The latest incarnation of each facet that is still resident."""
+        """The latest copy of each of the job's facets that is still in a worker's memory."""
         found = sorted(each for holding in self.holdings.values() for each in holding.facets)
         return {incarnation.facet: incarnation for incarnation in found}
 
     def occupying(self, demand: Demand) -> Demand:
-        """Return the part of a run's demand that these facets have taken already."""
+        """Return the part of a run's need for memory that its inherited facets already occupy."""
         hosts = Counter(incarnation.host for incarnation in self.facets.values())
         return replace(demand, homeless=(), held=hosts)
 
 
 class Inheritance:
-    """Jobs that have been found on the workers, and are neither adopted nor ended yet."""
+    """The jobs that earlier coordinators left on the workers, until they are adopted or ended."""
 
     def __init__(self, end: Callable[[Worker, str], None], now: float) -> None:
-        """`end` has a worker end the job with some id."""
+        """Take a function `end`, which tells a worker to end the job with some id."""
         self._end, self._deadline = end, now + CLAIM_SECONDS
         self._jobs: defaultdict[str, dict[Worker, Holding]] = defaultdict(dict)
 
@@ -74,17 +77,19 @@ class Inheritance:
         return best
 
     def discard(self, job: InheritedJob) -> None:
-        """End a job that was claimed, but for which no pass was made."""
+        """End an inherited job that was claimed, but for which no pass was made."""
         for worker in job.holdings:
             self._end(worker, job.id)
 
     def renounce(self, run: str) -> None:
-        """End every job of this run."""
+        """End every inherited job of this run."""
         for id in [id for id in self._jobs if _run_of(id) == run]:
             self.discard(InheritedJob(id, self._jobs.pop(id)))
 
     def prune(self, queued: Collection[str], now: float) -> None:
-        """End the jobs of runs that are not `queued`, and in the end all."""
+        """End the inherited jobs of runs that are not `queued`, and all of them after a
+        deadline.
+        """
         for run in [_run_of(id) for id in self._jobs]:
             if run not in queued or now > self._deadline:
                 self.renounce(run)

@@ -75,7 +75,7 @@ IO_THREADS = 64
 
 @dataclass
 class _Entry:
-    """A run in the queue, during one of its steps."""
+    """The coordinator's state for one queued run, during one of its steps."""
 
     task: asyncio.Task[None] = field(init=False)
     since: float  # when it last had all the memory that it wants, or none
@@ -92,12 +92,12 @@ class _Entry:
 
     @property
     def in_transit(self) -> bool:
-        """It is starting or ending, so it has work that no schedule shows."""
+        """Whether the run's pass is starting or ending, and so has work that no schedule shows."""
         return not self.active.streaming if self.active else bool(self.wants and self.wants.held)
 
     @property
     def reach(self) -> float:
-        """The share of the pass that is known to be done, durably or not."""
+        """The fraction of the pass that is known to be done, whether or not it has been saved."""
         if self.active is None:
             return 0.0
         schedule = self.active.schedule
@@ -105,7 +105,7 @@ class _Entry:
 
 
 async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
-    """Run an endless loop that no pass depends on, so that its failure stops no run."""
+    """Run a background loop, and restart it if it fails, so that its failure stops no run."""
     while True:
         try:
             await chore()
@@ -117,6 +117,8 @@ async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
 
 
 class Coordinator:
+    """The one process that admits runs, hands out their work and commits their results."""
+
     def __init__(
         self, runs: Runs, runtime: Runtime, node: str, fence: int, heartbeat: Path | None
     ) -> None:
@@ -138,7 +140,9 @@ class Coordinator:
         )
 
     async def run(self) -> None:
-        """Ends only by an exception, such as `DeposedError`."""
+        """Coordinate the cluster until an exception, such as `DeposedError`, ends this
+        coordinator.
+        """
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
         self._sharing = Sharing(await retry_until_available(self._runs.standing), self._clock.now())
         async with self._tasks:
@@ -153,7 +157,9 @@ class Coordinator:
         return task
 
     def _note_failure(self, task: asyncio.Task[None]) -> None:
-        """A task that fails ends the coordinator, whose passes must then end no job."""
+        """Mark the coordinator as ending if a task has failed, so that its jobs are left for
+        adoption.
+        """
         if not task.cancelled() and task.exception():
             self._fleet.deposed = True
 
@@ -235,7 +241,9 @@ class Coordinator:
         entry.task = self._spawn(self._conduct(id, entry, delay))
 
     async def _conduct(self, id: str, entry: _Entry, delay: Delay | None) -> None:
-        """Contain every error of one run, which would end this coordinator and each successor."""
+        """Carry out one run's step, catching its errors, which would end this coordinator and the
+        next.
+        """
         try:
             if delay:
                 await delay()
@@ -248,7 +256,10 @@ class Coordinator:
             self._enqueue(id, delay=partial(asyncio.sleep, RETRY_SECONDS))
 
     async def _take_step(self, id: str, entry: _Entry) -> None:
-        """Take the run through a step. For the next it asks for memory afresh, in its old place."""
+        """Take a run through one step, and queue its next in the same place.
+
+        For the next it asks for memory afresh, in its old place.
+        """
         with suppress(RunEndedError, NotFoundError):  # it may even have been deleted by now
             fenced = FencedRun(
                 self._runs, await retry_until_available(self._runs.get, id), self._fence
@@ -321,14 +332,17 @@ class Coordinator:
         return self._fleet.inheritance.claim(run) if self._fleet.inheritance else None
 
     def _needs_of(self, run: Run) -> tuple[Demand, int]:
-        """The plan is read again on admission, because a long queue's plans would fill memory."""
+        """Return a run's need for memory on facet workers, and on each gridder.
+
+        The plan is read again on admission, because a long queue's plans would fill memory.
+        """
         plan = self._runs.plan(run)
         facets = range(plan.layout.facet_count)
         demand = Demand(plan.facet_bytes, plan.overhead_bytes, facets, {})
         return demand, plan.gridder_bytes
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
-        """A run that was planned for larger gridders than any here holds nothing while it waits."""
+        """Wait until the cluster has a gridder with `size` bytes, holding no memory meanwhile."""
         told = False
         while not any(each.memory >= size for each in self._fleet.gridders):
             if self._fleet.gridders and not (told or self._fleet.adopting):
@@ -444,7 +458,9 @@ class Coordinator:
                     each.schedule.rebalance(others, workers - self._avoided(), now)
 
     def _feed_all(self) -> None:
-        """In rounds, so that everyone gets a first unit before anyone gets a second."""
+        """Hand out units to all gridders in rounds, so each gets a first before any
+        gets a second.
+        """
         hungry = list(self._fleet.gridders) if self._passes else []
         while hungry:
             hungry = [gridder for gridder in hungry if self._feed_one(gridder)]
@@ -483,7 +499,7 @@ class Coordinator:
                 self._suspend(id, "to try it alone")
 
     def _record_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Pass[Any, Any]]:
-        """Returns the runs that may well have killed the worker."""
+        """Record a worker's death, and return the runs that may well have caused it."""
         if not is_facet_worker:
             self._quarantine.outside_fault()
             return {}

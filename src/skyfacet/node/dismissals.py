@@ -23,7 +23,9 @@ STUCK_SECONDS = 100.0
 
 
 class Dismissals:
-    """Compares the raylet's children with the roster."""
+    """The part of a supervisor that kills worker processes which are no longer on the node's
+    roster.
+    """
 
     def __init__(self) -> None:
         self._raylet: int | None = None
@@ -33,7 +35,9 @@ class Dismissals:
         self._names: dict[int, str | None] = {}  # of the raylet's children, by process id
 
     def enforce(self, raylet: int | None, roster: Roster | None) -> None:
-        """Kill each child of the process `raylet` that `roster` has dismissed."""
+        """Kill each worker, a child of the process `raylet`, that has been removed from
+        `roster`.
+        """
         children = children_of(raylet) if raylet else []
         self._names = {pid: self._names.get(pid) or name_of_process(pid) for pid in children}
         self._count_waits(raylet, roster)

@@ -37,7 +37,10 @@ _LONGEST_STEP = 2 * STEP_SECONDS
 
 @dataclass(frozen=True)
 class View:
-    """The two keys, as of one moment. A record that cannot be read is None, but has a version."""
+    """The catalog's records of the leader and its lease, as of one moment.
+
+    A record that cannot be read is None, but has a version.
+    """
 
     leader: Leader | None = None
     fence: int = ABSENT  # the version of `leader`
@@ -59,7 +62,7 @@ class Health:
 
 @dataclass(frozen=True)
 class Proposal:
-    """A commit, to be made only if neither key has changed since `seen`."""
+    """A change to the leader or its lease, to commit only if neither has changed since `seen`."""
 
     seen: View
     lease: Lease
@@ -67,12 +70,15 @@ class Proposal:
 
 
 class Election:
-    """One node's part. Call `step` every `STEP_SECONDS`, and try to commit what it returns."""
+    """One node's part in electing a leader.
+
+    Call `step` every `STEP_SECONDS`, and try to commit what it returns.
+    """
 
     def __init__(
         self, name: str, engine: str, may_lead: bool = True, redis: str | None = None
     ) -> None:
-        """`engine` and `redis` are the addresses of the node's head and Redis when it leads."""
+        """Take the node's name, and the addresses of its Ray head and Redis for when it leads."""
         self._name = name
         self._engine, self._redis = engine, redis
         self._beat, self._since_beat = 0, 0.0
@@ -88,7 +94,11 @@ class Election:
         return self._claim is not None and view.leader == self._claim
 
     def step(self, view: View, now: float, health: Health) -> Proposal | None:
-        """`now` is the node's own monotonic time."""
+        """Return the change to the leader or the lease that this node should try to commit now, if
+        any.
+
+        `now` is the node's own monotonic time.
+        """
         previous, then = self._last or (None, now)
         self._last = (view, now)
         # A long gap means that this node or the catalog stood still, and perhaps the leader too.
@@ -105,7 +115,9 @@ class Election:
         return self._open_epoch(view, health) if self._is_vacant(view, health) else None
 
     def lost_contact(self) -> None:
-        """The catalog did not answer, so the leader may not have been able to renew either."""
+        """Restart the leader's timeout after the catalog failed, since it could not renew its lease
+        either.
+        """
         self._silence = 0.0
 
     def resign(self, view: View) -> Proposal | None:
@@ -133,7 +145,7 @@ class Election:
         return Proposal(view, lease, view.leader if health.spent_fence == view.fence else None)
 
     def _is_own_remnant(self, view: View, just_started: bool) -> bool:
-        """Whether the record names this node's earlier self, or its own last epoch.
+        """Return whether the recorded leader is this node before a restart, or in its last epoch.
 
         A namesake that is still running is deposed only once, because only a first look counts.
         """
@@ -151,12 +163,16 @@ class Election:
         return self._silence >= wait + HEAD_START_SECONDS * self._defers(view, health)
 
     def _defers(self, view: View, health: Health) -> bool:
-        """Whether a standby could keep the workers alive, where this node could not."""
+        """Return whether to leave the lead to a standby, which unlike this node could keep the
+        workers.
+        """
         standbys = set(view.lease.standbys if view.lease else ()) - {self._name}
         return bool(standbys) and not _is_warm(view, health)
 
     def _reopen(self, view: View, health: Health) -> Proposal:
-        """Replace this node's own head, or leave that to a standby if its state is lost here."""
+        """Propose a new epoch for this node's failed Ray head, or stand down if a standby has its
+        state.
+        """
         if not self._defers(view, health):
             return self._open_epoch(view, health)
         self._claim = None
@@ -194,7 +210,11 @@ def choose_standbys(
 
 
 def should_give_way(leader: Node, epoch: int, live: Sequence[Node], failing: bool) -> bool:
-    """Whether another node would lead better. `failing`: the coordinator keeps dying here."""
+    """Return whether the leader should stand down, because another node would lead better.
+
+    `failing` says that the coordinator keeps dying on the leader. `failing`: the coordinator keeps
+    dying here.
+    """
     rivals = [n for n in live if n.name != leader.name and n.may_lead and n.reaches_store]
     joined = sum(node.epoch == epoch for node in live)
     absent = sum(node.epoch != epoch and node.reaches_store for node in live)

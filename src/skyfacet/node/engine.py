@@ -93,7 +93,7 @@ class Folders:
         return self.run / _SESSION
 
     def prepare(self) -> None:
-        """Lay out what Ray expects, with its logs where they outlast the node."""
+        """Create the folders that Ray expects, with its logs where they outlast the node."""
         (self.logs / "ray").mkdir(parents=True, exist_ok=True)
         self.session.mkdir()
         (self.session / "logs").symlink_to(self.logs / "ray")
@@ -106,7 +106,9 @@ class Folders:
 
 
 def environment(host: str, keys: Keys | None) -> dict[str, str]:
-    """For every process that speaks to Ray. Workers inherit it from their raylet.
+    """Return the environment variables for every process that speaks to Ray.
+
+    Workers inherit it from their raylet.
 
     With `keys`, every port takes mutual TLS only. Calls must carry the token either way.
     """
@@ -136,7 +138,10 @@ def environment(host: str, keys: Keys | None) -> dict[str, str]:
 
 
 def head_command(node: NodeSettings, folders: Folders, redis: bool, tls: bool) -> list[str]:
-    """With `redis`, the head keeps its state in the node's Redis, and needs `head_variables`."""
+    """Return the command that starts Ray's head.
+
+    With `redis`, the head keeps its state in the node's Redis, and needs `head_variables`.
+    """
     state = {"redis_address": node.host, "redis_port": node.ports.redis, "redis_enable_ssl": tls}
     flags = {
         **({**state, "fromenv": "redis_password"} if redis else {}),
@@ -152,7 +157,9 @@ def head_command(node: NodeSettings, folders: Folders, redis: bool, tls: bool) -
 
 
 def head_variables() -> dict[str, str]:
-    """The head takes the password from its environment, since any user can read a command line."""
+    """Return the environment that gives Ray's head the Redis password, which a command line would
+    show.
+    """
     return {"FLAGS_redis_password": redis_password()}
 
 

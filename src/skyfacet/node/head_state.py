@@ -42,7 +42,9 @@ def _installed() -> str | None:
 
 
 class RedisServer:
-    """How to start this node's Redis, and the few commands that the supervisor sends to it."""
+    """This node's Redis server: its command, and the few requests that the supervisor
+    sends to it.
+    """
 
     def __init__(self, program: str, node: NodeSettings, folder: Path, keys: Keys | None) -> None:
         """Write the server's settings in `folder`. With `keys`, it takes mutual TLS only."""
@@ -89,14 +91,19 @@ class RedisServer:
         return False
 
     def replicate(self, primary: str | None) -> bool:
-        """Follow the server at `host:port`, or become a primary. Return whether this was done."""
+        """Make Redis replicate the server at `host:port`, or with None become a primary.
+
+        Return whether this was done.
+        """
         with suppress(RedisError, OSError):
             self._client.replicaof(*(primary.rsplit(":", 1) if primary else ("NO", "ONE")))
             return True
         return False
 
     def is_in_step(self) -> bool | None:
-        """Return True if it has its primary's data, False if it is stale, or else None."""
+        """Return True if this Redis has its primary's data, False if it is stale, and None if
+        unknown.
+        """
         with suppress(RedisError, OSError):
             info: Any = self._client.info("replication")
             if info.get("master_link_status") == "up":

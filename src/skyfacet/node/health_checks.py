@@ -1,4 +1,8 @@
-"""Signs of life. A pulse never blocks, and says whether it has seen one since it was last asked."""
+"""Health checks of a node's processes.
+
+A check never blocks, and says whether it has seen a sign of life since it was last asked. A pulse
+never blocks, and says whether it has seen one since it was last asked.
+"""
 
 import socket
 import time
@@ -14,7 +18,8 @@ _REST_SECONDS = 2.0
 
 
 class Reply:
-    """A server on this machine answers a greeting, however late.
+    """A health check that passes when a server on this machine has answered a greeting, however
+    late.
 
     Connecting is not enough: the kernel accepts connections on behalf of a paused process.
     """
@@ -52,7 +57,9 @@ class Reply:
 
 
 class Touched:
-    """A file's time of modification has changed, in either direction."""
+    """A health check that passes when a file's time of modification has changed, in either
+    direction.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path

@@ -76,7 +76,10 @@ _TRIM_SECONDS = 30.0
 
 @dataclass(frozen=True)
 class LocalSettings:
-    """What is None is derived from the machine, or is put in the home folder."""
+    """The settings of a cluster on one machine.
+
+    Any that is None is derived, or is in the home folder.
+    """
 
     nodes: int = 4
     cores_per_node: int | None = None
@@ -116,7 +119,9 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
 
 @contextmanager
 def temporary_cluster(home: Path, **settings: Any) -> Iterator[list[str]]:
-    """A cluster that lasts as long as the block, or the calling thread. Gives its APIs' URLs.
+    """Run a local cluster for as long as the block or the calling thread lasts, and yield its URLs.
+
+    Gives its APIs' URLs.
 
     The keywords are the fields of `LocalSettings`.
     """
@@ -146,7 +151,9 @@ def temporary_cluster(home: Path, **settings: Any) -> Iterator[list[str]]:
 
 
 class _Supervisors:
-    """Restarts any node whose supervisor dies. One that is only paused is left to wake."""
+    """The supervisors of a local cluster's nodes, each restarted if it dies but not if it is
+    paused. One that is only paused is left to wake.
+    """
 
     def __init__(self, home: Path, nodes: list[NodeSettings]) -> None:
         self.home = home
@@ -181,7 +188,10 @@ class _Supervisors:
 
 
 def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bool:
-    """Wait for every API and raylet, and a little longer for the workers. False if stopped."""
+    """Wait for every node's API and raylet, and a little longer for the workers.
+
+    Returns False if the cluster is stopped meanwhile. False if stopped.
+    """
     silent = [Reply(node.host, node.api_port or 0, node.greeting) for node in cluster.nodes]
     give_up = time.monotonic() + _START_SECONDS
     cold_is_enough = float("inf")
@@ -209,7 +219,11 @@ def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bo
 
 
 def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catalog, str]:
-    """The catalog, and its URL for the nodes. A paused node must not hold SQLite's lock."""
+    """Open a local cluster's catalog, and return it with the URL at which the nodes reach it.
+
+    SQLite is served over a socket, because a paused node must not hold its lock. A paused node must
+    not hold SQLite's lock.
+    """
     url = url or f"sqlite://{home / 'catalog.sqlite'}"
     catalog = open_catalog(url)
     if not url.startswith("sqlite:"):
@@ -224,7 +238,10 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
 def _lay_out(
     home: Path, settings: LocalSettings, catalog: Catalog, catalog_url: str, stack: ExitStack
 ) -> list[NodeSettings]:
-    """Divide the machine between the nodes. Their ports stay reserved as long as the stack."""
+    """Divide this machine's cores, memory and ports between the nodes of a local cluster.
+
+    Their ports stay reserved as long as the stack.
+    """
 
     def reserve(port: int = 0) -> int:
         return stack.enter_context(reserve_port(LOOPBACK, port)).getsockname()[1]
@@ -263,7 +280,7 @@ def _lay_out(
 
 
 def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
-    """Each node's cores, and its caps on a gridder and on the facet worker.
+    """Choose each local node's cores, and the memory limits of its gridders and facet worker.
 
     A run keeps its plan for life, and may have been planned for a cluster with fewer, larger
     gridders. Unless the user says otherwise, this one gets gridders that can finish it.

@@ -50,7 +50,7 @@ _MAX_PROPOSALS = 4
 
 @dataclass(frozen=True)
 class Term:
-    """The engine that a node should be part of."""
+    """The leader and epoch that a node should follow, with the node's own role and roster."""
 
     leader: Leader
     fence: int
@@ -61,7 +61,7 @@ class Term:
 
 @dataclass(frozen=True)
 class Condition:
-    """How the node's processes are."""
+    """The state of a node's processes, as its supervisor reports it."""
 
     epoch: int = 0  # that its raylet has joined
     workers: int = 0
@@ -77,7 +77,9 @@ class Condition:
 
 
 class Membership:
-    """The supervisor reads `term` and writes `condition`.
+    """A node's threads for electing a leader and for reporting itself to the catalog.
+
+    The supervisor reads `term` and writes `condition`.
 
     While the catalog is out of reach `term` stays as it was, so a working engine is left alone.
     There is no `term` until the node has seen that its store is the cluster's, so a node with the
@@ -152,7 +154,7 @@ class Membership:
             raise
 
     def _look(self) -> tuple[View, Drain | None]:
-        """Read all that concerns this node in one request, and publish the term."""
+        """Read the leader, the lease and this node's records in one request, and update `term`."""
         name = self._settings.name
         entries = self._catalog.get_many([LEADER, LEASE, DRAINS + name, ROSTERS + name])
         view = _view_of(entries)
@@ -160,7 +162,8 @@ class Membership:
         return view, _record(entries, DRAINS + name, Drain)
 
     def _propose(self, proposal: Proposal) -> None:
-        """Commit in a thread, so that one dead member of the catalog cannot outlast the lease.
+        """Commit an election's proposal in a thread, so that a dead etcd member cannot cost the
+        lease.
 
         The next look finds a live member, and the lease is renewed through that one.
         """
@@ -206,7 +209,9 @@ class Membership:
             self.term = term
 
     def _report(self) -> None:
-        """Report any change at once, and otherwise every few seconds."""
+        """Write this node's record to the catalog: at once after any change, or else every few
+        seconds.
+        """
         condition, now = self.condition, time.monotonic()
         last, then = self._reported or (None, now)
         leading = self.term is not None and self.term.leading

@@ -11,7 +11,10 @@ log = logging.getLogger(__name__)
 
 
 class MemoryCaps:
-    """Ray titles a worker's process `ray::Class` or `ray::Class.method`, which gives its role."""
+    """The part of a supervisor that kills workers which pass their memory limits.
+
+    Ray titles a worker's process `ray::Class` or `ray::Class.method`, which gives its role.
+    """
 
     def __init__(self, gridder: int, facet: int) -> None:
         self._caps = {"ray::Gridder": gridder, "ray::FacetWorker": facet}
@@ -34,7 +37,7 @@ class MemoryCaps:
         self.gridder_resident, self.facet_resident = (max(s, default=0) for s in sizes.values())
 
     def _weigh(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
-        """Note a worker's size, or kill it."""
+        """Record a worker's resident memory, or kill it if that is over its limit."""
         role = " ".join(process.cmdline()).strip().split(".")[0]
         if role not in self._caps:
             return

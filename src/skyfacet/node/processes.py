@@ -45,7 +45,7 @@ class Launch:
 
 
 class ManagedProcess:
-    """Keeps one process as it is wanted: replaces it, with back-off, if it exits or hangs."""
+    """A child process that is restarted, with back-off, if it exits or hangs."""
 
     def __init__(
         self,
@@ -56,7 +56,9 @@ class ManagedProcess:
         patience: float = 15.0,
         once_per_term: bool = False,
     ) -> None:
-        """A process hangs if its pulse is silent for `patience` seconds."""
+        """Describe the process, which counts as hung if its health check fails for `patience`
+        seconds.
+        """
         self.name = name
         self.failures = 0  # in quick succession
         self.answered = False  # the present process has shown a sign of life
@@ -75,7 +77,7 @@ class ManagedProcess:
 
     @property
     def serving(self) -> int | None:
-        """The term of the present process, once it has answered."""
+        """The term for which the present process was started, once it has passed a health check."""
         return self._launch.term if self._launch and self.answered else None
 
     @property
@@ -85,7 +87,11 @@ class ManagedProcess:
         return self._launch.term if self._launch and ended else None
 
     def keep(self, launch: Launch | None) -> None:
-        """Call this often, always from one long-lived thread. None means no process."""
+        """Start, restart or stop the process so that it matches `launch`, where None means no
+        process.
+
+        Call this often, always from one long-lived thread. None means no process.
+        """
         if launch != self._launch:
             self.stop()
         elif self._process is not None and (trouble := self._trouble(self._process)):
@@ -149,12 +155,12 @@ class ManagedProcess:
 
 
 def python_module(module: str, *arguments: object) -> list[str]:
-    """The command that runs a module, without importing from the working folder."""
+    """Return the command that runs a Python module, without importing from the working folder."""
     return [sys.executable, "-P", "-m", module, *map(str, arguments)]
 
 
 def children_of(pid: int) -> list[int]:
-    """At least those that its main thread started or adopted."""
+    """List a process's children: at least those that its main thread started or adopted."""
     try:
         if not _KERNEL_LISTS_CHILDREN:  # psutil reads every process on the machine
             return [child.pid for child in psutil.Process(pid).children()]
@@ -164,7 +170,10 @@ def children_of(pid: int) -> list[int]:
 
 
 def kill_strays(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
-    """Kill and reap each child of this process that has no keeper. True if there was any."""
+    """Kill and reap each child of this process that is not managed.
+
+    Return True if there was any. True if there was any.
+    """
     strays = set(children_of(os.getpid())) - {managed.pid for managed in managed_processes}
     for pid in strays:
         with suppress(ProcessLookupError, ChildProcessError):
@@ -175,7 +184,7 @@ def kill_strays(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
 
 @contextmanager
 def guardianship() -> Iterator[threading.Event]:
-    """Make this process answer for all its descendants, none of which outlives the block.
+    """Adopt this process's orphaned descendants, and kill all descendants when the block ends.
 
     Orphans become its children. The event is set by Ctrl-C, SIGTERM or a hang-up.
     """

@@ -22,7 +22,9 @@ _BLOCK = 1 << 16
 
 
 class Relay:
-    """Listens on a loopback port, in a thread of its own, until it is closed."""
+    """A local TCP proxy to wherever Ray's head is now, which runs in a thread until it
+    is closed.
+    """
 
     def __init__(self, port: int) -> None:
         self._listener = socket.create_server((LOOPBACK, port), backlog=1024)
@@ -44,7 +46,7 @@ class Relay:
 
     @property
     def silence(self) -> float:
-        """The seconds since the present head last sent anything. It is infinite at first."""
+        """The seconds since Ray's present head last sent anything. It is infinite at first."""
         target, when = self._heard
         return time.monotonic() - when if target == self._target else math.inf
 

@@ -34,7 +34,7 @@ class Ports:
 
     @classmethod
     def above(cls, base: int, cores: int) -> "Ports":
-        """The ports from `base` + 1 to `base` + `cores` + 19."""
+        """Return a node's ports, numbered from `base` + 1 to `base` + `cores` + 19."""
         ports = replace(
             cls(*range(base + 1, base + 7)), last_worker=base + 5 + cores + _SPARE_PORTS
         )
@@ -47,7 +47,10 @@ class Ports:
 
 @dataclass(frozen=True)
 class NodeSettings:
-    """Secrets are not here, but in the environment, so that `ps` does not show them."""
+    """The settings of one node.
+
+    Its secrets are in the environment, so that `ps` does not show them.
+    """
 
     name: str
     catalog: str
@@ -75,32 +78,34 @@ class NodeSettings:
 
     @property
     def greeting(self) -> bytes:
-        """What the API answers for as long as it is well."""
+        """The bytes that a health check sends to the node's API, which answers them while it is
+        well.
+        """
         return client_hello() if self.tls else HTTP_GREETING
 
     @property
     def engine(self) -> str:
-        """Where the Ray head listens when this node leads."""
+        """The `host:port` at which Ray's head listens when this node leads."""
         return f"{self.host}:{self.ports.head}"
 
     @property
     def redis(self) -> str:
-        """Where its Redis listens, if it has one."""
+        """The `host:port` at which this node's Redis listens, if it has one."""
         return f"{self.host}:{self.ports.redis}"
 
 
 def engine_token() -> str:
-    """Ray's token, which lets its holder run any code on any node."""
+    """Return Ray's token, which lets its holder run any code on any node."""
     return _derived_secret(b"skyfacet engine").hex()
 
 
 def redis_password() -> str:
-    """The password of every node's Redis, which holds the state of Ray's head."""
+    """Return the password of every node's Redis, which holds the state of Ray's head."""
     return _derived_secret(b"skyfacet redis").hex()
 
 
 def engine_authority() -> Authority | None:
-    """The authority that vouches for Ray's processes, or None if their traffic is not encrypted.
+    """Return the certificate authority of Ray's processes, or None if they do not use TLS.
 
     Every node derives the same one, so a node at any address can issue its own certificate.
     """
@@ -118,7 +123,7 @@ def _derived_secret(purpose: bytes) -> bytes:
 
 
 def reserve_port(host: str, port: int = 0) -> socket.socket:
-    """A socket that is bound but does not listen.
+    """Reserve a port, by returning a socket that is bound to it but does not listen.
 
     While it is open the kernel gives its port to nobody who asks for any port, yet a server that
     asks for it by number can come and go.

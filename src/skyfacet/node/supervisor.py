@@ -59,7 +59,9 @@ _CLOCK_STEP_SECONDS = 2.0
 
 
 class Supervisor:
-    """Makes the node's processes match the present term."""
+    """The manager that starts and stops a node's processes to match the present leader
+    and epoch.
+    """
 
     def __init__(self, settings: NodeSettings, folders: engine.Folders) -> None:
         self._settings = settings
@@ -151,7 +153,10 @@ class Supervisor:
         return self._subscribed == leader.epoch
 
     def _tend_head(self, term: Term) -> int | None:
-        """Keep the head and its Redis as the term asks. Return the epoch if it needs a new head."""
+        """Start or stop Ray's head and its Redis, by whether this node leads.
+
+        Return the epoch if it needs a new head.
+        """
         leader, clock_went_back = term.leader, self._clock_went_back()
         if not term.leading:
             self._head.keep(None)
@@ -203,7 +208,10 @@ class Supervisor:
                 self._holds_epoch = leader.epoch if in_step else None
 
     def _keep_redis(self, leader: Leader | None) -> None:
-        """Keep a Redis for this leader's session, or none. Each new process starts empty."""
+        """Keep Redis running for this leader's session, or with None stop it.
+
+        Each new process starts empty.
+        """
         before = self._redis.pid
         wanted = Launch(self._state.command, leader.session) if self._state and leader else None
         self._redis.keep(wanted)
@@ -258,7 +266,7 @@ class Supervisor:
 
 
 def run_node(settings: NodeSettings) -> None:
-    """Be a node until Ctrl-C or SIGTERM. This takes over the process: its signals and children."""
+    """Run a node until Ctrl-C or SIGTERM. This takes over the process: its signals and children."""
     os.umask(0o077)
     os.environ[NODE] = settings.name
     log_to_stderr("INFO", "supervisor")
@@ -283,7 +291,7 @@ def run_node(settings: NodeSettings) -> None:
 def _supervise(
     supervisor: Supervisor, membership: Membership, folders: engine.Folders, stopping: Event
 ) -> None:
-    """Until asked to stop, or until the scratch folder is lost and the node must start afresh."""
+    """Tend the node's processes until asked to stop, or until its scratch folder is lost."""
     changed = trimmed = time.monotonic()
     fence = None
     while not stopping.is_set() and folders.are_intact():
@@ -303,7 +311,10 @@ def _supervise(
 
 @contextmanager
 def _scratch(scratch: Path) -> Iterator[engine.Folders]:
-    """Nothing that an earlier node left is ever read. Its logs are kept for people."""
+    """Lock and empty the node's scratch folder, and yield its subfolders.
+
+    Earlier logs are kept. Its logs are kept for people.
+    """
     scratch = scratch.absolute()
     with sole_use(scratch, f"Another node is using {scratch}: give this one its own folder."):
         scratch.chmod(0o700)  # Ray opens the folders that it uses, with its sockets, to everyone

@@ -13,7 +13,7 @@ _SIGKILL = 9
 
 
 def tethered(command: list[str]) -> list[str]:
-    """The command, changed so that it dies with the thread of this process that starts it."""
+    """Wrap a command so that its process dies with the thread of this process that starts it."""
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
 
 

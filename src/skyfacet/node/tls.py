@@ -18,7 +18,10 @@ class Tls:
     def checked(
         cls, certificate: Path | None, key: Path | None, name: str | None = None
     ) -> "Tls | None":
-        """Bad files are refused here, and not by an API that fails to start again and again."""
+        """Check the API's TLS certificate and key, and return them, or None if neither is given.
+
+        Bad files are refused here, and not by an API that fails to start again and again.
+        """
         if certificate is None and key is None:
             return None
         if certificate is None or key is None:
@@ -33,7 +36,10 @@ class Tls:
 
 
 def client_hello(protocol: str = "http/1.1") -> bytes:
-    """The first words of TLS. Only a server whose event loop runs answers them."""
+    """Return a TLS ClientHello for a health check.
+
+    Only a server whose event loop runs answers them.
+    """
     outgoing = ssl.MemoryBIO()
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.set_alpn_protocols([protocol])

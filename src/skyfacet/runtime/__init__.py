@@ -53,7 +53,10 @@ class Role(Protocol):
 
 
 class Runtime(Protocol):
-    """Safe to share between threads. Only `send` may be called from an event loop."""
+    """The interface for starting and calling worker processes.
+
+    Safe to share between threads. Only `send` may be called from an event loop.
+    """
 
     @property
     def reply_buffers(self) -> Buffers | None:
@@ -86,7 +89,7 @@ class Runtime(Protocol):
 
 
 class FencedWorker:
-    """A worker as its runtime calls it: it obeys only the latest coordinator that has called.
+    """A wrapper that makes a worker obey only the latest coordinator that has called it.
 
     Calls of the control pool are short, and include all that free something. They hold the lock
     throughout, so none from an earlier coordinator can take effect after a later one's first call.
@@ -150,7 +153,9 @@ def _given_up(name: str) -> TransportError:
 
 
 def name_this_process(name: str) -> None:
-    """Show a worker's name to its supervisor. An open file in memory needs no room on any disk."""
+    """Publish a worker's name to its supervisor, as a file in memory that needs no room on any
+    disk. An open file in memory needs no room on any disk.
+    """
     os.memfd_create(f"{_NAME_TAG}{name}")
 
 

@@ -35,7 +35,7 @@ _ALIGNMENT = 64
 
 
 class Address(NamedTuple):
-    """How another process finds a buffer."""
+    """The address by which another process on this machine can open a shared buffer."""
 
     network: str
     process: int
@@ -45,14 +45,16 @@ class Address(NamedTuple):
 
 @dataclass(frozen=True)
 class Placed:
-    """A reply whose arrays are in the caller's buffer."""
+    """A reply whose arrays have been written into the caller's shared memory."""
 
     pickled: bytes
     spans: list[tuple[int, int]]  # where each array starts and stops
 
 
 def place(reply: Any, address: Address) -> Any:
-    """In the callee: return the reply as `Placed` if the buffer can take it, or else as it is."""
+    """Copy a reply's arrays into the caller's shared buffer, or return it unchanged if
+    that fails.
+    """
     if address.network != _network():
         return reply
     arrays: list[pickle.PickleBuffer] = []
@@ -69,7 +71,7 @@ def place(reply: Any, address: Address) -> Any:
 
 
 class Buffer:
-    """One reply's memory. It is closed when nothing refers to it."""
+    """The shared memory for one reply. It is closed when nothing refers to it."""
 
     def __init__(self) -> None:
         name = f"skyfacet-{secrets.token_hex(16)}"
@@ -82,7 +84,7 @@ class Buffer:
 
 
 class Buffers:
-    """A caller's buffers. Threads may share them.
+    """A caller's pool of shared-memory buffers for replies. Threads may share them.
 
     Fresh pages cost more than the copy, so buffers are kept for later calls, while all together
     take less than twice the most that replies have needed at once, or `MIN_KEPT_BYTES`.
@@ -144,7 +146,9 @@ class Buffers:
 
 @contextmanager
 def _opened(address: Address) -> Iterator[int]:
-    """Open a buffer for writing. Its process and descriptor may by now be something else's."""
+    """Open another process's shared buffer for writing, after checking that it is still that
+    buffer. Its process and descriptor may by now be something else's.
+    """
     with ExitStack() as stack:
         found = os.open(f"/proc/{address.process}/fd/{address.descriptor}", os.O_PATH)
         stack.callback(os.close, found)
@@ -158,7 +162,10 @@ def _opened(address: Address) -> Iterator[int]:
 
 @cache
 def _network() -> str:
-    """Identify this kernel and its network namespace. Nodes that differ in either are apart."""
+    """Identify this kernel and its network namespace, to tell whether two workers are on one node.
+
+    Nodes that differ in either are apart.
+    """
     with suppress(OSError):
         boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
         return f"{boot} {Path('/proc/self/ns/net').readlink()}"

@@ -28,7 +28,7 @@ class Backfill:
         self._last = now
 
     def barred(self, gridder: Worker) -> Collection[Schedule]:
-        """The runs whose units this gridder must not be given now."""
+        """Return the runs whose work units this gridder must not be given now."""
         if gridder in self.lent:
             return self._lenders
         return self._borrowers if self._long_units(gridder) else ()
@@ -63,7 +63,9 @@ class Backfill:
         self._lenders = long - self._borrowers if self._borrowers else set()
 
     def _borrow(self, gridders: set[Worker], count: int, now: float) -> None:
-        """Take those that began a unit last, which is when they were handed the one after it."""
+        """Take up to `count` gridders from long runs for small ones, choosing those that lose least
+        work.
+        """
         need = max(each.plan.gridder_bytes for each in self._borrowers)
         losses = {
             gridder: now - max((each.since for each in self._long_units(gridder)), default=now)

@@ -17,7 +17,7 @@ def choose(
     now: float,
     barred: Collection[Schedule] = (),
 ) -> tuple[Schedule, int] | None:
-    """The run and unit that a gridder should take next.
+    """Choose the run and the work unit that a gridder should take next, if any.
 
     The owner with least under way for their weight goes first, and likewise among their runs.
     If that run's unit must wait for the gridder to drain, nothing is chosen: giving the turn to
@@ -42,7 +42,10 @@ def choose(
 
 
 def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
-    """Whoever has nothing under way comes first whatever their weight, so nobody is stopped."""
+    """Sort the active runs by whose turn it is to get a gridder.
+
+    Whoever has nothing under way comes first whatever their weight, so nobody is stopped.
+    """
     units, served = Counter[str | None](), dict[str | None, float]()
     for each in schedules:
         owner = each.portion.owner
@@ -58,7 +61,9 @@ def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
 
 
 def peak_bytes(gridder: Worker, taker: Schedule, schedules: Collection[Schedule]) -> int:
-    """A gridder's peak if it takes one more unit: all its outboxes, and one unit's workspace."""
+    """Return a gridder's peak memory if it takes one more unit: its unsent results, and a
+    workspace.
+    """
     computing = [each for each in schedules if each is taker or each.attempts_on(gridder)]
     workspace = max(each.plan.gridder_bytes - each.plan.outbox_bytes for each in computing)
     return workspace + sum(each.held[gridder] for each in schedules) + taker.unit_bytes

@@ -6,7 +6,9 @@ from skyfacet.scheduler.schedule import Schedule
 
 
 def vacate(schedule: Schedule, leaving: Collection[str], now: float) -> None:
-    """Call this often, and give the leaving nodes nothing new.
+    """Move a run's work off the nodes that are being drained, a step further at each call.
+
+    The caller must give those nodes nothing new.
 
     Their gridders empty first, and then their facets move. The other way round, a facet that found
     no new home would keep the outboxes full for ever.
@@ -18,12 +20,15 @@ def vacate(schedule: Schedule, leaving: Collection[str], now: float) -> None:
 
 
 def occupied_nodes(schedule: Schedule) -> set[str]:
-    """Those whose loss would set the run back."""
+    """Return the nodes that hold any of a run's work, and whose loss would set it back."""
     return _gridding_nodes(schedule) | {host.node for host in schedule.facets.counts()}
 
 
 def _gridding_nodes(schedule: Schedule) -> set[str]:
-    """What is kept for a homeless facet is not waited for: there may be no room for it all day."""
+    """Return the nodes whose gridders are computing, or holding, a run's work units.
+
+    Results kept for a facet with no worker are left out: there may be no room for it all day.
+    """
     keeping = () if schedule.facets.homeless else +schedule.held
     computing = (attempt.gridder for attempt in schedule.running.values())
     return {gridder.node for gridder in (*computing, *keeping)}

@@ -21,7 +21,9 @@ _WEIGHTS: dict[Priority, float] = {"low": 1, "normal": 4, "high": 16, "urgent": 
 
 
 class Portion(NamedTuple):
-    """A run's claim on the gridders."""
+    """A run's fair share of the gridders: its owner's weight, and its own among that
+    owner's runs.
+    """
 
     owner: str | None = None  # urgent runs count as one owner of their own
     of_owner: float = 1.0  # the weight against other owners
@@ -29,6 +31,8 @@ class Portion(NamedTuple):
 
 
 class Shares:
+    """The fair-share accounts: each user's entitlement, and their recent use of the cluster."""
+
     def __init__(self, use: Mapping[str, float]) -> None:
         self.use = defaultdict(float, use)
         """Core-seconds, by owner."""
@@ -39,7 +43,9 @@ class Shares:
     def charge(
         self, tickets: Mapping[str, Ticket], cores: Mapping[str, float], seconds: float
     ) -> None:
-        """Let time pass, in which each active run held so many cores."""
+        """Charge each owner for the cores that their runs held for `seconds`, and let older use
+        decay.
+        """
         fading = 0.5 ** (seconds / HALF_LIFE)
         faded = {owner: used * fading for owner, used in self.use.items() if used > _FORGOTTEN}
         self.use = defaultdict(float, faded)
@@ -49,7 +55,7 @@ class Shares:
         self._unserved = {owner: self._unserved.get(owner, 0.0) + seconds for owner in idle}
 
     def ranking(self, tickets: Mapping[str, Ticket], active: Collection[str]) -> list[str]:
-        """The runs that are not paused, most deserving first.
+        """Rank the runs that are not paused, most deserving first.
 
         Owners take turns, and one with twice the weight gets two turns for another's one.
         An owner's own runs go by priority, and then in the order of the queue.
@@ -65,7 +71,10 @@ class Shares:
         return sorted(turns, key=turns.__getitem__)
 
     def portions(self, tickets: Mapping[str, Ticket], runs: Collection[str]) -> dict[str, Portion]:
-        """More runs or higher priorities win nothing from other owners, except for urgent ones."""
+        """Return each run's share of the gridders.
+
+        More runs or higher priorities win nothing from other owners, except for urgent ones.
+        """
         weights = self._weights(tickets)
         urgent = Portion(None, _WEIGHTS["urgent"] * max(weights.values(), default=1.0))
 
@@ -77,7 +86,9 @@ class Shares:
         return {run: portion(tickets[run]) for run in runs}
 
     def _weights(self, tickets: Mapping[str, Ticket]) -> dict[str, float]:
-        """An owner's share, halved for each time that they have had it in full, as in Slurm."""
+        """Return each owner's weight: their share, halved for each time they have used it, as in
+        Slurm.
+        """
         shares = {owner: self.entitled.get(owner, 1.0) for owner in _owners(tickets)}
         used = max(sum(self.use[owner] for owner in shares), _FORGOTTEN)
         per_share = used / (sum(shares.values()) or 1)

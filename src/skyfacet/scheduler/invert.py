@@ -33,24 +33,28 @@ average. If a slow store were asked for all at once, it would finish none for a 
 
 @dataclass(frozen=True)
 class Collect:
-    """The facet worker has offers now, and had none: call it until its `backlog` is empty."""
+    """An order to send a facet worker its new offers of work, until its `backlog` is empty."""
 
     host: Worker
 
 
 @dataclass(frozen=True)
 class Save:
+    """An order to save a facet's checkpoint."""
+
     incarnation: Incarnation
 
 
 @dataclass(frozen=True)
 class Finish:
+    """An order to write a facet's final result, now that it has every unit."""
+
     incarnation: Incarnation
 
 
 @dataclass(frozen=True)
 class Trim:
-    """Every facet has this attempt's unit durably, so the gridder may drop it from its log."""
+    """An order for a gridder to drop a unit from its log, since every facet has it durably."""
 
     attempt: Attempt
 
@@ -64,6 +68,8 @@ class _Gridding:
 
 
 class InvertSchedule(Schedule):
+    """The state machine of an invert: which units to grid, and which facets to save or finish."""
+
     def __init__(
         self, plan: Plan, checkpointed: Collection[int], checkpoint_seconds: float, now: float
     ) -> None:
@@ -104,7 +110,10 @@ class InvertSchedule(Schedule):
 
     @property
     def streamed(self) -> float:
-        """Only units that are in every facet count, since the rest must be gridded again."""
+        """The fraction of the pass that has reached every facet.
+
+        Other units may have to be gridded again.
+        """
         return float(self._shares[self._lacking == 0].sum())
 
     @property
@@ -121,7 +130,10 @@ class InvertSchedule(Schedule):
 
     @property
     def at_rest(self) -> bool:
-        """A facet that has every unit is not saved, but is about to be finished."""
+        """Whether all work is saved, so that the pass could be suspended at no cost.
+
+        A facet that has every unit is not saved, but is about to be finished.
+        """
         serving = self.facets.current.keys() - self.facets.away - self.tiles.keys()
         busy = self._saving or any(self._is_unsaved(f) or self._is_whole(f) for f in serving)
         return self._is_drained() and not busy and not self.done
@@ -143,7 +155,10 @@ class InvertSchedule(Schedule):
     # Going on from an earlier coordinator
 
     def adopt(self, incarnation: Incarnation) -> None:
-        """As with a checkpoint, nothing is gridded on its account until its ledger is read."""
+        """Take over a facet that an earlier coordinator left in a worker's memory.
+
+        As with a checkpoint, nothing is gridded on its account until its ledger is read.
+        """
         super().adopt(incarnation)
         self._adopted.add(incarnation)
         self._lacking -= ~self._has[:, incarnation.facet]
@@ -219,7 +234,10 @@ class InvertSchedule(Schedule):
             self._finish_if_whole(incarnation)
 
     def _settle(self, gridding: _Gridding) -> None:
-        """A facet that is away may turn out to lack any unit, so nothing is released until then."""
+        """Let the gridder free a unit's result, if every facet has added it.
+
+        A facet that is away may turn out to lack any unit, so nothing is released until it is back.
+        """
         if not gridding.awaited and not self.facets.away:
             self._forget(gridding)
             if not gridding.replayed:
@@ -268,7 +286,9 @@ class InvertSchedule(Schedule):
     def checkpoint(
         self, incarnation: Incarnation, copies: tuple[Ref, ...], ledger: NDArray[np.bool_]
     ) -> Checkpoint | None:
-        """What to commit for what a facet has saved; None if it comes from a zombie."""
+        """Return the checkpoint to commit for what a facet has saved, or None if that copy is
+        obsolete.
+        """
         if not self.facets.is_current(incarnation):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
@@ -277,7 +297,9 @@ class InvertSchedule(Schedule):
         return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
 
     def saved(self, incarnation: Incarnation, now: float) -> None:
-        """A `Save` is over, whether or not it led to a commit."""
+        """Note that the saving of a facet's checkpoint has ended, whether or not it was
+        committed.
+        """
         seconds = now - self._saving.pop(incarnation)
         self.counts["saving_seconds"] += round(seconds)
         self._resting[incarnation.host] = now + REST * seconds
@@ -287,7 +309,7 @@ class InvertSchedule(Schedule):
             self._leave(incarnation, now)
 
     def finished(self, incarnation: Incarnation, tile: object, tally: Tally) -> None:
-        """The facet's tile is durable, so from now on its worker may die at no cost."""
+        """Note that a facet's final tile is durable, so that its worker may now die at no cost."""
         if self.facets.is_serving(incarnation):
             self.tiles[incarnation.facet] = tile, tally
             self._durable[:, incarnation.facet] = True
@@ -311,7 +333,10 @@ class InvertSchedule(Schedule):
         return self._units_in[facet] > self._units_saved[facet]
 
     def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
-        """Wait for a fresh checkpoint, but no longer than it would take to replay instead."""
+        """Move facets off their workers, once they have a fresh checkpoint.
+
+        The wait for that is no longer than it would take to replay their units instead.
+        """
         for incarnation in incarnations:
             if not self._is_whole(incarnation.facet):
                 self.counts["facets_moved"] += 1

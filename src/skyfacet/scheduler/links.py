@@ -43,14 +43,14 @@ DISTRUST_SECONDS = 600.0
 
 
 class Timing(NamedTuple):
-    """What a worker reports of one exchange."""
+    """A worker's timing of one test message to another node."""
 
     seconds: float
     carried: int = 0  # bytes, in and out, by its machine's busiest interface since that started
 
 
 class Links:
-    """The latest exchanges of each node, and which nodes are slow."""
+    """A detector of slow network links, from the timings of each node's latest test messages."""
 
     def __init__(self) -> None:
         self.slow: dict[str, float] = {}
@@ -63,12 +63,15 @@ class Links:
         self._next_alarm, self._false_alarms = 0.0, 0
 
     def in_doubt(self, node: str) -> bool:
-        """Return whether another exchange is wanted at once."""
+        """Return whether a node's link looks slow, so that it should be timed again at once."""
         samples = self._seconds.get(node)
         return node not in self.slow and bool(samples and self._stands_out(node, samples[-1]))
 
     def record(self, node: str, peer: str, timing: Timing, now: float) -> bool:
-        """Note one exchange of `node` with `peer`. Return True if the node now becomes slow."""
+        """Record the time of a test message from `node` to `peer`.
+
+        Return True if the node now becomes slow.
+        """
         self._note_traffic(node, timing.carried, now)
         samples = self._seconds.setdefault(node, deque(maxlen=SAMPLES))
         if node in self.slow:
@@ -89,7 +92,9 @@ class Links:
         return True
 
     def _review(self, node: str, seconds: float, now: float) -> None:
-        """Clear a slow node that has been quick."""
+        """Stop counting a node's link as slow, if it has answered quickly and has been held long
+        enough.
+        """
         if seconds >= SLOW_SECONDS:
             return
         if node == self._checking and now < self._next_alarm - ALARM_GAP + FIRST_HOLD:

@@ -7,7 +7,10 @@ from skyfacet.errors import SkyfacetError
 
 
 class Worker(NamedTuple):
-    """One process. Its replacement has another name."""
+    """A worker process: its unique name, its node and its memory limit.
+
+    Its replacement has another name.
+    """
 
     name: str
     node: str
@@ -15,7 +18,10 @@ class Worker(NamedTuple):
 
 
 class Incarnation(NamedTuple):
-    """One stay of a facet in one worker's memory. What an earlier one reports is ignored."""
+    """One placement of a facet in one worker's memory, numbered so that older ones can be ignored.
+
+    What an earlier one reports is ignored.
+    """
 
     facet: int
     number: int
@@ -23,7 +29,7 @@ class Incarnation(NamedTuple):
 
 
 class Freed(NamedTuple):
-    """An attempt whose result a gridder may free."""
+    """A notice that a gridder may free the result of one attempt at a work unit."""
 
     job: str
     attempt: int
@@ -35,7 +41,7 @@ Released = list[Freed]
 
 @dataclass
 class Spent:
-    """The seconds for which a unit held a gridder's core, by what it was doing."""
+    """The seconds for which a work unit held a gridder's core: computing, and waiting for data."""
 
     busy: float = 0.0
     awaiting_store: float = 0.0
@@ -44,7 +50,9 @@ class Spent:
 
 @dataclass(frozen=True)
 class Gridded:
-    """A unit's subgrid images are in the gridder's outbox."""
+    """A gridder's report that it has gridded a unit, and holds the subgrid images for
+    the facets.
+    """
 
     image_bytes: int
     contribution_bytes: int  # for one facet
@@ -57,7 +65,7 @@ class Gridded:
 
 @dataclass(frozen=True)
 class Holding:
-    """What one worker has of one job, as it tells a new coordinator."""
+    """The facets and units that one worker holds for one job, as reported to a new coordinator."""
 
     job: str
     facets: tuple[Incarnation, ...] = ()  # resident, or being loaded
@@ -69,7 +77,9 @@ class Holding:
 
 @dataclass(frozen=True)
 class Offer:
-    """Tells a facet worker where it can pull a unit from, and for which of its facets."""
+    """A message that tells a facet worker which gridder to pull a unit from, and for
+    which facets.
+    """
 
     gridding: int
     unit: int
@@ -81,7 +91,10 @@ class Offer:
 
 @dataclass
 class Delivery:
-    """What came of an offer. Each offer gets exactly one."""
+    """A facet worker's report of which facets have added an offered unit, and which failed to.
+
+    Each offer gets exactly one.
+    """
 
     offer: Offer
     applied: list[Incarnation] = field(default_factory=list)
@@ -99,7 +112,10 @@ MAX_WRITING = 6
 
 @dataclass(frozen=True)
 class Predicted:
-    """A unit has left the core. Its chunks are on their way to the store."""
+    """A gridder's report that it has predicted a unit, whose chunks are still being written.
+
+    Its chunks are on their way to the store.
+    """
 
     spent: Spent
     contributions: int
@@ -107,7 +123,9 @@ class Predicted:
 
 
 class GoneError(Exception):
-    """The job, gridding or facet has been given up, so the call has no purpose any more."""
+    """The job, unit or facet that a call refers to has been given up, so the call has
+    no purpose.
+    """
 
 
 class UnreachableError(Exception):
@@ -119,7 +137,7 @@ class UnreachableError(Exception):
 
 
 def explain(error: BaseException) -> str:
-    """An error as a sentence for the user."""
+    """Describe an error in a sentence for the user."""
     if isinstance(error, SkyfacetError):
         return str(error)
     return f"It raises {type(error).__name__}: {str(error)[:500]}"

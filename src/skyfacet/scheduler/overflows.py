@@ -11,6 +11,8 @@ OVERFLOWS = 3
 
 
 class Overflows:
+    """The record of which runs were on facet workers that were killed for using too much memory."""
+
     def __init__(self) -> None:
         self._strikes: dict[str, tuple[float, int]] = {}  # by run: its progress, and how many
 
@@ -18,7 +20,11 @@ class Overflows:
         return run in self._strikes and self._strikes[run][0] >= progress
 
     def record(self, tenants: Mapping[str, float]) -> str | None:
-        """Takes the progress of each run that the worker served. Returns one that must fail."""
+        """Record that a facet worker passed its memory limit, and return a run that must fail, if
+        any.
+
+        `tenants` gives the progress of each run that the worker served. Returns one that must fail.
+        """
         for run, progress in tenants.items():
             before = self._strikes[run][1] if self.is_suspect(run, progress) else 0
             self._strikes[run] = progress, before + (len(tenants) == 1)

@@ -12,6 +12,8 @@ from skyfacet.scheduler.schedule import Drop, Schedule
 
 
 class FacetSchedule(Schedule):
+    """The state machine of a pass that measures every facet, and then finishes each."""
+
     def __init__(self, plan: Plan, now: float) -> None:
         super().__init__(plan, now)
         self.parts: dict[int, Any] = {}
@@ -43,10 +45,12 @@ class FacetSchedule(Schedule):
         return False
 
     def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
-        """Their work cannot be saved, so they are left to finish where they are."""
+        """Do nothing: these facets' work cannot be saved, so they are left to finish where they
+        are.
+        """
 
     def surveyed(self, incarnation: Incarnation, report: Any) -> bool:
-        """Record a facet's report. Return whether it is the last that was missing."""
+        """Record a facet's measurements. Return whether it is the last that was missing."""
         if self.facets.is_current(incarnation):
             self.facets.away.discard(incarnation.facet)
         is_new = incarnation.facet not in self._reports
@@ -60,7 +64,10 @@ class FacetSchedule(Schedule):
             self.actions.append(Drop(incarnation))
 
     def tick(self, occupies_cores: bool) -> None:
-        """Facets that waited for a homeless one could keep it, or a drain, waiting for ever."""
+        """Release all facets if one has no worker, and count the cores that the pass keeps busy.
+
+        Facets that waited for the missing one could keep it, or a drain, waiting for ever.
+        """
         if self.facets.homeless and len(self._reports) < self._facet_count:
             for incarnation in list(self.facets.current.values()):
                 self.evict(incarnation)

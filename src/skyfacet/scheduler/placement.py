@@ -47,7 +47,7 @@ def is_small(core_seconds: float, gridders: int) -> bool:
 
 
 def spared(workers: Collection[Worker], leader: str) -> set[Worker]:
-    """Return the leading node's facet worker, unless the others would be much busier without it.
+    """Return the leader's facet worker if it should get no facets, unless the others need its help.
 
     The loss of a leader that holds no facets costs only an election.
     """
@@ -56,7 +56,7 @@ def spared(workers: Collection[Worker], leader: str) -> set[Worker]:
 
 
 def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:
-    """Homes for all of a run's homeless facets, or None if they do not all fit.
+    """Assign a worker to each of a run's unplaced facets, or return None if they do not all fit.
 
     Workers end up with counts as equal as their memory allows, and each gets a block of
     consecutive facets, which share rows. A shunned worker is used only when the rest are full.
@@ -85,12 +85,16 @@ def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker])
 
 
 def fits(demand: Demand, active: Collection[Demand], workers: Collection[Worker]) -> bool:
-    """Whether a new run would find both a place and memory beside these."""
+    """Return whether a new run can start beside the active ones, within the limits and
+    the memory.
+    """
     return has_place(demand, active) and place(demand, active, workers) is not None
 
 
 def has_place(demand: Demand, active: Collection[Demand]) -> bool:
-    """Whether the run's owner holds fewer places of its kind, large or small, than are free.
+    """Return whether the run's owner may start another run of this kind, large or small.
+
+    They may if they hold fewer places than are free.
 
     One owner thus gets at most half of the places, and the next at most half of the rest.
     """
@@ -115,7 +119,7 @@ class Admission:
 def admit(
     queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str] = ()
 ) -> Admission:
-    """Find homes for the runs that have lost a worker, and then for new ones, each in queue order.
+    """Place the facets of runs that have lost a worker, and then of new runs, each in queue order.
 
     No new run overtakes a run that waits for others to end, except that small runs overtake a
     large one which would have to wait without them too. A run that would not fit even alone waits
@@ -151,7 +155,7 @@ def admit(
 def _who_yields(
     queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str]
 ) -> str | None:
-    """An active run that lacks some facets still holds the rest, and fills the gridders' outboxes.
+    """Choose a run to suspend, if an active run has waited too long for room for its facets.
 
     Others may need either before they can end and make room for it. So once it is overdue, it
     takes the memory of the last run behind it, or else gives up its own.

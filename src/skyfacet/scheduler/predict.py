@@ -15,6 +15,8 @@ from skyfacet.state.commits import MAX_RECEIPTS
 
 
 class PredictSchedule(Schedule):
+    """The state machine of a predict: which units to hand out, and which receipts to commit."""
+
     def __init__(self, plan: Plan, committed: Iterable[tuple[int, Receipt]], now: float) -> None:
         super().__init__(plan, now)
         self.tally = Tally()
@@ -52,7 +54,8 @@ class PredictSchedule(Schedule):
         return not self._written[unit]
 
     def _best_turns(self) -> NDArray[np.float64]:
-        """Give the store its bytes at an even rate, since it may be as scarce as the cores.
+        """Order the units so that the store gets its bytes at an even rate, since it may be the
+        limit.
 
         Most bytes are in cheap, dense units. Those denser than the mean are merged with the rest.
         """
@@ -83,11 +86,13 @@ class PredictSchedule(Schedule):
             self.counts["exchanged_bytes"] += size
 
     def batch(self) -> dict[int, Receipt]:
-        """The receipts to commit next."""
+        """Return the receipts of finished units that should be committed next."""
         return dict(islice(self.uncommitted.items(), MAX_RECEIPTS))
 
     def share_with(self, units: Iterable[int]) -> float:
-        """The durable share of the pass, once these units are committed too."""
+        """Return the fraction of the pass that will be durable once these units are
+        committed too.
+        """
         return self._committed_share + float(self._shares[list(units)].sum())
 
     def committed(self, batch: dict[int, Receipt]) -> None:

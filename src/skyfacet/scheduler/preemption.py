@@ -1,4 +1,4 @@
-"""Taking turns at the facet workers' memory: which large runs make way, for whom, and how long.
+"""Preemption: which large runs give up the facet workers' memory, for whom, and for how long.
 
 A run that makes way saves all its work first, so a switch costs time and nothing else.
 """
@@ -43,7 +43,9 @@ class Preemption:
         return self._switch.leavers if self._switch else ()
 
     def waiting(self, ranking: Sequence[str], active: Collection[str]) -> list[str]:
-        """In the order that they should start: first those that are owed a place."""
+        """List the waiting runs in the order that they should start: first those that are owed a
+        place.
+        """
         claimant = self._switch.claimant if self._switch else None
         runs = [run for run in ranking if run not in active]
         return sorted(
@@ -52,11 +54,13 @@ class Preemption:
         )
 
     def may_start(self, run: str, demand: Demand) -> bool:
-        """The memory that a switch frees goes to no other large run, even between two steps."""
+        """Return whether a run may start: memory that preemption frees is kept from other large
+        runs.
+        """
         return self._switch is None or demand.small or run == self._switch.claimant
 
     def follow(self, ranking: Collection[str], streaming: Collection[str], now: float) -> None:
-        """Take note of who is still in the queue, and who streams."""
+        """Update which runs are still in the queue, and which are being processed."""
         held = dict.fromkeys(streaming, now) | self._holding
         gone = set(self.making_way) - set(streaming)
         self._holding = {
@@ -82,7 +86,8 @@ class Preemption:
         workers: Collection[Worker],
         now: float,
     ) -> None:
-        """Have just enough large runs leave, the least deserving first, if that lets this one in.
+        """Preempt just enough large runs, the least deserving first, to let the run `claimant`
+        start.
 
         Small runs are never asked, and are not counted: they will soon be gone.
         """

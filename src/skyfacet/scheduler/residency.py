@@ -7,7 +7,10 @@ from skyfacet.scheduler.messages import Incarnation, Worker
 
 
 class Residency:
-    """homeless -> loading -> serving -> finished, and back to homeless at any fault."""
+    """The worker and state of each of a run's facets.
+
+    A facet goes from homeless to loading, serving and finished, and back to homeless at any fault.
+    """
 
     def __init__(self, facet_count: int) -> None:
         self.homeless = set(range(facet_count))

@@ -14,6 +14,8 @@ from skyfacet.scheduler.messages import Incarnation, Worker
 
 
 class ResidualSchedule(InvertSchedule):
+    """The state machine of a pass that images the data minus a model."""
+
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
 
@@ -29,4 +31,4 @@ class ResidualSchedule(InvertSchedule):
                 super().move([incarnation], now)
 
     def _retire(self, incarnation: Incarnation) -> None:
-        """It goes on serving its model."""
+        """Keep a finished facet in memory, because other facets' units still need its model."""

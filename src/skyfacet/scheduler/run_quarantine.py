@@ -19,7 +19,9 @@ ECHO_SECONDS = 2.0
 
 
 class Tenant(NamedTuple):
-    """A run that had facets on the worker."""
+    """How far a run had got, and how long it had been active, when one of its facet
+    workers died.
+    """
 
     reach: float  # the share of its pass that it had done, durably or not
     seconds: float  # since it was last admitted
@@ -49,7 +51,9 @@ class RunQuarantine:
         return len(self._cases[run].trials) >= TRIALS
 
     def record(self, tenants: Mapping[str, Tenant], now: float) -> list[str]:
-        """A facet worker has died. Returns the suspects among its tenants, which must stop."""
+        """Record a facet worker's death, and return the runs on it that are suspected and must
+        stop. Returns the suspects among its tenants, which must stop.
+        """
         if now < self._echoes_until:
             return []
         on_trial = len(tenants) == 1 and all(
@@ -70,7 +74,9 @@ class RunQuarantine:
         return [run for run, tenant in tenants.items() if self.is_suspect(run, tenant.reach)]
 
     def outside_fault(self) -> None:
-        """A worker died that no suspect can have killed, so the trials so far prove nothing."""
+        """Reset the evidence against suspected runs, because a worker died that none can have
+        killed.
+        """
         for case in self._cases.values():
             case.trials, case.rests_until = [], -math.inf
 

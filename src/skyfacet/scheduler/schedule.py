@@ -35,7 +35,7 @@ NEARLY_STREAMED = 0.9
 
 @dataclass(frozen=True)
 class Attempt:
-    """One gridder's go at one unit. In an invert, its id also names the gridding."""
+    """One gridder's attempt at one work unit. In an invert, its id also names the gridding."""
 
     id: int
     unit: int
@@ -48,27 +48,35 @@ class Attempt:
 
 @dataclass(frozen=True)
 class Release:
-    """Tell the gridder to give the attempt up, and to free what it made."""
+    """An order for a gridder to give up an attempt at a unit, and to free what it made."""
 
     attempt: Attempt
 
 
 @dataclass(frozen=True)
 class Load:
+    """An order to load a facet into a worker's memory."""
+
     incarnation: Incarnation
 
 
 @dataclass(frozen=True)
 class Drop:
+    """An order to free a facet from a worker's memory."""
+
     incarnation: Incarnation
 
 
 @dataclass(frozen=True)
 class Fail:
+    """An order to fail the run, with the reason."""
+
     reason: str
 
 
 class Schedule(ABC):
+    """The base of the state machines that hand out a pass's units and keep its facets in memory."""
+
     def __init__(self, plan: Plan, now: float) -> None:
         self.plan = plan
         self.actions: deque[object] = deque()
@@ -115,18 +123,18 @@ class Schedule(ABC):
 
     @property
     def unit_bytes(self) -> int:
-        """The room in a gridder's outbox that an attempt must be promised."""
+        """The bytes that must be reserved on a gridder for one unit's result."""
         return 0
 
     @property
     @abstractmethod
     def streamed(self) -> float:
-        """The share of the pass that is done, durably or not."""
+        """The fraction of the pass that is done, whether or not it has been saved."""
 
     @property
     @abstractmethod
     def done(self) -> bool:
-        """Whether every result is durable."""
+        """Whether the pass is complete, with every result durable."""
 
     @property
     @abstractmethod
@@ -135,16 +143,22 @@ class Schedule(ABC):
 
     @property
     def facets_streamed(self) -> list[float]:
-        """The share of the pass that each facet holds, if facets gather it."""
+        """The fraction of the pass that each facet has added, or an empty list if facets add
+        nothing.
+        """
         return []
 
     @abstractmethod
     def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
-        """Which of these units are done, durably or not."""
+        """Return a mask of which of these work units are done, whether or not they have
+        been saved.
+        """
 
     @abstractmethod
     def _needs(self, unit: int) -> bool:
-        """Whether the unit must be computed (again), were no attempt under way."""
+        """Return whether the unit still has to be computed, ignoring any attempt that
+        is under way.
+        """
 
     @abstractmethod
     def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
@@ -158,7 +172,10 @@ class Schedule(ABC):
         self.facets.number_from(first)
 
     def adopt(self, incarnation: Incarnation) -> None:
-        """Take over a resident facet. Loading it only reads its ledger."""
+        """Take over a facet that an earlier coordinator left in a worker's memory.
+
+        Loading it only reads its ledger.
+        """
         self.facets.adopt(incarnation)
         self.counts["facets_adopted"] += 1
         self.actions.append(Load(incarnation))
@@ -166,25 +183,31 @@ class Schedule(ABC):
     # Handing out units
 
     def _best_turns(self) -> NDArray[np.float64]:
-        """For each unit; the least goes first. That is the costliest, to keep the tail short."""
+        """Return a sort key for each unit: the costliest goes first, so that the pass ends evenly.
+
+        That is the costliest, to keep the tail short.
+        """
         return -self.plan.costs
 
     @property
     def has_units_left(self) -> bool:
-        """Whether it could use another gridder."""
+        """Whether the pass has work units that have not been handed out."""
         return any(map(self._is_open, self._is_pending))
 
     def attempts_on(self, gridder: Worker) -> list[Attempt]:
-        """Those that have its core, or wait for it."""
+        """Return this pass's attempts that are running on a gridder, or are queued for its core."""
         return self._by_gridder.get(gridder, [])
 
     @property
     def on_cores(self) -> int:
-        """How many attempts have a core, or wait for one."""
+        """The number of attempts that are running on a gridder's core, or are queued for one."""
         return len(self.running) - len(self._off_cores)
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
-        """The unit that this gridder should be given, if any, with `gridders` to share the tail."""
+        """Choose the work unit that this gridder should be given next, if any.
+
+        `gridders` is how many share the last units of the pass.
+        """
         if self.winding_down or now < self.paused_until or self.cuts.benched(gridder, now):
             return None
         if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
@@ -208,12 +231,14 @@ class Schedule(ABC):
         return unit if idle or in_time or not gridders else None
 
     def _cost_until(self, unit: int, gridder: Worker) -> float:
-        """Of the unit, and of those that the gridder must do first."""
+        """Return the estimated seconds until a gridder would finish this unit, after its present
+        ones.
+        """
         units = [unit, *(attempt.unit for attempt in self.attempts_on(gridder))]
         return float(self.plan.costs[units].sum())
 
     def begin(self, unit: int, gridder: Worker, now: float, id: int | None = None) -> Attempt:
-        """Record a new attempt, or with `id` one that an earlier coordinator began."""
+        """Record a new attempt at a unit, or with `id` one that an earlier coordinator began."""
         cost, trial = self._cost_until(unit, gridder), unit == self.quarantine.accused
         adopted = id is not None
         attempt = Attempt(
@@ -229,25 +254,29 @@ class Schedule(ABC):
         return attempt
 
     def computed(self, attempt: Attempt) -> None:
-        """It has only to write now, so its core is free, unless the unit must be tried alone."""
+        """Note that an attempt has only its writing left, so that its gridder can take another
+        unit.
+
+        A unit that is being tried alone keeps its gridder.
+        """
         if attempt.id in self.running and not attempt.trial:
             self._by_gridder[attempt.gridder].remove(attempt)
             self._off_cores[attempt.id] = attempt
             self._writing[attempt.gridder] += 1
 
     def abandoned(self, attempt: Attempt) -> None:
-        """The attempt came to nothing, through no fault of its unit."""
+        """Put a unit back in the queue, after an attempt ended through no fault of the unit's."""
         if self._end(attempt):
             self._enqueue([attempt.unit])
 
     def unreachable(self, attempt: Attempt, host: Worker, now: float) -> None:
-        """The attempt could not read a model from this facet worker."""
+        """Put a unit back in the queue, because its gridder could not reach this facet worker."""
         if attempt.id in self.running and self.facets.on(host):
             self.cuts.report(attempt.gridder, host, now)
         self.abandoned(attempt)
 
     def pause(self, now: float) -> None:
-        """The store is unavailable, so more units would only fail too."""
+        """Stop handing out units for a while, because the store is unavailable."""
         self.paused_until = now + STORE_PAUSE
 
     def failed(self, attempt: Attempt, reason: str, now: float, died: bool = False) -> None:
@@ -260,7 +289,10 @@ class Schedule(ABC):
             self.actions.append(Fail(f"Unit {attempt.unit} fails every time. {reason}"))
 
     def _succeeded(self, attempt: Attempt, spent: Spent, now: float) -> bool:
-        """Returns whether this is the result that counts. If so, its rivals are called off."""
+        """Record a successful attempt, and return whether its result is the one that counts.
+
+        If so, other attempts at the same unit are called off. If so, its rivals are called off.
+        """
         if not self._end(attempt):
             return False
         self.quarantine.acquit(attempt.unit)
@@ -299,7 +331,10 @@ class Schedule(ABC):
                 heapq.heappush(self._pending, (self._turns[unit], unit))
 
     def _straggler(self, now: float) -> int | None:
-        """An overdue unit that has only one attempt. Only the oldest such attempt is looked at."""
+        """Return a unit whose only attempt is overdue, so that it can be tried elsewhere too.
+
+        Only the oldest such attempt is looked at.
+        """
         if not self._cost_done:
             return None
         for attempt in self.running.values():
@@ -311,7 +346,9 @@ class Schedule(ABC):
     # Keeping facets resident
 
     def demand(self, now: float, leaving: Collection[Incarnation] = ()) -> Demand:
-        """What the run needs now, or would need if these facets gave up their places."""
+        """Return the run's need for facet memory, as it is now or once the facets `leaving` have
+        left.
+        """
         held = self.facets.counts() - Counter(incarnation.host for incarnation in leaving)
         homeless = self.facets.homeless | {incarnation.facet for incarnation in leaving}
         shunned = {host for host, until in self._shunned.items() if now < until}
@@ -359,13 +396,18 @@ class Schedule(ABC):
             self.move(surplus, now)
 
     def evict(self, incarnation: Incarnation) -> None:
-        """Give up a facet's memory. It is placed again, and loaded from what is durable."""
+        """Free a facet from its worker's memory.
+
+        It is placed again, and loaded from what is durable.
+        """
         if self.facets.is_current(incarnation):
             self.facets.lose(incarnation.facet)
             self.actions.append(Drop(incarnation))
 
     def broken(self, incarnation: Incarnation, reason: str) -> None:
-        """A facet raised an exception, so its memory cannot be trusted."""
+        """Discard a facet whose worker raised an exception, and fail the run if that keeps
+        happening.
+        """
         if self.facets.is_current(incarnation):
             self.evict(incarnation)
             self._facet_failures[incarnation.facet] += 1

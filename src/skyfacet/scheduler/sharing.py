@@ -31,7 +31,7 @@ It doubles each time that a round is thrown away, so that a run with long rounds
 
 @dataclass
 class _Timers:
-    """Of one run, through all its steps, in seconds."""
+    """How long one run has been active, and overdue to stop, through all its steps, in seconds."""
 
     active: float = 0.0
     overdue: float = 0.0  # spent on minor cycles since it was asked to stop
@@ -39,7 +39,10 @@ class _Timers:
 
 
 class Sharing:
-    """Apart from what each owner has used, it keeps nothing that a new leader would miss."""
+    """The policy that shares the cluster among users: admission, fair share and preemption.
+
+    Apart from what each owner has used, it keeps nothing that a new leader would miss.
+    """
 
     def __init__(self, standing: Standing, now: float) -> None:
         self.tickets: Mapping[str, Ticket] = {}
@@ -52,7 +55,9 @@ class Sharing:
         self._small: set[str] = set()  # the runs that were small when last admitted
 
     def classified(self, run: str, demand: Demand, gridders: int) -> Demand:
-        """The run's demand, with its owner and whether it is small on a cluster of this size."""
+        """Return a run's need for memory, marked with its owner and whether it is small on this
+        cluster.
+        """
         ticket = self.tickets[run]
         small = ticket.effort is not None and is_small(ticket.effort, gridders)
         overstayed = run in self._timers and self._timers[run].active > SMALL_RUN_LIMIT
@@ -85,7 +90,9 @@ class Sharing:
         return replace(admission, suspend=admission.suspend or self._without_place(queue))
 
     def _without_place(self, queue: Mapping[str, Demand]) -> str | None:
-        """A run that began as small and has overstayed, if it finds no place among the large."""
+        """Return a run that was let in as small, has run too long, and finds no place among the
+        large.
+        """
         for run, demand in queue.items():
             overstayed = run in self._timers and self._timers[run].active > SMALL_RUN_LIMIT
             if overstayed and demand.held and run in self._small:
@@ -98,7 +105,10 @@ class Sharing:
     def tick(
         self, schedules: Mapping[str, Schedule], gridders: set[Worker], now: float
     ) -> list[str]:
-        """Steer the active runs. Returns those that have wound down, and must be suspended."""
+        """Update the active runs' shares of the gridders.
+
+        Returns those that have wound down, and must be suspended.
+        """
         elapsed, self._last = now - self._last, now
         cores = {
             run: each.on_cores / DEPTH + each.cleaning_cores for run, each in schedules.items()
@@ -121,7 +131,7 @@ class Sharing:
         return [run for run, each in schedules.items() if self._must_stop(run, each, elapsed)]
 
     def _must_stop(self, run: str, schedule: Schedule, elapsed: float) -> bool:
-        """Advance an active run's timers, and say whether to suspend it now."""
+        """Advance an active run's timers, and return whether to suspend it now."""
         timers = self._timers[run]
         timers.active += elapsed
         lingers = schedule.winding_down and schedule.cleaning_cores

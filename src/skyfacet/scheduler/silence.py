@@ -22,7 +22,7 @@ HALF_LIFE = 60.0
 
 
 class Silence:
-    """Keeps the slowest recent answer to a ping from each node."""
+    """An adaptive timeout for pings, based on the slowest recent answer from each node."""
 
     def __init__(self) -> None:
         self._slowest: dict[str, tuple[float, float]] = {}  # its seconds, and when it came
@@ -34,7 +34,9 @@ class Silence:
             self._slowest[node] = seconds, now
 
     def tick(self, now: float) -> None:
-        """Update the cluster's typical figure, which covers nodes that have had no bad luck yet."""
+        """Update the cluster's typical ping time, which sets the timeout for nodes with no slow
+        answer yet.
+        """
         self._typical = median([self._faded(node, now) for node in self._slowest] or [0.0])
 
     def limit(self, node: str, floor: float, now: float) -> float:

@@ -17,7 +17,9 @@ STRANDED_SECONDS = 15.0
 
 
 class Stranding:
-    """Nodes that cannot reach the store while at least half can. Every pass would wait for them.
+    """A detector of nodes that cannot reach the store while at least half of the nodes can.
+
+    Every pass would wait for them.
 
     When most cannot, the fault is the store's, and the work in memory is worth waiting with.
     """
@@ -27,7 +29,10 @@ class Stranding:
         self._stranded: set[str] = set()
 
     def update(self, reaches_store: Mapping[str, bool], now: float) -> set[str]:
-        """The stranded nodes. Each stays so until it reaches the store itself."""
+        """Return the nodes that are cut off from the store.
+
+        Each stays so until it reaches the store itself.
+        """
         failing = {name for name, reaches in reaches_store.items() if not reaches}
         few = failing if 2 * len(failing) <= len(reaches_store) else ()
         self._since = {name: self._since.get(name, now) for name in few}
@@ -37,7 +42,7 @@ class Stranding:
 
 
 class Speeds:
-    """How long each facet worker takes over one small, fixed task.
+    """A detector of slow facet workers, from how long each takes over one small, fixed task.
 
     This finds a slow worker before it is given facets, and before it holds anyone up: one that
     just keeps pace with the stream would still take many times as long to finish.
@@ -52,7 +57,7 @@ class Speeds:
         return {worker for worker, count in self._slow_in_a_row.items() if count >= PROBES}
 
     def in_doubt(self, worker: Worker) -> bool:
-        """Whether another probe is wanted soon."""
+        """Return whether a worker has begun to look slow, so that it should be timed again soon."""
         return 0 < self._slow_in_a_row[worker] < PROBES
 
     def record(self, worker: Worker, seconds: float) -> None:
@@ -69,7 +74,7 @@ class Speeds:
 
 
 class Pace:
-    """Compares facet workers' seconds per byte, window by window.
+    """A detector of a facet worker that holds a pass back, by comparing workers' seconds per byte.
 
     One is a laggard only if gridders stand idle and it is far slower than its peers. When all
     are slow that is back-pressure, and moving facets would only add to it. In a replay most have
@@ -108,7 +113,8 @@ class Pace:
 
 
 class Cuts:
-    """Pairs of a gridder and a facet worker that failed to talk, though both answer us.
+    """The pairs of a gridder and a facet worker that cannot reach each other, though both are
+    alive.
 
     Every unit must reach every facet, so one of the two has to step aside. That is the gridder,
     which holds nothing, unless half of all gridders have the same complaint.
@@ -134,7 +140,7 @@ class Cuts:
         return [host for host, count in complaints.most_common() if 2 * count >= gridders]
 
     def forget(self, worker: Worker) -> None:
-        """The worker has died or has no facets any more, which explains every cut to it."""
+        """Forget a worker's failed connections, because it has died or holds no facets any more."""
         self._until.pop(worker, None)
         for hosts in self._until.values():
             hosts.pop(worker, None)

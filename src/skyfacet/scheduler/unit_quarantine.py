@@ -27,24 +27,31 @@ class UnitQuarantine:
         self._next_trial = 0.0
 
     def strike(self, unit: int) -> None:
-        """The unit failed in ordinary service."""
+        """Count a failure against a unit, which after enough of them is tried alone."""
         self._strikes[unit] += 1
         if self.accused is None and self._strikes[unit] >= STRIKES:
             self.accused = unit
 
     def may_try(self, node: str, now: float) -> bool:
-        """A node that has had a trial lets the others go first: the fault may be the node's."""
+        """Return whether the suspected unit may be tried on this node now.
+
+        A node that has had a trial lets the others go first: the fault may be the node's.
+        """
         tried = any(failure.node == node for failure in self._failures)
         return now >= self._next_trial + (0.5 if tried else 0)
 
     def trial_failed(self, node: str, died: bool, lasted: float, now: float) -> bool:
-        """Returns whether the accused is now convicted."""
+        """Record that the suspected unit failed when tried alone, and return whether it is to
+        blame.
+        """
         self._failures.append(_Failure(node, died))
         self._next_trial = now + ((lasted + 1) * 2 ** len(self._failures) if died else 0)
         return len(self._failures) >= TRIALS
 
     def outside_fault(self) -> None:
-        """A worker died that was trying no unit, so the deaths so far prove nothing."""
+        """Discard the worker deaths counted against the suspected unit, since an idle worker died
+        too.
+        """
         self._failures = [failure for failure in self._failures if not failure.died]
 
     def acquit(self, unit: int) -> None:

@@ -26,7 +26,10 @@ _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 @dataclass(frozen=True)
 class Health:
-    """What a store knows of its own space and copies. None stands for what it cannot tell."""
+    """A store's used and free space, and its missing copies and servers.
+
+    None stands for what it cannot tell.
+    """
 
     used_bytes: int | None = None
     free_bytes: int | None = None
@@ -37,11 +40,16 @@ class Health:
 
 
 class Store(Protocol):
-    """Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever."""
+    """A store of durable, immutable objects, by key.
+
+    Safe to share between threads. Any call may raise `UnavailableError`; none hangs for ever.
+    """
 
     @property
     def remote(self) -> bool:
-        """Whether objects are known to cross a network."""
+        """Whether the store is known to be on other machines, so that each request crosses a
+        network.
+        """
 
     def put(self, key: str, *parts: Bytes) -> None:
         """Write the parts as one object, which appears whole, and is durable on return.
@@ -50,10 +58,13 @@ class Store(Protocol):
         """
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
-        """The object from byte `start` on, or `length` bytes of that. Raises `NotFoundError`."""
+        """Read an object from byte `start` on, or `length` bytes of that.
+
+        Raises `NotFoundError`.
+        """
 
     def keys(self, prefix: str) -> Iterator[str]:
-        """The keys below the folder `prefix`, which ends in a slash.
+        """List the keys below the folder `prefix`, which ends in a slash.
 
         A listing may omit objects that can be read, and may name one whose put never finished.
         So it serves only to find orphans.
@@ -63,12 +74,12 @@ class Store(Protocol):
         """Remove the object, if it is there."""
 
     def health(self) -> Health:
-        """Report on space and copies."""
+        """Report the store's used and free space, and any missing copies or servers."""
 
 
 @dataclass(frozen=True)
 class Ref:
-    """How the catalog names an object."""
+    """A reference to a stored object: its key, size and checksum."""
 
     key: str
     size: int
@@ -76,7 +87,9 @@ class Ref:
 
 
 def check_key(key: str) -> str:
-    """Allow only keys that mean the same to every backend, and cannot lead out of a folder."""
+    """Return the key, or raise unless it means the same to every backend and stays in
+    its folder.
+    """
     if len(key) > 800 or not all(_KEY_PART.fullmatch(part) for part in key.split("/")):
         raise BadInputError(f"{key!r} cannot name an object: use letters, digits, - and _.")
     return key
@@ -95,7 +108,7 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
 
 
 def exists(store: Store, key: str) -> bool:
-    """Ask for the object itself, because a listing may omit objects that can be read."""
+    """Return whether an object exists, by reading it, because a listing may omit objects."""
     try:
         store.get(key, 1)
     except NotFoundError:
@@ -133,7 +146,7 @@ def delete_many(store: Store, keys: Iterable[str]) -> None:
 
 
 def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
-    """The `ref.size` bytes of the object from `start` on, which must match the checksum."""
+    """Read `ref.size` bytes of an object from `start` on, and check them against its checksum."""
     data = _get(store, ref.key, ref.size, start)
     _require(checksum(data), ref)
     return data
@@ -160,7 +173,11 @@ def read_unchecked(store: Store, key: str, start: int, size: int) -> memoryview:
 
 
 def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memoryview]:
-    """A large object, piece after piece. Trust none until the iteration has ended without error."""
+    """Read a large object in pieces.
+
+    Its checksum is verified only at the end, so trust none before. Trust none until the iteration
+    has ended without error.
+    """
     digest, start = xxhash.xxh3_128(), 0
     for size in sizes:
         part = _get(store, ref.key, size, start)
@@ -173,7 +190,10 @@ def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memo
 
 
 def find_damage(store: Store, refs: Iterable[Ref]) -> Iterator[str]:
-    """A sentence for each object that is lost or spoilt. Several are read at once, in parts."""
+    """Yield a sentence for each of these objects that is lost or damaged.
+
+    Several are read at once, in parts.
+    """
 
     def check(ref: Ref) -> str:
         starts = range(0, ref.size or 1, _PART)  # an empty object can be lost too

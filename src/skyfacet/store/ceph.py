@@ -75,7 +75,10 @@ _SHARDS_AT_ONCE = 16
 
 
 class _Entry(msgspec.Struct, frozen=True, array_like=True):
-    """A value in the index. The bytes are `inline`, or in one stripe for each of `numbers`."""
+    """An object's entry in the Ceph index.
+
+    The bytes are `inline`, or in one stripe for each of `numbers`.
+    """
 
     size: int
     inline: bytes = b""
@@ -102,7 +105,7 @@ def connect(monitors: Sequence[str], user: str, keyring: Path, seconds: float) -
 
 
 def mon_host(monitors: Sequence[str]) -> str:
-    """Return Ceph's option of that name, in which a protocol can be given only with a number.
+    """Build Ceph's `mon_host` option from HOST:PORT addresses, resolving each name to a number.
 
     A name that does not resolve is left out, since the other monitors may still have a quorum.
     """
@@ -116,7 +119,10 @@ def mon_host(monitors: Sequence[str]) -> str:
 
 
 class _Session:
-    """A connection and its two pools. A process has one for each cluster, as it costs threads."""
+    """A connection to Ceph with its two pools.
+
+    A process has one for each cluster, as it costs threads.
+    """
 
     def __init__(self, connection: Connection, pool: str) -> None:
         self.connection = connection
@@ -128,7 +134,7 @@ _sessions: dict[tuple[object, ...], _Session] = {}
 
 
 class CephStore:
-    """A `Store` that connects at its first call."""
+    """A store of objects in a Ceph cluster, which connects at its first call."""
 
     remote = True
 
@@ -142,7 +148,9 @@ class CephStore:
         local_writes: bool = False,
         timeout: float = TIMEOUT_SECONDS,
     ) -> None:
-        """Use `local_writes` only where many machines write alike.
+        """Name the cluster and the pool.
+
+        Use `local_writes` only where many machines write alike.
 
         It puts one copy of everything on the writer's own machine, if that runs an OSD.
         """
@@ -155,7 +163,7 @@ class CephStore:
         self._is_alternative = False
 
     def alternative(self) -> Self:
-        """Return the same store by other machines, for a request that is taking too long.
+        """Return a client of the same store that uses other machines, for retrying a slow request.
 
         It reads from any copy, and writes away from the OSDs that hold up a put of the same key.
         """
@@ -274,7 +282,10 @@ class CephStore:
         return out
 
     def _current_placement(self, session: _Session) -> Placement:
-        """One caller at a time reads the table again. The others carry on with the old one."""
+        """Return the cached map of where Ceph places objects, refreshing it when it expires.
+
+        One caller at a time reads it again. The others carry on with the old one.
+        """
         if time.monotonic() >= self._placement_expires:
             self._placement_expires = time.monotonic() + max(5.0, self._placement.size / 10)
             with suppress(OSError, msgspec.DecodeError):
@@ -316,7 +327,7 @@ class CephStore:
 
 
 def _discard(session: _Session, key: str, uploads: Mapping[str, _Entry]) -> None:
-    """Remove the stripes of uploads that KEY cannot name, and only then the record of them."""
+    """Delete the stripes of an object's superseded uploads, and only then the record of them."""
     if uploads:
         stripes = [name for upload in uploads.values() for name in upload.stripes(key)]
         _map(session.data.remove, stripes, _STRIPES_AT_ONCE)
@@ -332,7 +343,10 @@ def _stem(key: str, upload: str) -> str:
 
 
 def _cut(views: list[memoryview], start: int, size: int) -> memoryview:
-    """Up to `size` bytes from `start` on, of the views laid end to end. Copies only at a join."""
+    """Return up to `size` bytes from `start` on, of several buffers laid end to end.
+
+    Copies only at a join.
+    """
     pieces = []
     for view in views:
         if piece := view[max(start, 0) : max(start + size, 0)]:

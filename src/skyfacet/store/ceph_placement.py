@@ -37,10 +37,17 @@ class Table(msgspec.Struct, frozen=True):
 
 
 class Placement:
-    """One machine's view of a `Table`. Without one, it takes every name that it is offered."""
+    """A chooser of object names that Ceph will place well for this machine.
+
+    Without a table of placement groups, it takes every name that it is offered. Without one, it
+    takes every name that it is offered.
+    """
 
     def __init__(self, table: Table, local_writes: bool) -> None:
-        """With `local_writes`, names whose primary is on this machine are preferred."""
+        """Take the table of placement groups.
+
+        With `local_writes`, prefer those that this machine leads.
+        """
         local = [number for number, osd in table.osds.items() if _is_local(osd.address)]
         self.host = table.osds[local[0]].host if local else ""
         self.size = len(table.osds)
@@ -56,7 +63,7 @@ class Placement:
         return self._groups[self._group_of(name)]
 
     def choose(self, stem: str, numbers: Iterator[int], avoid: Collection[int] = ()) -> int:
-        """Draw from `numbers` until `stem` and the number make a name with the best placement.
+        """Try numbers until `stem` and the number make an object's name that Ceph places well.
 
         The best holds fewest of the OSDs to `avoid`, then fewest crowded ones, then is local.
         """
@@ -80,7 +87,7 @@ class Placement:
 
 @cache
 def _is_local(address: str) -> bool:
-    """A process can listen only on the addresses of its own machine."""
+    """Return whether an IP address is this machine's, by trying to bind to it."""
     try:
         with socket.socket(type=socket.SOCK_DGRAM) as probe:
             probe.bind((address, 0))

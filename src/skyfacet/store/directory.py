@@ -33,7 +33,9 @@ class DirectoryStore:
     remote = False
 
     def __init__(self, root: Path, create: bool = True, cache_puts: bool = True) -> None:
-        """Without `create`, it is unavailable for as long as the folder holds no store.
+        """Open a store in the folder `root`.
+
+        Without `create`, it is unavailable for as long as the folder holds no store.
 
         Without `cache_puts`, what is put goes past the page cache if it starts on a page. If not,
         it leaves the cache once it is durable, so that the next put needs no fresh pages.
@@ -128,7 +130,10 @@ class DirectoryStore:
                 _sync_folder(folder.parent)
 
     def _make_folder(self, folder: Path) -> None:
-        """Sync the whole chain even if it exists: its maker may not have synced it yet."""
+        """Create a folder and its parents durably.
+
+        Those that exist are synced too, since their maker may not have synced them yet.
+        """
         if folder == self._root or (folder in self._durable_folders and folder.is_dir()):
             return
         self._make_folder(folder.parent)
@@ -147,7 +152,9 @@ class DirectoryStore:
             raise UnavailableError("The store is full: free some space on its disk.", 5.0)
 
     def _require_mounted(self) -> None:
-        """An empty mount point means that the store is away, not that its objects are lost."""
+        """Raise `UnavailableError` if the store is not mounted, so its objects are not taken for
+        lost.
+        """
         if not self._incoming.is_dir():
             raise UnavailableError(
                 f"The store at {self._root} is missing its .incoming folder: mount or restore it.",
@@ -174,7 +181,10 @@ class DirectoryStore:
 
 
 def _write_directly(descriptor: int, data: memoryview) -> memoryview:
-    """Whole pages, if the file system will take them. Returns the rest."""
+    """Write as many whole pages as possible past the page cache, and return the remaining bytes.
+
+    Returns the rest.
+    """
     if len(data) < SMALLEST_DIRECT:
         return data
     flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)

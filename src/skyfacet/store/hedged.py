@@ -34,7 +34,9 @@ _TOO_SLOW = "The store did not answer in time: check its servers."
 
 
 class _UsualTime:
-    """The lower quartile of recent times, which stays low while one server of a few is slow."""
+    """The usual time of a request: the lower quartile of recent ones, which one slow
+    server spares.
+    """
 
     def __init__(self) -> None:
         self._seconds_per_unit = deque([0.1], maxlen=32)
@@ -80,7 +82,9 @@ class HedgedStore:
         return self._routes[0].keys(prefix)
 
     def delete(self, key: str) -> None:
-        """Never hedged, because a late delete could remove an object that was put again."""
+        """Delete an object, with no second attempt: a late delete could remove one that was put
+        again.
+        """
         self._routes[0].delete(key)
 
     def health(self) -> Health:
@@ -130,7 +134,10 @@ class HedgedStore:
 
 
 class _Race(Generic[T]):
-    """Attempts at one request, each in a thread. It is settled by an answer, or when all fail."""
+    """Concurrent attempts at one request, which are settled by the first answer, or when all fail.
+
+    It is settled by an answer, or when all fail.
+    """
 
     def __init__(self, request: Callable[[Store], T]) -> None:
         self._request = request
@@ -153,7 +160,9 @@ class _Race(Generic[T]):
                 action()
 
     def wait(self, until: float) -> bool:
-        """Return whether it is settled by `until`, on the monotonic clock."""
+        """Wait until an attempt has answered or all have failed, and return False if `until` comes
+        first.
+        """
         with self._changed:
             return self._changed.wait_for(self._is_settled, max(0.0, until - time.monotonic()))
 

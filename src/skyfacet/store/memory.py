@@ -7,7 +7,7 @@ from skyfacet.store import Bytes, Health, check_key
 
 
 class MemoryStore:
-    """A `Store` whose objects last as long as it does."""
+    """A store that is held in this process's memory, and is lost with it."""
 
     remote = False
 

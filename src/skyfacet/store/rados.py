@@ -60,7 +60,10 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
 
 
 class Copy(IntEnum):
-    """Which copy serves a read. An erasure-coded pool always reads through the primary."""
+    """The choice of which replica Ceph reads from.
+
+    An erasure-coded pool always reads through the primary.
+    """
 
     PRIMARY = 0
     ANY = 1
@@ -95,11 +98,11 @@ class Connection:
         return Pool(handle)
 
     def monitor(self, prefix: str, data: bytes = b"", **arguments: object) -> Any:
-        """Send a command to the monitors. Return its decoded JSON, or else its bytes."""
+        """Send a command to Ceph's monitors. Return its decoded JSON, or else its bytes."""
         return self._command(_library().rados_mon_command, (), prefix, data, arguments)
 
     def manager(self, prefix: str, **arguments: object) -> Any:
-        """Send a command to the active manager."""
+        """Send a command to Ceph's active manager."""
         return self._command(_library().rados_mgr_command, (), prefix, b"", arguments)
 
     def osd(self, number: int, prefix: str, data: bytes = b"", **arguments: object) -> Any:
@@ -122,7 +125,10 @@ class Connection:
 
 
 class Pool:
-    """Named objects. Each has bytes, and in a replicated pool also a sorted map (its omap)."""
+    """A Ceph pool of named objects.
+
+    Each has bytes, and in a replicated pool also a sorted map (its omap).
+    """
 
     def __init__(self, handle: c_void_p) -> None:
         self._handle = handle

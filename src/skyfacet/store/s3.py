@@ -24,7 +24,8 @@ PART_BYTES = 16 * 2**20
 
 
 class S3Store:
-    """A gateway that is silent for `timeout` seconds is left for the next.
+    """A store in an S3 bucket, which moves to the next gateway if one is silent for `timeout`
+    seconds.
 
     `ca` is a PEM file of an authority that may vouch for the gateways, beside the system's.
     """
@@ -47,7 +48,9 @@ class S3Store:
         self._is_alternative = False
 
     def alternative(self) -> Self:
-        """Return the same store by another gateway, for a request that is taking too long."""
+        """Return a client of the same store that uses another gateway, for retrying a
+        slow request.
+        """
         other = copy.copy(self)
         other._is_alternative = True
         return other
@@ -79,11 +82,14 @@ class S3Store:
         self._ask(lambda bucket: bucket.delete(key))
 
     def health(self) -> Health:
-        """S3 has no way to ask about space or copies."""
+        """Return an empty report, since S3 has no way to ask about space or copies."""
         return Health()
 
     def _ask(self, request: Callable[[Bucket], T]) -> T:
-        """Every request may be repeated, because a key only ever gets the same bytes."""
+        """Send a request to the bucket, retrying on other gateways.
+
+        Every request may be repeated, because a key only ever gets the same bytes.
+        """
 
         def attempt(bucket: Bucket) -> T:
             try:

@@ -31,7 +31,10 @@ TIDY_AFTER = 1.0
 
 
 class Actor(ABC, Generic[State]):
-    """A `Role` of the runtime. Its `control` pool answers promptly however busy the rest are."""
+    """The base of both kinds of worker process, which serve several jobs and outlive them.
+
+    Its `control` pool answers promptly however busy the rest are.
+    """
 
     ROLE: ClassVar[str]
     THREAD_POOLS: ClassVar[Mapping[str, int]]
@@ -45,7 +48,10 @@ class Actor(ABC, Generic[State]):
 
     @served_by("control")
     def ping(self) -> int:
-        """Shows that the process runs, and can be reached. Returns its id."""
+        """Return this process's id, to show that it is running and can be reached.
+
+        Returns its id.
+        """
         return os.getpid()
 
     @served_by("control")
@@ -87,7 +93,10 @@ class Actor(ABC, Generic[State]):
 
     @served_by("control")
     def end(self, job: str) -> int:
-        """Free all that the job has here. Returns the process's peak memory while it ran."""
+        """Free all that a job holds on this worker.
+
+        Returns the process's peak memory while it ran.
+        """
         with self._jobs_lock:
             self._ended.append(job)
             if self._jobs.pop(job, None) is None:
@@ -99,7 +108,9 @@ class Actor(ABC, Generic[State]):
     def reply_in_buffer(
         self, address: Address, method: str, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
-        """Answer a peer's call of another method, with the arrays in its memory if they can be."""
+        """Call another method for a peer, and return its arrays through shared memory
+        if possible.
+        """
         return place(getattr(self, method)(*args, **kwargs), address)
 
     @abstractmethod

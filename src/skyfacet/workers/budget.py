@@ -11,7 +11,10 @@ class Budget:
         self._turn = threading.Lock()  # so that small requests cannot starve a large one
 
     def take(self, size: int) -> None:
-        """Wait for room. A request larger than the whole budget is let through alone."""
+        """Reserve `size` bytes, waiting until there is room.
+
+        A request larger than the whole budget is let through alone.
+        """
         with self._turn, self._changed:
             self._changed.wait_for(lambda: not self._taken or self._taken + size <= self._size)
             self._taken += size

@@ -21,7 +21,7 @@ from skyfacet.workers.tile_cache import TileCache
 
 @dataclass
 class WorkerFacet:
-    """The `Facet` of `operations.base`, which documents its methods."""
+    """A facet worker's implementation of `operations.base.Facet`, which documents its methods."""
 
     store: Store
     job: Job

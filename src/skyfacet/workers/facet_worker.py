@@ -65,7 +65,7 @@ _PROBE = np.broadcast_to(1e9, 2**18)
 
 
 class Ready(NamedTuple):
-    """The result of some work on a facet, which may itself be None."""
+    """A wrapper for the finished result of some work on a facet, since that may itself be None."""
 
     value: Any
 
@@ -136,7 +136,10 @@ class FacetWorker(Actor[_State]):
 
     @served_by("control")
     def probe(self) -> float:
-        """The seconds that a fixed task takes. It is one call, which does not need the GIL."""
+        """Time a small, fixed calculation, by which the coordinator finds slow workers.
+
+        It is one call, which does not need the GIL.
+        """
         start = time.monotonic()
         np.sin(_PROBE, out=np.empty_like(_PROBE))
         return time.monotonic() - start
@@ -145,8 +148,12 @@ class FacetWorker(Actor[_State]):
 
     @served_by("control")
     def make_room(self, run: str, facets: list[int]) -> None:
-        """These are to be the run's facets here. Memory is promised only to resident facets, so
-        tiles that are kept for any others, of whichever run, must go."""
+        """Drop the cached tiles of all facets that are not, or are not about to be, on this worker.
+
+        `facets` are those that `run` is to have here. Memory is promised only to resident facets.
+        Memory is promised only to resident facets, so tiles that are kept for any others, of
+        whichever run, must go.
+        """
         staying = {(run, facet) for facet in facets}
         for state in list(self._jobs.values()):
             residents = [*state.facets, *state.models, *state.surveyed]
@@ -166,7 +173,7 @@ class FacetWorker(Actor[_State]):
     def restore(
         self, job: Job, incarnation: Incarnation, checkpoint: Ref | None
     ) -> NDArray[np.bool_]:
-        """Make a facet resident, empty or from a checkpoint. Returns the units in its ledger.
+        """Load a facet into memory, empty or from a checkpoint. Returns the units in its ledger.
 
         A facet that an earlier coordinator made resident is kept as it is.
         """
@@ -183,7 +190,8 @@ class FacetWorker(Actor[_State]):
     def collect(
         self, job: str, fence: int, offers: bytes, linger: float
     ) -> dict[int, Delivery | None]:
-        """Start on these offers, and report on all, new or earlier, that have been dealt with.
+        """Start pulling the offered units from gridders, and report on all offers that have
+        finished.
 
         Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
         The coordinator handles thousands a second, so it pickles them itself, by ticket, which is
@@ -207,7 +215,10 @@ class FacetWorker(Actor[_State]):
         return _resident(self._state(job).facets, incarnation).finish()
 
     def _take(self, state: _State, fence: int, ticket: int, offer: Offer) -> None:
-        """Pull a unit for a few facets at a time, so that several pulls fit in the credit."""
+        """Pull a unit's contributions from its gridder, and add them to the offered facets.
+
+        It takes a few facets at a time, so that several pulls fit in the allowance of memory.
+        """
         delivery = Delivery(offer)
         at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
         for start in range(0, len(offer.facets), at_once):
@@ -235,7 +246,10 @@ class FacetWorker(Actor[_State]):
     def survey(
         self, job: Job, incarnation: Incarnation, materials: Any, hosts: dict[int, Worker]
     ) -> Ready | None:
-        """Begin the operation's survey of a facet. `hosts` tell where its neighbours are."""
+        """Start measuring a facet for an operation.
+
+        `hosts` tell which workers hold its neighbours. `hosts` tell where its neighbours are.
+        """
         state, operation = self._open(job), job.operation
         assert isinstance(operation, PerFacet)
 
@@ -257,7 +271,7 @@ class FacetWorker(Actor[_State]):
 
     @served_by("per_facet")
     def carry_out(self, job: str, incarnation: Incarnation, orders: Any) -> Ready | None:
-        """Begin to finish a facet that has been surveyed."""
+        """Start the final work, such as minor cycles, on a facet that has been measured."""
         state = self._state(job)
         operation, (facet, held) = state.job.operation, _resident(state.surveyed, incarnation)
         assert isinstance(operation, PerFacet)
@@ -293,7 +307,9 @@ class FacetWorker(Actor[_State]):
         state.threads.submit(self._prepare, job, incarnation)
 
     def _prepare(self, job: Job, incarnation: Incarnation) -> None:
-        """Unfold the first w-plane while the gridders are still sorting their first units."""
+        """Compute the model's first w-plane while the gridders are still sorting their
+        first units.
+        """
         model, lock = _resident(self._state(job.id).models, incarnation)
         with lock:
             model.prepare(0)
@@ -302,7 +318,7 @@ class FacetWorker(Actor[_State]):
     def extract(
         self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]:
-        """For each subgrid, these facets' contributions as [facet, ky, kx]."""
+        """Cut these facets' model contributions to each subgrid, as [facet, ky, kx]."""
         out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
         for index, incarnation in _shuffled(list(enumerate(facets))):
             model, lock = _resident(self._state(job).models, incarnation)
@@ -318,19 +334,24 @@ def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:
 
 
 def _move_in(state: _State, home: dict[Incarnation, T], incarnation: Incarnation, value: T) -> None:
-    """Keep what has been loaded, unless the facet has been dropped meanwhile."""
+    """Keep a facet that has just been loaded, unless it has been dropped meanwhile."""
     home[incarnation] = value
     if incarnation not in state.stays:
         home.pop(incarnation, None)
 
 
 def _shuffled(facets: list[T]) -> list[T]:
-    """Threads that all took facets in one order would queue behind whichever is at an FFT."""
+    """Return the facets in random order, so that threads do not all queue behind one
+    that is busy.
+    """
     return random.sample(facets, len(facets))
 
 
 def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
-    """All of one gridding, for these facets. Nothing is applied until all of it is here."""
+    """Fetch all of one unit's contributions to these facets from its gridder.
+
+    Nothing is applied until all of it is here.
+    """
     facets = [incarnation.facet for incarnation in group]
     pieces: list[Piece] = []
     start, cut = 0, Outbox.cut_logged if offer.logged else Outbox.cut

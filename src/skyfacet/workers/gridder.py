@@ -57,7 +57,7 @@ WRITE_THREADS = 8
 
 @dataclass(frozen=True)
 class _Writes:
-    """Of one unit's predicted chunks."""
+    """The writes to the store, perhaps unfinished, of one unit's predicted chunks."""
 
     objects: list[Future[Written]]
     tally: Tally
@@ -90,7 +90,7 @@ class _State:
 
 
 class _Turn:
-    """Times one unit's turn on the core."""
+    """A timer of one unit's use of the gridder's core, which separates computing from waiting."""
 
     def __init__(self) -> None:
         self._start = time.monotonic()
@@ -98,7 +98,7 @@ class _Turn:
 
     @contextmanager
     def waiting(self) -> Iterator[None]:
-        """For the store."""
+        """Count the time within the `with` block as spent waiting for the store."""
         start = time.monotonic()
         yield
         self._waited += time.monotonic() - start
@@ -156,7 +156,7 @@ class Gridder(Actor[_State]):
         hosts: Hosts | None = None,
         number: int = 0,
     ) -> Gridded:
-        """Grid a whole unit into the outbox, where it stays until it is released.
+        """Grid a work unit, and keep its subgrid images until the coordinator releases them.
 
         `hosts` hold the facets of the operation's model, if it has one. `number` is the unit's.
         """
@@ -210,7 +210,10 @@ class Gridder(Actor[_State]):
 
     @served_by("log")
     def cut_logged(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
-        """Cut from the log. It has its own threads, so that a slow disk delays no other pull."""
+        """Cut contributions from a unit's images in the log on disk.
+
+        It has its own threads, so that a slow disk delays no other pull.
+        """
         state = self._state(job)
         if (gridding := state.outbox.get(attempt)) is not None:
             return gridding.cut(facets, start)
@@ -218,7 +221,7 @@ class Gridder(Actor[_State]):
 
     @served_by("control")
     def release(self, job: str, attempt: int) -> None:
-        """Free an attempt's images, or call it off if it is still running."""
+        """Free the subgrid images of an attempt at a unit, or cancel it if it is still running."""
         self._release(job, attempt)
 
     def _release(self, job: str, attempt: int, from_log: bool = False) -> None:
@@ -266,7 +269,9 @@ class Gridder(Actor[_State]):
 
     @served_by("receipts")
     def receipt(self, job: str, attempt: int) -> Receipt:
-        """On return the unit's chunks are durable, under keys that nothing names."""
+        """Wait until a unit's predicted chunks are durable, and return the receipt that
+        names them.
+        """
         if (writes := self._state(job).writing.get(attempt)) is None:
             raise GoneError
         refs, ranges = zip(*(each.result() for each in writes.objects), strict=True)
@@ -324,7 +329,10 @@ class Gridder(Actor[_State]):
             return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
 
     def _sole_workspace(self, job: Job) -> Workspace:
-        """The coordinator leaves room for one job's scratch and tiles of density at a time."""
+        """Return the workspace for this job, after clearing other jobs' caches.
+
+        The coordinator leaves room for one job's scratch and tiles of density at a time.
+        """
         for id, other in list(self._jobs.items()):
             if id != job.id:
                 other.cache.clear()
@@ -332,12 +340,12 @@ class Gridder(Actor[_State]):
 
 
 def _predicted_key(job: Job, index: int, kind: str = "predicted") -> str:
-    """Name a new object of the unit whose first chunk has this index."""
+    """Make a new key in the store for an object of the unit whose first chunk has this index."""
     return f"{folder(job.run)}{kind}/{index // 1000}/{index}-{secrets.token_hex(12)}"
 
 
 def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:
-    """Each is freed as soon as it has been used."""
+    """Yield the samplings while removing them from the queue, so that each is freed once used."""
     while samplings:
         yield samplings.popleft()
 

@@ -16,7 +16,7 @@ Contributions = list[NDArray[np.complex128]]
 
 
 class ModelReader:
-    """Pulls subgrids in batches, one message from each facet worker, one batch ahead of use."""
+    """A reader of the model's subgrids from the facet workers, which fetches one batch ahead."""
 
     def __init__(
         self, job: Job, hosts: dict[Worker, list[Incarnation]], subgrids: list[Subgrid]
@@ -36,7 +36,7 @@ class ModelReader:
             yield join_contributions(self._job.layout, subgrid, self.next())
 
     def next(self) -> Contributions:
-        """The next subgrid's contribution from every facet, in order of facet."""
+        """Return the next subgrid's contribution from every facet, in order of facet."""
         if not self._ready:
             start = time.monotonic()
             by_facet: dict[int, Contributions] = {}

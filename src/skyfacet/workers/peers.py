@@ -31,7 +31,7 @@ SLOWEST_LINK = 1e5  # bytes/s
 
 
 class Outbox(Protocol):
-    """What facet workers may ask of a gridder."""
+    """The methods of a gridder that facet workers may call, to fetch contributions."""
 
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
 
@@ -39,7 +39,7 @@ class Outbox(Protocol):
 
 
 class FacetHost(Protocol):
-    """What other workers may ask of a facet worker."""
+    """The methods of a facet worker that other workers may call."""
 
     def ping(self) -> int: ...
 
@@ -51,7 +51,7 @@ class FacetHost(Protocol):
 
 
 class PeerCall(Generic[T]):
-    """A call that is under way, whose reply is expected to hold about `size` bytes."""
+    """A pending call from one worker to another, whose reply should have about `size` bytes."""
 
     def __init__(
         self, peer: Worker, size: int, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
@@ -77,7 +77,10 @@ class PeerCall(Generic[T]):
         return self._times[-1] - self._times[0]
 
     def result(self) -> T:
-        """The reply, or the peer's own exception. We wait only while the peer answers pings."""
+        """Wait for the reply, or the peer's exception, for as long as the peer answers pings.
+
+        We wait only while the peer answers pings.
+        """
         for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
             if _arrives(self._reply, QUIET_SECONDS):
                 error = self._reply.exception()
@@ -103,5 +106,8 @@ class PeerCall(Generic[T]):
 
 
 def _arrives(reply: Future[Any], seconds: int) -> bool:
-    """Waits a second at a time, so that a pause of this process is not held against the peer."""
+    """Return whether a reply arrives within `seconds`.
+
+    It waits a second at a time, so that a pause of this process is not held against the peer.
+    """
     return any(wait([reply], timeout=1).done for _ in range(seconds))

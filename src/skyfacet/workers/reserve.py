@@ -20,7 +20,10 @@ _STORE_ADDRESSES = 4096 * MIB
 
 
 class Reserve:
-    """For whoever holds the gridder's core."""
+    """The memory that a gridder keeps ready between passes.
+
+    Only the holder of its core may use it.
+    """
 
     def __init__(self, cap: int) -> None:
         self._steps = range(0, SCRATCH_BYTES * (cap >= SMALLEST_CAP), _STEP)
@@ -32,13 +35,17 @@ class Reserve:
         self._workspace.store(min(cap, _STORE_ADDRESSES))
 
     def workspace(self, layout: Layout, sample_bytes: int) -> Workspace:
-        """With no more pages than the layout's plan counts on."""
+        """Return the gridder's workspace, trimmed to the memory that this layout's plan
+        counts on.
+        """
         allocator.drop_pages(self._workspace.scratch(0)[scratch_bytes(layout) :])
         allocator.drop_pages(self._workspace.store(0)[sample_bytes:])
         return self._workspace
 
     def restore(self, idle: Callable[[], bool]) -> None:
-        """Give back all but the reserve, and fault that in for as long as there is no work."""
+        """Return spare memory to the system, and touch the reserve's pages while the gridder is
+        idle.
+        """
         scratch, store, buffers = self._workspace.scratch(0), self._workspace.store(0), []
         allocator.drop_pages(scratch[self._steps.stop :])
         allocator.drop_pages(store[self._store_bytes :])

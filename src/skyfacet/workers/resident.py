@@ -24,7 +24,7 @@ from skyfacet.transform import Subgrid
 
 @dataclass(frozen=True, eq=False)
 class Snapshot:
-    """A copy of a facet, which can take more units, or be freed, while this is being saved."""
+    """A copy of a facet's sums and ledger, so that the facet can go on while the copy is saved."""
 
     store: Store
     run: str
@@ -33,14 +33,17 @@ class Snapshot:
     sums: NDArray[np.float64]
 
     def save(self) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
-        """Write it as a checkpoint. Return the copies, and the units that are in them."""
+        """Write the copy as a checkpoint. Return the copies, and the units that are in them."""
         copies = write_checkpoint(self.store, self.run, self.facet, self.ledger, self.sums)
         require_a_sound_copy(self.store, copies)
         return copies, self.ledger.units
 
 
 class ResidentFacet:
-    """Whenever its lock is free, the sums hold exactly the ledger's units, or it is poisoned."""
+    """A facet's running sums in memory, with the ledger of the units that they include.
+
+    Whenever its lock is free the two agree exactly, unless an error has made the facet unusable.
+    """
 
     def __init__(self, facet: Facet, checkpoint: Ref | None) -> None:
         assert isinstance(facet.job.operation, Reduce)
@@ -54,7 +57,9 @@ class ResidentFacet:
     def apply(
         self, unit: int, tally: Tally, subgrids: Sequence[Subgrid], contributions: Sequence[Any]
     ) -> None:
-        """Add a whole unit, unless it is here already."""
+        """Add a unit's contributions to the facet, unless its ledger shows that it has them
+        already.
+        """
         with self._changing():
             if unit not in self.ledger:
                 self._accumulator.add(subgrids, contributions)
@@ -72,7 +77,9 @@ class ResidentFacet:
 
     @contextmanager
     def _changing(self, harmless: type[Exception] | tuple[()] = ()) -> Iterator[None]:
-        """An exception in here may leave half a unit behind, so the facet is never used again."""
+        """Lock the facet for a change, and mark it unusable if an exception leaves that
+        half done.
+        """
         with self._lock:
             if self._poisoned:
                 raise RuntimeError("An earlier error left the facet half changed.")

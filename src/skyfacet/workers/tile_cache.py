@@ -15,7 +15,10 @@ from skyfacet.store import Ref
 
 
 class CacheKey(NamedTuple):
-    """The place of one tile. The run's plan has memory for it wherever the facet is resident."""
+    """The key of a cached tile: its run, its facet, and whether it is the model or the residual.
+
+    The run's plan has memory for it wherever the facet is resident.
+    """
 
     run: str
     facet: int
@@ -23,7 +26,7 @@ class CacheKey(NamedTuple):
 
 
 class TileCache:
-    """Those of one worker, for all runs."""
+    """One facet worker's cache of model and residual tiles, for all runs."""
 
     def __init__(self) -> None:
         self._tiles: dict[CacheKey, Tile] = {}
@@ -31,13 +34,13 @@ class TileCache:
         self._lock = threading.Lock()
 
     def keep(self, job: Job, facet: int, cached_as: CachedAs | None, tile: Tile) -> None:
-        """In the place of the facet's last, if the run has cleaning still to do."""
+        """Cache a facet's new tile in place of its last, if the run has cleaning still to do."""
         with self._lock:
             if job.caches_tiles and cached_as and job.run not in self._ended:
                 self._tiles[CacheKey(job.run, facet, cached_as)] = tile
 
     def forget(self, run: str) -> None:
-        """It has ended."""
+        """Drop the cached tiles of a run that has ended."""
         with self._lock:
             self._ended.append(run)
         self.give_up(lambda cache_key: cache_key.run == run)
@@ -47,6 +50,6 @@ class TileCache:
             self._tiles = {key: tile for key, tile in self._tiles.items() if not chosen(key)}
 
     def cut(self, ref: Ref, part: Region) -> Pixels | None:
-        """A part of the tile, if it is here."""
+        """Return a region of a tile if that tile is cached, or else None."""
         with self._lock:
             return next((t.pixels[part] for t in self._tiles.values() if t.ref == ref), None)

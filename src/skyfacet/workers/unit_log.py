@@ -50,7 +50,10 @@ MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
 
 
 class Segment:
-    """A file that is only appended to. It is deleted once nothing refers to it."""
+    """An append-only file of a gridder's log, which is deleted once nothing refers to it.
+
+    It is deleted once nothing refers to it.
+    """
 
     def __init__(self, folder: str) -> None:
         file = tempfile.TemporaryFile(buffering=0, dir=folder)  # noqa: SIM115
@@ -99,10 +102,13 @@ class _Entry:
 
 
 class UnitLog:
-    """The log of one pass on one gridder, by attempt. Safe to share between threads."""
+    """A gridder's cache on disk of the subgrid images of one pass, for rebuilding a lost facet.
+
+    Safe to share between threads.
+    """
 
     def __init__(self, writer: Executor) -> None:
-        """`writer` must have just one thread."""
+        """Take the executor that writes the log, which must have just one thread."""
         self._writer, self._folder = writer, log_folder()
         self._allowed, self._spent = FIRST_SECONDS, 0.0  # processor seconds
         self._entries: dict[int, _Entry] = {}
@@ -123,11 +129,15 @@ class UnitLog:
         return True
 
     def holds(self, attempt: int) -> bool:
-        """Return whether the attempt's images are written, or still to be."""
+        """Return whether an attempt's subgrid images are in the log, or are waiting to be written
+        to it.
+        """
         return attempt in self._entries
 
     def free_memory(self, attempt: int) -> None:
-        """Give the entry up unless it is written, since the room for its images is needed."""
+        """Drop an attempt from the log if it is not written yet, since its images' memory is
+        needed.
+        """
         if (entry := self._entries.get(attempt)) and not entry.is_whole:
             self.remove(attempt)
 
@@ -136,7 +146,10 @@ class UnitLog:
             entry.unwritten = []
 
     def cut(self, attempt: int, facets: list[int], start: int) -> Piece:
-        """Return what `Gridding.cut` would have. Only one image is in memory at a time."""
+        """Cut a message of contributions from a logged unit, holding only one image at a time.
+
+        Only one image is in memory at a time.
+        """
         entry = self._entries.get(attempt)
         if entry is None or not entry.is_whole:
             raise GoneError
@@ -169,7 +182,7 @@ class UnitLog:
 
 
 def log_folder() -> str | None:
-    """Return the folder for logs, or None if there is to be no log."""
+    """Return the folder for gridders' logs of units, or None if there is to be no log."""
     folder = os.environ.get(UNIT_LOG, "off")
     return None if folder == "off" or _is_in_memory(folder) else folder
 
@@ -181,7 +194,9 @@ def has_room(folder: str, size: int) -> bool:
 
 @cache
 def _is_in_memory(folder: str) -> bool:
-    """Return whether files there would take the memory that workers have been promised."""
+    """Return whether a folder is on a file system in RAM, where files would take
+    workers' memory.
+    """
     path = Path(folder).resolve()
     mounts = {Path(each.mountpoint): each.fstype for each in psutil.disk_partitions(all=True)}
     nearest = next((each for each in (path, *path.parents) if each in mounts), None)

@@ -23,14 +23,14 @@ _NO_BUFFER = np.empty(0, np.uint8)
 
 
 class Written(NamedTuple):
-    """A durable object, and the start and size of each chunk in it, with its checksum."""
+    """A stored object of predicted chunks, with the start, size and checksum of each."""
 
     ref: Ref
     ranges: list[ChunkRange]
 
 
 class WriteBehind:
-    """Holds at most `size` bytes of objects, for one thread at a time."""
+    """A writer of objects in the background, which holds at most `size` bytes. For one thread."""
 
     def __init__(self, store: Store, writers: Executor, size: int) -> None:
         self._store, self._writers, self._size = store, writers, size
@@ -57,7 +57,9 @@ class WriteBehind:
         held = [buffer[:end].data]
 
         def put() -> Written:
-            """The buffer must be free once this ends, so not even a traceback may hold it."""
+            """Write the object, keeping no reference to its buffer afterwards, even in
+            a traceback.
+            """
             try:
                 return _put(self._store, key, number, held.pop(), spans)
             except Exception as error:
@@ -70,7 +72,7 @@ class WriteBehind:
 
 
 class UnitWriter:
-    """Packs one unit's chunks into objects.
+    """A writer that packs one unit's predicted chunks into large objects.
 
     The caller fills each array that `room` gives before it asks for the next, or calls `flush`.
     """
@@ -91,7 +93,7 @@ class UnitWriter:
         return self._buffer[self._spans[-1]].view("<c8").reshape(shape)
 
     def flush(self) -> None:
-        """Begin to write the chunks that have gathered."""
+        """Start writing the chunks that have been gathered so far, as one object."""
         if self._spans:
             number = len(self.objects)
             written = self._behind.write(self._new_key(), number, self._buffer, self._spans)

@@ -1,4 +1,4 @@
-"""What carrying out any pass involves."""
+"""The base class for carrying out a pass on the workers, and its helpers."""
 
 import asyncio
 import logging
@@ -64,18 +64,18 @@ NUMBERS_PER_FENCE = 1 << 32
 
 
 class FacetError(Exception):
-    """A facet worker raised something unexpected, which is the cause of this."""
+    """A facet worker raised an unexpected exception, which is attached as this error's cause."""
 
 
 async def _twice(step: Callable[[], Awaitable[T]]) -> T:
-    """Damage is believed only when seen twice: an object may have been spoilt on its way."""
+    """Run a step again if it finds damage, since an object may only have been spoilt in transit."""
     with suppress(DamagedError):
         return await step()
     return await step()
 
 
 async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
-    """Run a step on the store or catalog, off the loop, again and again through any outage."""
+    """Call a function on the store or catalog in a thread, retrying through any outage."""
     while True:
         try:
             return await _twice(lambda: asyncio.to_thread(step, *args, **kwargs))
@@ -86,7 +86,7 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
 
 @dataclass(frozen=True)
 class Context:
-    """What a pass uses of the coordinator."""
+    """The parts of the coordinator that a pass uses: the store, the workers and the clock."""
 
     store: Store
     fleet: Fleet
@@ -98,7 +98,7 @@ class Context:
 
 
 class Pass(ABC, Generic[S, O]):
-    """One step of one run, under one coordinator."""
+    """The carrying out of one step of one run on the workers, by one coordinator."""
 
     def __init__(self, context: Context, fenced: FencedRun, job: Job, schedule: S) -> None:
         self.job, self.schedule, self.operation = job, schedule, cast(O, job.operation)
@@ -117,7 +117,7 @@ class Pass(ABC, Generic[S, O]):
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def _compute(self, attempt: Attempt) -> None:
-        """Have the gridder do the attempt, and tell the schedule if it succeeded."""
+        """Have a gridder carry out one attempt at a unit, and tell the schedule if it succeeded."""
         raise NotImplementedError
 
     @abstractmethod
@@ -128,7 +128,10 @@ class Pass(ABC, Generic[S, O]):
         """Return what the workers have made, once the schedule is done."""
 
     def adopt(self, job: InheritedJob) -> None:
-        """Go on from what the workers hold of this pass. Call this once, before `run`."""
+        """Resume from the facets and units that the workers still hold of this pass.
+
+        Call this once, before `run`.
+        """
         self._used.update(job.holdings)
         self._adopted_facets = list(job.facets.values())
         for incarnation in self._adopted_facets:
@@ -142,7 +145,11 @@ class Pass(ABC, Generic[S, O]):
                     self._spawn(self._attempt(self.schedule.begin(unit, worker, self._now(), id)))
 
     async def run(self) -> None:
-        """Return when the step is done. The workers free it, unless a successor may adopt it."""
+        """Carry out the pass, and commit its result.
+
+        The workers then free it, unless a later coordinator may adopt it. The workers free it,
+        unless a successor may adopt it.
+        """
         try:
             self._spawn(self._publish())
             self.act()
@@ -196,7 +203,7 @@ class Pass(ABC, Generic[S, O]):
         self.act()
 
     def act(self) -> None:
-        """Carry out whatever the schedule has decided."""
+        """Start the calls to workers that the schedule has decided on."""
         actions = self.schedule.actions
         while actions and self.streaming:
             self._spawn(self._perform(actions.popleft()))
@@ -252,7 +259,7 @@ class Pass(ABC, Generic[S, O]):
     async def _tend(
         self, incarnation: Incarnation, step: Callable[[Incarnation], Coroutine[Any, Any, None]]
     ) -> None:
-        """Take a facet through a step, repeating it while the store is unavailable."""
+        """Load, save or finish a facet, repeating the call while the store is unavailable."""
         while self.schedule.facets.is_current(incarnation):
             try:
                 return await step(incarnation)
@@ -307,8 +314,11 @@ class Pass(ABC, Generic[S, O]):
             raise FacetError(self._explain(error)) from error
 
     def _explain(self, error: Exception) -> str:
-        """Word a worker's error. If the schedule gives up over a missing object, the pass raises
-        that error itself, so that the coordinator suspends the run and does not fail it."""
+        """Describe a worker's error for the user, and remember it if an object is missing.
+
+        If the schedule gives up over a missing object, the pass raises that error itself, so that
+        the coordinator suspends the run and does not fail it.
+        """
         if isinstance(error, MissingObjectError):
             self._missing[str(error)] = error
         return explain(error)
@@ -321,7 +331,9 @@ class Pass(ABC, Generic[S, O]):
         return None
 
     async def _end_job(self) -> dict[Worker, int]:
-        """Returns the peak memory of each worker that answers promptly."""
+        """Tell the workers to free the job, and return the peak memory of each that answers
+        promptly.
+        """
         ends = {
             worker: asyncio.create_task(self._tell(worker, Actor.end, self.job.id))
             for worker in self._used
@@ -344,7 +356,7 @@ class Pass(ABC, Generic[S, O]):
         task.add_done_callback(self._reap)
 
     def _reap(self, task: asyncio.Task[None]) -> None:
-        """An exception that no step expected ends the pass."""
+        """Clean up after a finished task, and end the pass if it raised an unexpected exception."""
         self._tasks.discard(task)
         error = None if task.cancelled() else task.exception()
         if error and self.streaming:

@@ -25,7 +25,7 @@ class ReceiptPass(Pass[PredictSchedule, O]):
     """A pass whose durable work is a receipt for each unit."""
 
     def tick(self) -> None:
-        """Receipts gather between ticks, so commits are few however many gridders there are."""
+        """Commit the receipts that have gathered since the last tick, so that commits stay few."""
         self._commit_soon()
         super().tick()
 

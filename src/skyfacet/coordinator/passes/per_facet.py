@@ -25,7 +25,10 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         super().tick()
 
     async def _load(self, incarnation: Incarnation) -> None:
-        """Take a facet all the way. If it is lost, its next incarnation begins again from here."""
+        """Measure one facet, wait for the decision on all facets, and then finish it.
+
+        If it is lost, its next incarnation begins again from here.
+        """
         schedule, job = self.schedule, self.job
         hosts = {facet: each.host for facet, each in schedule.facets.current.items()}
         arguments = job, incarnation, self._materials, hosts

@@ -88,7 +88,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             self._gridders_idle.set()
 
     async def _collect(self, host: Worker) -> None:
-        """One call at a time, with all the offers so far: the busier we are, the fewer calls."""
+        """Send a facet worker its offers of units, and collect its reports.
+
+        It makes one call at a time with all the offers so far, so a busy coordinator makes fewer.
+        """
         if host in self._collecting:
             return
         self._collecting.add(host)
@@ -139,7 +142,9 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self.schedule.loaded(incarnation, ledger)
 
     async def _save(self, incarnation: Incarnation) -> None:
-        """Write the copies, name them, and only then delete those that they replace."""
+        """Save a facet's checkpoint: write its copies, commit them, and then delete those they
+        replace.
+        """
         copies, ledger = await self._call_host(
             incarnation, FacetWorker.save, self.job.id, incarnation
         )

@@ -82,7 +82,9 @@ class Report:
     def statistics(
         self, peaks: dict[Worker, int], gridders: Collection[Worker], now: float
     ) -> dict[str, float]:
-        """These cover the coordinator that completed the run, and not those before it."""
+        """Return the timings and peak memory of the pass, as far as this coordinator
+        has seen it.
+        """
         self.tick(len(gridders), now)
         schedule = self._schedule
         first, last = schedule.first_begun or now, schedule.last_succeeded or now

@@ -34,7 +34,10 @@ Loss = Literal["request", "reply", "silence"]
 
 @dataclass
 class HeadState:
-    """What a head keeps in Redis. A replica's copy may lack the latest changes."""
+    """The nodes and workers that a simulated Ray head keeps in Redis.
+
+    A replica's copy may lack the latest changes.
+    """
 
     raylets: dict[str, Process] = field(default_factory=dict)  # believed to be alive, by id
     actors: set[str] = field(default_factory=set)
@@ -45,7 +48,7 @@ class HeadState:
 
 @dataclass
 class Head:
-    """The head of one epoch."""
+    """The simulated Ray head of one epoch."""
 
     process: Process
     state: HeadState
@@ -97,7 +100,10 @@ class SimulatedRuntime:
         self._heads[this_thread().process], self._fences[this_thread().process] = head, fence
 
     def run_raylet(self, relay: Relay, heads: Mapping[int, Head]) -> None:
-        """Be a raylet, until it has no head or is declared dead. Workers are its children."""
+        """Simulate a raylet, until it loses its head or is declared dead.
+
+        Workers are its children.
+        """
         process, id = this_thread().process, secrets.token_hex(4)
         joined, silence = None, 0.0
         while silence < HEAD_TIMEOUT:

@@ -25,7 +25,10 @@ effect by then, a late one takes effect afterwards, and a lost one never does.""
 
 @dataclass
 class Write:
-    """A request that changes the store or the catalog. An observer may choose its fate."""
+    """A simulated request that changes the store or the catalog, which a test may make fail.
+
+    An observer may choose its fate.
+    """
 
     sender: Process
     verb: Literal["put", "delete", "commit"]
@@ -45,7 +48,7 @@ class _Server:
         self._network, self._world = network, network.world
 
     def _read(self, read: Callable[[], T], seconds: float = 0.0) -> T:
-        """The answer is true at some moment of the call: here, its start or its end."""
+        """Simulate a read, whose answer is true either at the call's start or at its end."""
         thread = this_thread()
         self._connect(thread.process)
         seconds += self._network.latency(thread.process.machine, self.machine)
@@ -57,7 +60,7 @@ class _Server:
         return answer
 
     def _write(self, write: Write, apply: Callable[[], Any], seconds: float = 0.0) -> Any:
-        """A write that has been sent takes effect whatever becomes of its sender."""
+        """Simulate a write, which once sent takes effect whatever becomes of its sender."""
         thread, answers = this_thread(), []
 
         def arrive() -> None:
@@ -130,7 +133,9 @@ class SimulatedStore(_Server):
     remote = True
 
     def __init__(self, network: Network, seconds: Callable[[str], float]) -> None:
-        """`seconds` gives the mean time that the disk takes to read or write a key's object."""
+        """Take a function `seconds`, which gives the disk's mean time to read or write a key's
+        object.
+        """
         super().__init__(network, "store")
         self.contents = MemoryStore()
         self.synced = MemoryStore()
@@ -168,7 +173,7 @@ class SimulatedStore(_Server):
         return self._read(self.contents.health)
 
     def cut_power(self) -> None:
-        """Lose every change that is not synced yet."""
+        """Simulate a power cut, which loses every change that has not been synced yet."""
         self._power_cuts += 1
         self.contents.objects = dict(self.synced.objects)
 

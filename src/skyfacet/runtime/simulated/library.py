@@ -89,7 +89,11 @@ class _Lock(_Semaphore):
 
 
 class _RLock(_Semaphore):
-    """Futures take these in order of address, which varies. So a holder is never preempted."""
+    """A simulated reentrant lock, whose holder is never preempted.
+
+    Futures take these in order of address, which would otherwise vary from run to run. So a holder
+    is never preempted.
+    """
 
     _owner: Thread | None = None
     _depth = 0
@@ -126,7 +130,7 @@ class _RLock(_Semaphore):
 
 
 class ThreadPool:
-    """Runs calls on at most `size` threads of the calling process."""
+    """A simulated pool that runs calls on at most `size` threads of the calling process."""
 
     def __init__(self, size: int) -> None:
         self._free = size
@@ -189,7 +193,7 @@ _find_and_load = importlib._bootstrap._find_and_load  # type: ignore[attr-define
 
 
 def _import_without_preemption(*arguments: Any) -> Any:
-    """Python's import locks see only one real thread, so another could find half a module."""
+    """Import a module without switching simulated threads, so that none finds it half imported."""
     if not (thread := current_thread()):
         return _find_and_load(*arguments)
     thread.critical += 1
@@ -200,7 +204,9 @@ def _import_without_preemption(*arguments: Any) -> Any:
 
 
 class _Task(asyncio.Task[Any]):
-    """Hashed by its order of creation, so that a set of tasks has a repeatable order."""
+    """An asyncio task that hashes by its order of creation, so a set of them has a repeatable
+    order.
+    """
 
     def __init__(self, number: int, work: Coroutine[Any, Any, Any], **options: Any) -> None:
         self._number = number

@@ -15,7 +15,7 @@ _RETRANSMIT_SECONDS = 0.5
 
 
 class Network:
-    """Carries messages in any order, since each has a random delay of its own."""
+    """A simulated network, which reorders messages by giving each a random delay of its own."""
 
     def __init__(self, world: World) -> None:
         self.world = world
@@ -26,7 +26,7 @@ class Network:
         return not self._cuts.get((one.name, other.name))
 
     def latency(self, one: Machine, other: Machine) -> float:
-        """Draw the seconds that one message takes."""
+        """Return a random delay, in seconds, for one message between two machines."""
         delays = self._delays
         mean = LATENCY + sum(delays.get(one.name, ())) + sum(delays.get(other.name, ()))
         return 2 * mean * self.world.random.random()

@@ -24,12 +24,14 @@ WAKE_SECONDS = 2e-4
 
 
 class Killed(BaseException):
-    """Raised by whatever a dead process tries to do, so that its clean-up code has no effect."""
+    """The error that a killed simulated process gets from any action, so that its clean-up does
+    nothing.
+    """
 
 
 @dataclass(eq=False)
 class Machine:
-    """A computer, with its own errors of the clock."""
+    """A simulated computer, with its own errors of the clock."""
 
     name: str
     wall_offset: float = 0.0
@@ -38,7 +40,7 @@ class Machine:
 
 @dataclass(eq=False)
 class Process:
-    """A group of threads that are paused and killed together."""
+    """A simulated process: a group of threads that are paused and killed together."""
 
     world: "World"
     machine: Machine
@@ -162,7 +164,10 @@ def this_thread() -> Thread:
 
 
 class World:
-    """The scheduler, and the one source of chance. The same seed gives the same history."""
+    """The simulation's scheduler and its one source of random numbers.
+
+    The same seed gives the same history.
+    """
 
     def __init__(self, seed: str, trace: Callable[[str], object] | None = None) -> None:
         self.now = 0.0
@@ -175,11 +180,11 @@ class World:
 
     @property
     def digest(self) -> str:
-        """A hash of everything that has been recorded, with its times."""
+        """A hash of every event that the simulation has recorded, with its time."""
         return self._history.hexdigest()
 
     def record(self, event: str) -> None:
-        """Add an event to the history."""
+        """Add an event to the simulation's history."""
         line = f"{self.now:12.6f} {event}"
         self._history.update(line.encode())
         if self.trace:
@@ -193,11 +198,11 @@ class World:
         return process
 
     def after(self, seconds: float, action: Callable[..., object], *arguments: object) -> None:
-        """Have the scheduler call `action`, which must not block."""
+        """Schedule `action`, which must not block, to be called after `seconds` of virtual time."""
         heapq.heappush(self._events, (self.now + seconds, next(self._order), action, arguments))
 
     def run(self, seconds: float) -> None:
-        """Let so much virtual time pass."""
+        """Run the simulation for `seconds` of virtual time."""
         events, until = self._events, self.now + seconds
         while events and events[0][0] <= until:
             self.now, _, action, arguments = heapq.heappop(events)
