@@ -28,7 +28,7 @@ def is_fitted(run: Record) -> bool:
     return run.generated or run.nodes <= FITTED_NODES
 
 
-def terms_of(run: Record) -> capacity.Terms:
+def terms_of(run: Record) -> capacity.TimeTerms:
     source = capacity.source_of(run.generated, remote=True)
     return capacity.terms(run.plan, run.nodes, run.cores, source)
 
@@ -39,11 +39,11 @@ def seconds_of(run: Record) -> float:
     return run.seconds - run.planning_seconds - replayed * found["stream_seconds"]
 
 
-def fit(runs: list[Record]) -> capacity.Terms:
+def fit(runs: list[Record]) -> capacity.TimeTerms:
     """By relative error, so that short runs count as much as long ones."""
     rows = np.array([np.divide(terms_of(run), seconds_of(run)) for run in runs])
     scales = np.maximum(rows.max(axis=0), 1e-30)
-    return capacity.Terms(*(nnls(rows / scales, np.ones(len(runs)))[0] / scales).tolist())
+    return capacity.TimeTerms(*(nnls(rows / scales, np.ones(len(runs)))[0] / scales).tolist())
 
 
 def main(records: Path = RECORDS) -> None:

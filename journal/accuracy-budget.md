@@ -1,7 +1,7 @@
 # Sharing out the error
 
 The promise is 1e-6 at the worst pixel or sample, and the planner aims at half of whatever is asked.
-Rounding the result to single precision takes 6e-8. `planning/lattice.py` shares out the rest:
+Rounding the result to single precision takes 6e-8. `planning/faceting.py` shares out the rest:
 
 | cause | share | at 1e-6 | set by |
 |---|---|---|---|

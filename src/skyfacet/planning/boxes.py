@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.transform._native import BLOCK, TILE
-from skyfacet.transform.layout import Lattice
+from skyfacet.transform.layout import Faceting
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
 from skyfacet.transform.rays import END_STEPS, OVERSAMPLING
 from skyfacet.transform.rows import MAX_JOINED_SAMPLES
@@ -137,12 +137,12 @@ class Boxes:
 
 
 def chunk_boxes(
-    lattice: Lattice, footprints: NDArray[np.void], chunks: NDArray[np.integer] | None = None
+    faceting: Faceting, footprints: NDArray[np.void], chunks: NDArray[np.integer] | None = None
 ) -> Boxes:
     """Convert chunks' footprints, in wavelengths, to bounding boxes in cells of the grid.
 
     Args:
-        lattice: The grid.
+        faceting: The grid.
         footprints: [box] of `FOOTPRINT`.
         chunks: [box], how many chunks each stands for, if not one.
     """
@@ -150,7 +150,9 @@ def chunk_boxes(
     boxes = Boxes(np.empty((2 * AXES, count), np.float32), np.empty((_COUNTS, count), np.float32))
     for first in range(0, count, _BLOCK):
         own = slice(first, first + _BLOCK)
-        block = _convert(lattice, footprints[own], 1 if chunks is None else chunks[own])
+        block = _footprints_to_boxes(
+            faceting, footprints[own], 1 if chunks is None else chunks[own]
+        )
         boxes.bounds[:, own], boxes.counts[:, own] = block.bounds, block.counts
     return boxes
 
@@ -161,15 +163,15 @@ def slope_across(directions: NDArray[np.floating]) -> NDArray[np.floating]:
 
 
 def steps_per_cell(
-    lattice: Lattice, directions: NDArray[np.floating], slopes: NDArray[np.floating]
+    faceting: Faceting, directions: NDArray[np.floating], slopes: NDArray[np.floating]
 ) -> Floats:
     """Estimate how many steps a ray is resampled to, for each cell of its length."""
-    rate = (1.04 + slope_across(directions)) / lattice.kernel.oversampling
-    rate = rate + 2 * np.minimum(np.abs(slopes), 1) / lattice.w_oversampling
+    rate = (1.04 + slope_across(directions)) / faceting.kernel.oversampling
+    rate = rate + 2 * np.minimum(np.abs(slopes), 1) / faceting.w_oversampling
     return np.maximum(OVERSAMPLING * rate + BLOCK / TILE / 2, 1)  # it is rounded up
 
 
-def _joined(footprints: NDArray[np.void]) -> Floats:
+def _sub_bands_per_ray(footprints: NDArray[np.void]) -> Floats:
     """Estimate how many sub-bands of each chunk's rows will share a ray.
 
     Consecutive chunks with the same bounds on direction and slope have the same rows. A cut between
@@ -182,19 +184,19 @@ def _joined(footprints: NDArray[np.void]) -> Floats:
     return np.minimum(np.bincount(runs)[runs], fitting).clip(1) ** 0.7
 
 
-def _convert(
-    lattice: Lattice, footprints: NDArray[np.void], chunks: NDArray[np.integer] | int
+def _footprints_to_boxes(
+    faceting: Faceting, footprints: NDArray[np.void], chunks: NDArray[np.integer] | int
 ) -> Boxes:
     ends = np.stack([footprints["low"].T, footprints["high"].T]).astype(np.float64, order="C")
     if not np.isfinite(ends).all():
         raise BadInputError("Some uvw coordinates are not finite: repair or remove those rows.")
-    scales = lattice.cells_per_wavelength
+    scales = faceting.cells_per_wavelength
     ends *= scales[:, None]
     ends[:, SLAB] += 0.5
     low, high = np.floor(np.minimum(*ends) - 1e-6), np.floor(np.maximum(*ends) + 1e-6)
-    edge = lattice.cells // 2 + 1
+    edge = faceting.cells // 2 + 1
     # With an odd number of cells, the grid begins in the middle of the cell at -edge.
-    on_grid = ((low[:2] < edge) & (high[:2] >= -((lattice.cells + 1) // 2))).all(axis=0)
+    on_grid = ((low[:2] < edge) & (high[:2] >= -((faceting.cells + 1) // 2))).all(axis=0)
     low, high = low * on_grid, high * on_grid
     if max(-low[SLAB].min(), high[SLAB].max()) > MAX_SLABS:
         raise BadInputError(
@@ -212,8 +214,8 @@ def _convert(
     track = np.minimum(footprints["track"] * scales[U], 2 * outer) * on_grid
     direction, slope = directions.mean(axis=0), slopes.mean(axis=0)
     along = track / (1 + slope_across(direction))
-    end_steps = 2 * END_STEPS / _joined(footprints)
-    steps = along * steps_per_cell(lattice, direction, slope) + end_steps
+    end_steps = 2 * END_STEPS / _sub_bands_per_ray(footprints)
+    steps = along * steps_per_cell(faceting, direction, slope) + end_steps
     # Rows' lengths vary within a chunk, so near the limit it has some of each kind.
     rays = (2.5 * (1.2 - steps / (MAX_STEPS_PER_CHANNEL * channels))).clip(0, 1)
     rays *= end_steps <= MAX_STEPS_PER_CHANNEL * channels

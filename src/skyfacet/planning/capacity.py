@@ -13,21 +13,21 @@ Source = Literal["generated", "folder", "network"]
 """Where chunks come from."""
 
 
-class Terms(NamedTuple):
+class TimeTerms(NamedTuple):
     gridding: float  # the plan's core-seconds, for each gridder
     fetching: float  # bytes that each node reads over the network
 
 
-SECONDS_FOR_EACH = Terms(gridding=1.5, fetching=2.66e-09)
+SECONDS_FOR_EACH = TimeTerms(gridding=1.5, fetching=2.66e-09)
 
 
 def source_of(streamed: bool, remote: bool) -> Source:
     return "generated" if streamed else "network" if remote else "folder"
 
 
-def terms(plan: Mapping[str, float], nodes: int, gridders: int, source: Source) -> Terms:
+def terms(plan: Mapping[str, float], nodes: int, gridders: int, source: Source) -> TimeTerms:
     """Compute the terms of the estimate of an invert's time, from a `Plan.summary`."""
-    return Terms(
+    return TimeTerms(
         gridding=plan["core_seconds"] / gridders,
         fetching=(source == "network") * VISIBILITY_BYTES * plan["visibilities"] / nodes,
     )
@@ -38,7 +38,7 @@ def estimate(
     nodes: int,
     gridders: int,
     source: Source,
-    factors: Terms = SECONDS_FOR_EACH,
+    factors: TimeTerms = SECONDS_FOR_EACH,
 ) -> dict[str, float]:
     """Estimate an invert's time, memory and data rates on a cluster of this size.
 

@@ -22,7 +22,7 @@ def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_til
 
     The result's `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes.
     """
-    layout = _without_tiny_facets(plan.layout)
+    layout = _with_cleanable_facets(plan.layout)
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)
@@ -50,7 +50,7 @@ def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_til
     )
 
 
-def _without_tiny_facets(layout: Layout) -> Layout:
+def _with_cleanable_facets(layout: Layout) -> Layout:
     """Return a layout whose facets are large enough to clean, with fewer of them if need be.
 
     Near the horizon the transform needs many small facets. One that is a few beams across is too

@@ -66,7 +66,7 @@ class ChunkGroups:
             max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
             order = starts = np.arange(len(batch))
             if max_size > 1:
-                order, starts = _neighbours(image, batch, max_size)
+                order, starts = _group_neighbours(image, batch, max_size)
             footprints.append(_merged(batch.take(order), starts) if max_size > 1 else batch)
             sizes.append(np.diff(starts, append=len(order)).astype(np.uint8))
             chunks.append((count + order).astype(np.uint32))
@@ -116,7 +116,7 @@ def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
         yield np.concatenate(waiting)
 
 
-def _neighbours(
+def _group_neighbours(
     image: ImageGeometry, footprints: NDArray[np.void], max_size: int
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Group neighbouring chunks. Return them in Z-order, and where each group starts among them."""

@@ -23,8 +23,8 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
 from skyfacet.planning.boxes import MAX_SLABS, Floats, chunk_boxes
+from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
 from skyfacet.planning.groups import batches
-from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
@@ -72,7 +72,7 @@ def plan_with_parts(
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
     """
-    numbering, spare = _PartNumbering(), _left_by(options.duties, resources)
+    numbering, spare = _PartNumbering(), _resources_left(options.duties, resources)
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
         own_weights = (lambda number: weights(member(number))) if weights else None
@@ -96,7 +96,7 @@ def plan_with_parts(
     return numbering.joined().named_in(plan)
 
 
-def _left_by(duties: Duties, resources: Resources) -> Resources:
+def _resources_left(duties: Duties, resources: Resources) -> Resources:
     """Return the resources less the gridders' memory that weighting, subtracting or
     gains will use.
     """
@@ -126,7 +126,7 @@ def too_large(
         out[first : first + _JUDGED_AT_ONCE] = suspect
         deep[first : first + _JUDGED_AT_ONCE] = 2 * image.depth * w > max_slabs
     if out.any():
-        out[out] = _needs(found[out], image, resources) > room
+        out[out] = _memory_needed(found[out], image, resources) > room
     return out | deep
 
 
@@ -142,18 +142,18 @@ def _max_slabs(image: ImageGeometry, resources: Resources) -> float:
     return _PLANE_SLABS * max(planes - 1, 2)
 
 
-def _needs(found: NDArray[np.void], image: ImageGeometry, resources: Resources) -> Floats:
+def _memory_needed(found: NDArray[np.void], image: ImageGeometry, resources: Resources) -> Floats:
     """Estimate the gridder's memory that each chunk needs. The footprints may be overwritten."""
-    lattice = next(candidate_lattices(image, resources, Options()))
-    lattice = with_support(lattice, SUPPORTS[-1], Options().accuracy)
-    deepest = 0.9 * MAX_SLABS / lattice.cells_per_wavelength[2]  # rows beyond may be flagged
+    faceting = next(candidate_facetings(image, resources, Options()))
+    faceting = with_support(faceting, SUPPORTS[-1], Options().accuracy)
+    deepest = 0.9 * MAX_SLABS / faceting.cells_per_wavelength[2]  # rows beyond may be flagged
     for side in ("low", "high"):
         found[side][:, 2] = found[side][:, 2].clip(-deepest, deepest)
-    boxes, corner = chunk_boxes(lattice, found), (lattice.cells, lattice.cells, MAX_SLABS)
+    boxes, corner = chunk_boxes(faceting, found), (faceting.cells, faceting.cells, MAX_SLABS)
     images = [
         memory.image_bytes(
             Layout(
-                **vars(lattice), low=(0, 0, 0), high=corner, subgrid_tiles=tiles, plane_slabs=slabs
+                **vars(faceting), low=(0, 0, 0), high=corner, subgrid_tiles=tiles, plane_slabs=slabs
             ),
             boxes,
         )
@@ -198,8 +198,8 @@ class SplitChunks:
         with ThreadPoolExecutor(_READERS, "coordinates") as readers:
             for first in range(0, len(wide), _CHUNKS_AT_ONCE):
                 indices = [first_chunk + each for each in wide[first : first + _CHUNKS_AT_ONCE]]
-                roots = list(map(_Node.whole, indices, readers.map(sampling, indices)))
-                nodes, found = zip(*_leaves(roots, too_large), strict=True)
+                roots = list(map(_ChunkPiece.whole, indices, readers.map(sampling, indices)))
+                nodes, found = zip(*_halve_until_small(roots, too_large), strict=True)
                 tables.append(np.array([node.as_row() for node in nodes], PART))
                 outlines.append(np.array(found))
                 count += len(nodes)
@@ -270,7 +270,7 @@ def _require_few_enough(parts: int, chunks: int) -> None:
 
 
 @dataclass(frozen=True)
-class _Node:
+class _ChunkPiece:
     """Some rows and channels of an oversized chunk, during its recursive halving."""
 
     chunk: int
@@ -326,7 +326,9 @@ class _Node:
         return self.chunk, False, rows, channels, points.min(axis=0), points.max(axis=0)
 
 
-def _leaves(nodes: list[_Node], too_large: TooLarge) -> Iterator[tuple[_Node, np.void]]:
+def _halve_until_small(
+    nodes: list[_ChunkPiece], too_large: TooLarge
+) -> Iterator[tuple[_ChunkPiece, np.void]]:
     """Halve pieces of chunks until none is too large, and yield each with its footprint.
 
     It goes a level at a time, so that many footprints are judged at once.

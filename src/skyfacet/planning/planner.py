@@ -15,14 +15,14 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
 from skyfacet.planning.boxes import AXES, SLAB, Boxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
+from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
 from skyfacet.planning.groups import ChunkGroups, curve_keys
-from skyfacet.planning.lattice import SUPPORTS, candidate_lattices, with_support
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import Duties, Options, Resources
 from skyfacet.planning.units import Cutter, Partition
 from skyfacet.transform._native import TILE
-from skyfacet.transform.layout import Lattice, Layout
+from skyfacet.transform.layout import Faceting, Layout
 
 _SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
 _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
@@ -69,20 +69,20 @@ def make_plan(
         raise BadInputError("There are no visibilities: give at least one chunk.")
     fit = partial(_nearest_fit, image, groups, options)
     plan = fit(resources)
-    if _excess(plan, resources) <= 1:
+    if _memory_overrun(plan, resources) <= 1:
         _require_enough_slots(plan, resources, fit)
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
     # A plan grows with the room that it has, so find caps that the next plan really fits.
     enough = resources
-    while _excess(plan, enough) > 1:
+    while _memory_overrun(plan, enough) > 1:
         enough = replace(
             enough,
             gridder_memory=_cap_for(plan.gridder_bytes, enough.gridder_memory),
             facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
         )
         plan = fit(enough)
-    raise _too_large(image, resources, enough, options.duties)
+    raise _too_little_memory_error(image, resources, enough, options.duties)
 
 
 def _require_enough_slots(plan: Plan, given: Resources, fit: Callable[[Resources], Plan]) -> None:
@@ -111,18 +111,20 @@ def _nearest_fit(
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
-    for lattice in candidate_lattices(image, resources, options):
-        plan = _plan_on(lattice, groups, options, resources)
-        if _excess(plan, resources) <= 1:
+    for faceting in candidate_facetings(image, resources, options):
+        plan = _plan_on(faceting, groups, options, resources)
+        if _memory_overrun(plan, resources) <= 1:
             return plan
-        if best and _excess(plan, resources) > 0.98 * _excess(best, resources):
+        if best and _memory_overrun(plan, resources) > 0.98 * _memory_overrun(best, resources):
             break
         best = plan
     assert best
     return best
 
 
-def _plan_on(lattice: Lattice, groups: ChunkGroups, options: Options, resources: Resources) -> Plan:
+def _plan_on(
+    faceting: Faceting, groups: ChunkGroups, options: Options, resources: Resources
+) -> Plan:
     """Plan with one choice of facets, by choosing the layout and the units in turn until they
     agree.
 
@@ -130,8 +132,10 @@ def _plan_on(lattice: Lattice, groups: ChunkGroups, options: Options, resources:
     """
 
     @cache
-    def search(support: int) -> _Search:
-        return _Search(with_support(lattice, support, options.accuracy), groups, resources, options)
+    def search(support: int) -> _LayoutSearch:
+        return _LayoutSearch(
+            with_support(faceting, support, options.accuracy), groups, resources, options
+        )
 
     supports = SUPPORTS if options.support is None else (options.support,)
     layout = search(supports[-1]).guess()
@@ -143,11 +147,12 @@ def _plan_on(lattice: Lattice, groups: ChunkGroups, options: Options, resources:
         (*_, seconds), layout = min(ranks, key=itemgetter(0))
         if (
             seconds > _WORTH_RECUTTING * _core_seconds(plan, resources)
-            and _excess(plan, resources) <= 1
+            and _memory_overrun(plan, resources) <= 1
         ):
             break
     return min(
-        plans.values(), key=lambda p: (max(1, _excess(p, resources)), _core_seconds(p, resources))
+        plans.values(),
+        key=lambda p: (max(1, _memory_overrun(p, resources)), _core_seconds(p, resources)),
     )
 
 
@@ -163,7 +168,7 @@ def _faulting_seconds(layout: Layout, gridders: int) -> float:
     return gridders * max(0, memory.tower_bytes(layout) - _READY_SCRATCH) * costs.FRESH_BYTE
 
 
-class _Budget(NamedTuple):
+class _UnitMemoryBudget(NamedTuple):
     """What one unit may take of a gridder's memory, in bytes."""
 
     rows: float
@@ -172,20 +177,20 @@ class _Budget(NamedTuple):
     excess: float  # the least that a gridder needs on this layout, over what it has
 
 
-class _Search:
+class _LayoutSearch:
     """The search for the best layout and work units, for one choice of facets and kernel."""
 
     def __init__(
-        self, lattice: Lattice, groups: ChunkGroups, resources: Resources, options: Options
+        self, faceting: Faceting, groups: ChunkGroups, resources: Resources, options: Options
     ) -> None:
-        self._lattice, self._resources, self._subgrids = lattice, resources, options.subgrids
+        self._faceting, self._resources, self._subgrids = faceting, resources, options.subgrids
         self._groups = groups
-        self._chunks = chunks = chunk_boxes(lattice, groups.footprints, groups.sizes)
+        self._chunks = chunks = chunk_boxes(faceting, groups.footprints, groups.sizes)
         self._widest = _widest(chunks, 256)
-        self._facets_each = math.ceil(lattice.facet_count / resources.facet_workers)
+        self._facets_each = math.ceil(faceting.facet_count / resources.facet_workers)
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES
-        self._fixed += memory.duty_bytes(lattice.image, chunks, self._duties)
+        self._fixed += memory.duty_bytes(faceting.image, chunks, self._duties)
         self._terms = memory.term_bytes(groups.footprints, self._duties)
         self._fixed += memory.calibration_bytes(chunks, self._duties, self._terms)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
@@ -275,19 +280,19 @@ class _Search:
             return order
         directions = self._groups.footprints["directions"][order, 0]
         starts = np.r_[True, (np.diff(directions) != 0) | (np.diff(order) != 1)]
-        keys = curve_keys(self._lattice.image, self._groups.footprints.take(order[starts]))
+        keys = curve_keys(self._faceting.image, self._groups.footprints.take(order[starts]))
         return order[np.lexsort((keys[starts.cumsum() - 1] * batched[owners], owners))]
 
     def _layouts(self) -> Iterator[Layout]:
         """Yield the candidate layouts: each width of subgrid with each thickness of w-plane."""
-        shared = {f.name: getattr(self._lattice, f.name) for f in fields(Lattice)}
+        shared = {f.name: getattr(self._faceting, f.name) for f in fields(Faceting)}
         bounds = self._chunks.bounds.max(axis=1).astype(int)
         (u, v, slab), high = (-bounds[:3]).tolist(), tuple(bounds[AXES : AXES + 3].tolist())
         slabs = high[2] - slab + 1
         widths: tuple[int, ...] = _SUBGRID_TILES
         if self._subgrids is not None:
             side = _side_of(self._subgrids)
-            widths = (math.ceil(self._lattice.cells / side / TILE),)
+            widths = (math.ceil(self._faceting.cells / side / TILE),)
         for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
             for tiles in widths:
                 yield Layout(
@@ -320,7 +325,7 @@ class _Search:
 
         return min(((rank(layout), layout) for layout in self._layouts()), key=itemgetter(0))
 
-    def _budget(self, layout: Layout) -> _Budget:
+    def _budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
         # Units must leave room for the largest chunk, which cannot be divided.
         lone_chunk = memory.image_bytes(layout, self._widest).max()
@@ -335,7 +340,9 @@ class _Search:
         rest -= memory.joined_bytes(rest)
         samples = min(self._min_samples + (1 - self._row_share) * rest, self._max_samples)
         model = CostModel(layout, samples, 1 + self._duties.subtracting)
-        return _Budget(least + rest - samples, images, model, (taken + least) / self._room)
+        return _UnitMemoryBudget(
+            least + rest - samples, images, model, (taken + least) / self._room
+        )
 
     def _by_planes(self, layout: Layout) -> bool:
         """Return whether units must be done in order of w-plane, because facets cannot hold all
@@ -390,7 +397,7 @@ def _widest(boxes: Boxes, count: int) -> Boxes:
     return boxes.take(np.union1d(*chosen))
 
 
-def _excess(plan: Plan, resources: Resources) -> float:
+def _memory_overrun(plan: Plan, resources: Resources) -> float:
     worst = max(
         plan.gridder_bytes / resources.gridder_memory,
         plan.facet_worker_bytes / resources.facet_memory,
@@ -405,7 +412,7 @@ def _cap_for(peak: int, cap: int) -> int:
     return cap if peak <= memory.SLACK * cap else math.ceil(1.05 * peak / memory.SLACK / MIB) * MIB
 
 
-def _too_large(
+def _too_little_memory_error(
     image: ImageGeometry, given: Resources, enough: Resources, duties: Duties
 ) -> BadInputError:
     raises = [

@@ -139,7 +139,7 @@ def plan_regrouping(
         load_bytes: the most that a gridder may hold of its input at once.
         shuffle: whether to; by default, if there is more than one load.
     """
-    table = np.concatenate([_brief(page) for page in summaries])
+    table = np.concatenate([_compact_summaries(page) for page in summaries])
     # The same rows come together, channel after channel, so that a load can join them.
     order = np.lexsort((table["place"], table["rows_hash"], table["time"]))
     table = table[order]
@@ -177,7 +177,7 @@ def plan_regrouping(
     )
 
 
-def _brief(summaries: NDArray[np.void]) -> NDArray[np.void]:
+def _compact_summaries(summaries: NDArray[np.void]) -> NDArray[np.void]:
     out, footprints = np.empty(len(summaries), _CHUNK), summaries["footprint"]
     out["time"] = summaries["times"][:, 0]
     out["rows"], out["channels"] = footprints["rows"], footprints["channels"]

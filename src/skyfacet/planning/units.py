@@ -130,7 +130,7 @@ class Cutter:
         while len(boxes):
             share = (finished_seconds + seconds.sum()) / self.gridders
             forced = self._too_large(boxes)
-            halve = (units.sizes > 1) & (forced | (seconds > 2 * self._shortest(share)))
+            halve = (units.sizes > 1) & (forced | (seconds > 2 * self._min_unit_seconds(share)))
             if not halve.any():
                 finished.append(units)
                 break
@@ -146,7 +146,7 @@ class Cutter:
             kept = worth.repeat(2)
             units, boxes = halves.only(kept), half_boxes.take(np.flatnonzero(kept))
             seconds = half_seconds[kept]
-        return self._evened_out(Partition.joined(finished))
+        return self._order_and_balance(Partition.joined(finished))
 
     def _outbox_bytes(self, units: Boxes) -> Floats:
         return memory.image_bytes(self.costs.layout, units) + units.rows * float(self.term_bytes)
@@ -160,7 +160,7 @@ class Cutter:
             | ((units.rows + units.points / 128) * tiles * slabs > MAX_TO_SORT)
         )
 
-    def _shortest(self, share: float) -> float:
+    def _min_unit_seconds(self, share: float) -> float:
         """Return the shortest seconds that a unit should last, so as not to overload the
         coordinator.
         """
@@ -243,7 +243,7 @@ class Cutter:
         axes, bins = np.divmod(scores.swapaxes(0, 1).reshape(count, -1).argmin(axis=1), _BINS)
         return axes, places[axes, np.arange(count), bins]
 
-    def _evened_out(self, units: Partition) -> Partition:
+    def _order_and_balance(self, units: Partition) -> Partition:
         """Put units in order, and halve those that would still be running when the rest had ended.
 
         The costliest go first, but plane by plane if facets cannot hold every plane's spectrum.

@@ -12,62 +12,74 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform._native import PrunedTransform
-from skyfacet.transform.layout import FACET_QUANTA, Band, Lattice, Subgrid
+from skyfacet.transform.layout import FACET_QUANTA, Band, Faceting, Subgrid
 
 Array = NDArray[np.complex128]
 
 
 def cut_contributions(
-    lattice: Lattice, subgrid: Subgrid, image: Array, facets: Sequence[int]
+    faceting: Faceting, subgrid: Subgrid, image: Array, facets: Sequence[int]
 ) -> Array:
     """Cut a subgrid's [y, x] image into its contributions to some facets, as [facet, y bin, x bin].
 
     Facets that are next to each other in the list and in one row share half the work. Neighbours in
     the list that share a row share half the work.
     """
-    along_y, along_x = _windowed(lattice, subgrid.y), _windowed(lattice, subgrid.x)
+    along_y, along_x = (
+        _windowed_transform(faceting, subgrid.y),
+        _windowed_transform(faceting, subgrid.x),
+    )
     out = np.empty((len(facets), subgrid.y.bins, subgrid.x.bins), np.complex128)
     strip = np.empty((subgrid.y.bins, image.shape[1]), np.complex128)
     done = 0
-    for row, in_row in groupby(facets, lambda facet: facet // lattice.facets_per_axis):
-        cuts = [_under(facet % lattice.facets_per_axis, subgrid.x) for facet in in_row]
+    for row, in_row in groupby(facets, lambda facet: facet // faceting.facets_per_axis):
+        cuts = [
+            _points_under_facet(facet % faceting.facets_per_axis, subgrid.x) for facet in in_row
+        ]
         columns = slice(min(cut.start for cut in cuts), max(cut.stop for cut in cuts))
-        along_y.to_grid(image[_under(row, subgrid.y), columns].T, strip[:, columns].T)
+        along_y.to_grid(image[_points_under_facet(row, subgrid.y), columns].T, strip[:, columns].T)
         for cut in cuts:
             along_x.to_grid(strip[:, cut], out[done])
             done += 1
     return out
 
 
-def join_contributions(lattice: Lattice, subgrid: Subgrid, contributions: Sequence[Array]) -> Array:
+def join_contributions(
+    faceting: Faceting, subgrid: Subgrid, contributions: Sequence[Array]
+) -> Array:
     """Build a subgrid's image from every facet's contribution: the adjoint of
     `cut_contributions`.
     """
-    if len(contributions) != lattice.facet_count:
+    if len(contributions) != faceting.facet_count:
         raise ValueError("a subgrid needs one contribution from every facet")
-    along_y, along_x = _windowed(lattice, subgrid.y), _windowed(lattice, subgrid.x)
-    height, width = (lattice.covered_quanta * band.order for band in (subgrid.y, subgrid.x))
+    along_y, along_x = (
+        _windowed_transform(faceting, subgrid.y),
+        _windowed_transform(faceting, subgrid.x),
+    )
+    height, width = (faceting.covered_quanta * band.order for band in (subgrid.y, subgrid.x))
     image = np.zeros((height, width), np.complex128)
-    for row in range(lattice.facets_per_axis):
+    for row in range(faceting.facets_per_axis):
         strip = np.zeros((subgrid.y.bins, width), np.complex128)
-        for column in range(lattice.facets_per_axis):
-            contribution = contributions[row * lattice.facets_per_axis + column]
-            along_x.to_image(contribution, strip[:, _under(column, subgrid.x)], add=True)
-        along_y.to_image(strip.T, image[_under(row, subgrid.y)].T, add=True)
+        for column in range(faceting.facets_per_axis):
+            contribution = contributions[row * faceting.facets_per_axis + column]
+            along_x.to_image(
+                contribution, strip[:, _points_under_facet(column, subgrid.x)], add=True
+            )
+        along_y.to_image(strip.T, image[_points_under_facet(row, subgrid.y)].T, add=True)
     return image
 
 
-def _under(position: int, band: Band) -> slice:
+def _points_under_facet(position: int, band: Band) -> slice:
     """Return the points of a subgrid's image that lie under one padded facet, along one axis."""
     first = position * FACET_QUANTA * band.order
     return slice(first, first + band.bins)
 
 
 @lru_cache(maxsize=64)  # each facet worker asks for the same subgrids
-def _windowed(lattice: Lattice, band: Band) -> PrunedTransform:
+def _windowed_transform(faceting: Faceting, band: Band) -> PrunedTransform:
     """Build the windowed FFT from a subgrid's image under one facet to the band's bins,
     in order.
     """
     turns = band.first_bin * np.arange(band.bins) % band.bins / band.bins
-    window = lattice.window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
+    window = faceting.window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
     return PrunedTransform(band.bins, 0, window)

@@ -41,7 +41,7 @@ class _Axis:
 
 class _Facet:
     def __init__(self, layout: Layout, facet: int, slots: int, spread: Spread) -> None:
-        layout.check_edition()
+        layout.check_format_version()
         self._layout, self._slots, self._spread = layout, slots, spread
         y, x = layout.facet_region(facet)
         self._y = _Axis(layout, y, layout.spectrum_bins(1))
@@ -49,7 +49,7 @@ class _Facet:
         self.shape = len(self._y.pixels), len(self._x.pixels)
         self._spectra: dict[int, Array] = {}  # by plane, the most recently used last
 
-    def _trade(
+    def _exchange_with_spectra(
         self,
         step: Callable[..., None],
         spectrum_of: Callable[[int], Array],
@@ -126,7 +126,7 @@ class FacetAccumulator(_Facet):
         )
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
-        self._trade(_native.add_bins, self._spectrum, subgrids, contributions)
+        self._exchange_with_spectra(_native.add_bins, self._spectrum, subgrids, contributions)
 
     def fold(self) -> NDArray[np.float64]:
         """Transform all pending spectra into the facet's pixels, and return those, uncorrected, as
@@ -202,7 +202,7 @@ class FacetModel(_Facet):
     ) -> Sequence[Array]:
         """Cut the model's contribution to each subgrid, into `out` if that is given."""
         out = out or [np.empty((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
-        self._trade(_native.copy_bins, self.prepare, subgrids, out)
+        self._exchange_with_spectra(_native.copy_bins, self.prepare, subgrids, out)
         return out
 
     def prepare(self, plane: int) -> Array:

@@ -72,7 +72,7 @@ class Subgrid:
 
 
 @dataclass(frozen=True)
-class Lattice:
+class Faceting:
     """How the image is cut into facets, and how finely u, v and w are gridded."""
 
     image: ImageGeometry
@@ -84,7 +84,7 @@ class Lattice:
     window_bins: int  # the width of the facet window's main lobe
     format_version: int  # of the code that planned it
 
-    def check_edition(self) -> None:
+    def check_format_version(self) -> None:
         if self.format_version != FORMAT_VERSION:
             raise ConflictError(
                 "This run was planned by another version of Skyfacet: submit it again."
@@ -208,7 +208,7 @@ class Lattice:
 
 
 @dataclass(frozen=True)
-class Layout(Lattice):
+class Layout(Faceting):
     """The geometry of a pass: its facets, and the used part of the grid in w-planes and
     subgrids.
     """

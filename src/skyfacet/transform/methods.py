@@ -21,7 +21,7 @@ _MAX_SLOPE = 2.4
 
 
 @dataclass(frozen=True)
-class Methods:
+class GriddingMethods:
     """The rows of a work unit, divided into those gridded channel by channel and along their rays.
 
     Rows without samples are in neither.
@@ -33,7 +33,7 @@ class Methods:
     edges: NDArray[np.intp]  # the rays of set i are rays[edges[i] : edges[i + 1]]
 
 
-def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> Methods:
+def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> GriddingMethods:
     """Choose for each row the quicker way to grid it: channel by channel, or along its ray."""
     candidates = [np.flatnonzero(each.counts >= MIN_RAY_CHANNELS) for each in sets]
     rays, swapped, chosen = _trace(layout, sets, candidates)
@@ -50,7 +50,7 @@ def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> Methods:
         along_v = len(sides) > 1 and np.abs(rows.rates[:, 1]) > np.abs(rows.rates[:, 0])
         shares = zip(sides, (left & np.logical_not(along_v), left & along_v), strict=False)
         points.append([PointRows(rows, own, side) for side, own in shares if own.any()])
-    return Methods(points, rays, swapped, edges)
+    return GriddingMethods(points, rays, swapped, edges)
 
 
 def _trace(

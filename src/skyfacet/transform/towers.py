@@ -28,7 +28,7 @@ MAX_TO_SORT = 2**49
 
 
 @dataclass(frozen=True)
-class Contents:
+class TowerSamples:
     """The samples that go into w-towers: rows gridded channel by channel, and rays."""
 
     points: Sequence[PointRows]
@@ -111,7 +111,9 @@ class Towers:
         swapped: Whether u and v are exchanged in `contents`. In the images they never are.
     """
 
-    def __init__(self, layout: Layout, contents: Contents, planes: range, swapped: bool) -> None:
+    def __init__(
+        self, layout: Layout, contents: TowerSamples, planes: range, swapped: bool
+    ) -> None:
         self.layout, self.swapped, self._planes = layout, swapped, planes
         _, self.low, self.high = contents.survey(whole_survey())[0].tolist()
         tiles = [self.high[axis] - self.low[axis] + 1 for axis in range(2)]
@@ -128,7 +130,7 @@ class Towers:
             _scratch_bytes(layout, self.bands(tower), tower.box) for tower in self.whole
         )
 
-    def around(self, contents: Contents) -> list[Tower]:
+    def around(self, contents: TowerSamples) -> list[Tower]:
         """Return the towers that hold any of these contents, each shrunk to fit them."""
         towers = []
         survey = _native.Survey(self.origin, self.size, self.count)
@@ -155,7 +157,7 @@ class SortedBatch:
     def __init__(
         self,
         towers: Towers,
-        contents: Contents,
+        contents: TowerSamples,
         store: NDArray[np.float64],
         workspace: Workspace,
     ) -> None:
@@ -175,14 +177,16 @@ class SortedBatch:
         along, across = (band.order for band in self._towers.bands(tower))
         quanta = self._towers.layout.covered_quanta
         image = np.empty((quanta * across, quanta * along), np.complex128)
-        self._climb(self._tracks.grid, tower, image)
+        self._transform_tower(self._tracks.grid, tower, image)
         return image.T if self._towers.swapped else image
 
     def degrid(self, tower: Tower, image: Image) -> None:
         """Give the tower's samples their values from its [y, x] image: the adjoint of `grid`."""
-        self._climb(self._tracks.degrid, tower, image.T if self._towers.swapped else image)
+        self._transform_tower(
+            self._tracks.degrid, tower, image.T if self._towers.swapped else image
+        )
 
-    def _climb(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
+    def _transform_tower(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
         layout, bands, slabs = self._towers.layout, self._towers.bands(tower), tower.box[2]
         along, across = (_image_points(layout, band) for band in bands)
         z = layout.screen(across, along).evaluate([1, 0])

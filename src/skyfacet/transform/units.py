@@ -28,11 +28,11 @@ from skyfacet.transform.methods import choose_methods
 from skyfacet.transform.rays import row_resampler, stored_sizes
 from skyfacet.transform.rows import RowSet, SubBand, max_joined_samples, row_sets
 from skyfacet.transform.towers import (
-    Contents,
     Image,
     SortedBatch,
     Tower,
     Towers,
+    TowerSamples,
     Workspace,
     whole_survey,
 )
@@ -52,7 +52,7 @@ _MIN_WAITING = 2**22
 
 
 @dataclass(frozen=True)
-class _Merging:
+class _LatticeMembers:
     lattice: RayLattice
     members: NDArray[np.intp]  # indices of the unit's rays, ascending
     swapped: bool
@@ -94,7 +94,7 @@ class Unit:
         memory: int = DEFAULT_MEMORY,
         check: Callable[[], None] = lambda: None,
     ) -> None:
-        layout.check_edition()
+        layout.check_format_version()
         self._workspace, self._check = workspace or Workspace(), check
         skip = direction != "predict"
         self._sets = list(row_sets(layout, samplings, skip, max_joined_samples(memory)))
@@ -108,12 +108,12 @@ class Unit:
         self._resampler = row_resampler(layout)
 
         copies = 2 if direction == "both" else 1
-        self._mergings: list[_Merging] = []
+        self._mergings: list[_LatticeMembers] = []
         self._merged = np.zeros(len(methods.rays), bool)
         lattice_size, room = 0, LATTICE_SHARE * memory / 8 / copies
         for lattice, members in choose_lattices(layout, methods.rays, methods.swapped, room):
             swapped = bool(methods.swapped[members[0]])
-            self._mergings.append(_Merging(lattice, members, swapped, lattice_size))
+            self._mergings.append(_LatticeMembers(lattice, members, swapped, lattice_size))
             self._merged[members] = True
             lattice_size += lattice.size
         self._model_offset = (copies - 1) * lattice_size
@@ -236,7 +236,7 @@ class Unit:
     def _rays_of(self, sets: range) -> slice:
         return slice(self._methods.edges[sets.start], self._methods.edges[sets.stop])
 
-    def _members(self, merging: _Merging, sets: range) -> NDArray[np.void]:
+    def _members(self, merging: _LatticeMembers, sets: range) -> NDArray[np.void]:
         own = self._rays_of(sets)
         first, stop = merging.members.searchsorted([own.start, own.stop])
         return self._methods.rays.take(merging.members[first:stop])
@@ -244,7 +244,7 @@ class Unit:
     def _cleared_lattices(self, offset: int) -> list[_native.LatticeValues]:
         return [each.lattice.cleared(self._store, offset + each.offset) for each in self._mergings]
 
-    def _contents(self, swapped: bool, sets: range, lattice_offset: int | None) -> Contents:
+    def _contents(self, swapped: bool, sets: range, lattice_offset: int | None) -> TowerSamples:
         """Collect what these sets of rows give the towers along one radial axis.
 
         The lattices are included if there is an offset to say which copy of them is meant.
@@ -257,7 +257,7 @@ class Unit:
         for each in self._mergings:
             if lattice_offset is not None and each.swapped == swapped:
                 rays.append(each.lattice.rays(lattice_offset + each.offset))
-        return Contents(points, np.concatenate(rays) if len(rays) > 1 else rays[0])
+        return TowerSamples(points, np.concatenate(rays) if len(rays) > 1 else rays[0])
 
     def _sort(
         self, sets: range, lattice_offset: int | None

@@ -11,7 +11,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning.request import Options, Resources
 from skyfacet.transform._native import GROUP, WIDEST
 from skyfacet.transform.kernel import Kernel
-from skyfacet.transform.layout import FACET_QUANTA, FORMAT_VERSION, Lattice, fast_size
+from skyfacet.transform.layout import FACET_QUANTA, FORMAT_VERSION, Faceting, fast_size
 
 FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
@@ -22,16 +22,16 @@ SUPPORTS = (GROUP, WIDEST)
 _TINY_FACET = 32  # pixels
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
-# to single precision. The rest is for rays and their lattices: see journal/accuracy-budget.md.
+# to single precision. The rest is for rays and their facetings: see journal/accuracy-budget.md.
 _MARGIN = 2
 _OUTPUT_ROUNDING = 6e-8
 _KERNEL_SHARE = 0.105  # each of u and v
 _W_KERNEL_SHARE = 0.165
 
 
-def candidate_lattices(
+def candidate_facetings(
     image: ImageGeometry, resources: Resources, options: Options
-) -> Iterator[Lattice]:
+) -> Iterator[Faceting]:
     """Yield ways to cut the image into facets that meet the accuracy, best first.
 
     Later ones have smaller facets.
@@ -42,66 +42,68 @@ def candidate_lattices(
             f"ask for {FINEST_ACCURACY:g} to {COARSEST_ACCURACY:g}."
         )
     if options.facets is not None:
-        yield _as_asked(image, options.facets, options.accuracy)
+        yield _with_facet_count(image, options.facets, options.accuracy)
         return
-    usable = _usable(image, options.accuracy)
-    preferred = [lattice for lattice in usable if _is_comfortable(lattice, resources)]
-    yield from preferred or [min(usable, key=lambda lattice: lattice.farthest)]
+    usable = _usable_facetings(image, options.accuracy)
+    preferred = [faceting for faceting in usable if _has_enough_facets(faceting, resources)]
+    yield from preferred or [min(usable, key=lambda faceting: faceting.farthest)]
 
 
-def with_support(lattice: Lattice, support: int, accuracy: float) -> Lattice:
+def with_support(faceting: Faceting, support: int, accuracy: float) -> Faceting:
     """Return the same facets with a wider kernel, which costs more for a sample and less for a
     layer.
     """
-    period = _period(lattice.facets_per_axis, support, accuracy)
+    period = _period(faceting.facets_per_axis, support, accuracy)
     # Its taper is steeper, which magnifies what the window leaks at the image's edge.
-    window_bins = lattice.window_bins + (support - lattice.support) // 2
-    return replace(lattice, support=support, period=period, window_bins=window_bins)
+    window_bins = faceting.window_bins + (support - faceting.support) // 2
+    return replace(faceting, support=support, period=period, window_bins=window_bins)
 
 
-def _as_asked(image: ImageGeometry, facets: int, accuracy: float) -> Lattice:
+def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Faceting:
     side = math.isqrt(max(facets, 1))
-    lattice = _lattice(image, side, accuracy) if side**2 == facets else None
-    if lattice is None:
-        counts = ", ".join(str(other.facet_count) for other in _usable(image, accuracy)[:6])
+    faceting = _faceting(image, side, accuracy) if side**2 == facets else None
+    if faceting is None:
+        counts = ", ".join(
+            str(other.facet_count) for other in _usable_facetings(image, accuracy)[:6]
+        )
         raise BadInputError(
             f"This image cannot be cut into {facets} facets, which must form a square with none "
             f"empty and none padded past the horizon: use one of {counts}."
         )
-    return lattice
+    return faceting
 
 
-def _usable(image: ImageGeometry, accuracy: float) -> list[Lattice]:
+def _usable_facetings(image: ImageGeometry, accuracy: float) -> list[Faceting]:
     sides = range(2, MAX_FACETS_PER_AXIS + 1)
-    usable = [found for side in sides if (found := _lattice(image, side, accuracy))]
+    usable = [found for side in sides if (found := _faceting(image, side, accuracy))]
     if not usable:
         raise field_too_wide(image.size)
     return usable
 
 
-def _is_comfortable(lattice: Lattice, resources: Resources) -> bool:
+def _has_enough_facets(faceting: Faceting, resources: Resources) -> bool:
     """Return whether there are enough facets to share among the workers, and they suit the field.
 
     More than enough are not wanted, since each one widens every subgrid.
     """
-    image = lattice.image
+    image = faceting.image
     wanted = min(max(resources.facet_workers, min(resources.gridders, 16)), 64)
-    shared_out = lattice.facet_count >= wanted or lattice.facet_size <= 256
+    shared_out = faceting.facet_count >= wanted or faceting.facet_size <= 256
     edge = image.size * image.pixel / 2
-    steepening = math.sqrt((1 - 2 * edge**2) / (1 - 2 * lattice.farthest**2))
+    steepening = math.sqrt((1 - 2 * edge**2) / (1 - 2 * faceting.farthest**2))
     # Below some size, the fixed cost of more facets outweighs what their thinner padding saves.
-    gentle = steepening < 1.3 or lattice.facet_size <= _TINY_FACET
-    return shared_out and lattice.facet_size <= LARGEST_FACET and gentle
+    gentle = steepening < 1.3 or faceting.facet_size <= _TINY_FACET
+    return shared_out and faceting.facet_size <= LARGEST_FACET and gentle
 
 
-def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None:
+def _faceting(image: ImageGeometry, side: int, accuracy: float) -> Faceting | None:
     """Cut the image into `side` by `side` facets at this accuracy, or return None if it
     cannot be.
     """
-    allowed = _allowed(accuracy)
+    allowed = _error_budget(accuracy)
     least = math.ceil(image.size / (FACET_QUANTA * side))
     for quantum in (int(fast_size(least)), least):
-        lattice = Lattice(
+        faceting = Faceting(
             image,
             side,
             quantum,
@@ -111,17 +113,17 @@ def _lattice(image: ImageGeometry, side: int, accuracy: float) -> Lattice | None
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             format_version=FORMAT_VERSION,
         )
-        if (side - 1) * lattice.facet_size < image.size and 2 * lattice.farthest**2 < 0.97:
-            return lattice
+        if (side - 1) * faceting.facet_size < image.size and 2 * faceting.farthest**2 < 0.97:
+            return faceting
     return None
 
 
-def _allowed(accuracy: float) -> float:
+def _error_budget(accuracy: float) -> float:
     return accuracy / _MARGIN - _OUTPUT_ROUNDING
 
 
 def _period(side: int, support: int, accuracy: float) -> int:
-    oversampling = _oversampling(support, _KERNEL_SHARE * _allowed(accuracy))
+    oversampling = _oversampling(support, _KERNEL_SHARE * _error_budget(accuracy))
     return int(fast_size(oversampling * FACET_QUANTA * side))
 
 
