@@ -13,6 +13,16 @@ from tests.audit import sky
 from tests.audit.users import Line
 
 TOLERANCE = 1e-6
+MISHAPS = (
+    "facets_restored",
+    "facets_moved",
+    "facets_adopted",
+    "units_adopted",
+    "units_replayed",
+    "units_from_logs",
+)
+"""Statistics which show that a fault landed inside a pass, and how the pass recovered."""
+
 RANKS = {"queued": 0, "running": 1, "complete": 2, "failed": 2, "cancelled": 2}
 EXPECTED_REFUSALS = (
     r"409 PUT /observations/o\d+/chunks/|409 GET /runs/\w+/(manifest|tiles)"
@@ -27,6 +37,7 @@ INTENTS = {
     "steer": ("steering is done or refused", {200, 409}),
     "race": ("a run that races a deletion is accepted or refused", {200, 404, 409}),
     "early": ("a product is there or not", {200, 404, 409}),
+    "early seal": ("a seal is done or refused", {200, 409}),
     "watch": ("a run is there or deleted", {200, 404}),
 }
 """For each, a promise and the final answers that keep it."""
@@ -145,7 +156,7 @@ class Judge:
             return
         self._counts_are_exact(path, kind, chunks, last)
         self._work_is_kept(statuses, last)
-        for mishap in ("facets_restored", "facets_moved", "units_replayed"):
+        for mishap in MISHAPS:
             self.evidence[f"complete runs with {mishap}"] += last["statistics"][mishap] > 0
         if kind == "invert":
             self._image_is_right(path, seed, chunks)

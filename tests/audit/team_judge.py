@@ -8,7 +8,7 @@ import numpy as np
 
 from tests.audit import long_nights, nights, sky
 from tests.audit.expected import Data, Table
-from tests.audit.judge import Judge, made
+from tests.audit.judge import MISHAPS, Judge, made
 from tests.audit.users import Line
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
@@ -42,7 +42,7 @@ class TeamJudge(Judge):
         traits = [key for key in ("cleaning", "parent", "gains") if key in request]
         self.evidence[" ".join([last["state"], request["kind"], *traits])] += 1
         passes = [s for s in last["steps"] if s["statistics"].get("gridded_visibilities")]
-        for mishap in ("facets_restored", "facets_moved", "units_replayed"):
+        for mishap in MISHAPS:
             counts = (step["statistics"].get(mishap, 0) for step in passes)
             self.evidence[f"steps with {mishap}"] += sum(map(bool, counts))
         self._steps_add_up(statuses)

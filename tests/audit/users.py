@@ -59,12 +59,18 @@ class Load:
         """Set whenever a run is seen to have saved some of its work, but not most."""
         self.aim = "(?!predict)"
         """The ids of the runs that set it."""
+        self.last_looks: list[Callable[[], None]] = []
+        """What users want to have read once more, when the faults have stopped."""
         self._http, self._token = httpx.Client(trust_env=False), token
         self._stopping, self._stopped = threading.Event(), threading.Event()
         self._users: list[threading.Thread] = []
         self._observations: list[str] = []
         self._runs: list[str] = []
         self._durable: set[str] = set()
+
+    @property
+    def stopping(self) -> bool:
+        return self._stopping.is_set()
 
     def start(self, seed: int, imagers: int) -> None:
         seeds = [itertools.count(seed * 10**6 + user * 10**3) for user in range(imagers + 1)]
@@ -142,13 +148,17 @@ class Load:
                 ledger = self._ledger(checkpoint["copies"], plan.unit_count)
                 saved += shares[ledger].sum() / plan.layout.facet_count
             for key, receipt in self._catalog.scan(f"predicted/{run}/").items():
-                index = json.loads(receipt.value)["index"]
-                if self._intact(index) and all(
-                    map(self._intact, json.loads(bytes(self._store.get(index["key"])))["refs"])
-                ):
+                if self._is_backed(json.loads(receipt.value)):
                     saved += shares[int(key.rpartition("/")[2])]
             if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
                 self.record.note("saved", run=run, reported=reported, saved=float(saved))
+
+    def _is_backed(self, receipt: Line) -> bool:
+        """A predict's index and all that it names. Of a regrouping, only the index is looked at."""
+        if receipt.get("report"):
+            return self._intact(json.loads(receipt["report"])["index"]) is not None
+        index = self._intact(receipt["index"])
+        return index is not None and all(map(self._intact, json.loads(index)["refs"]))
 
     def _is_durable(self, step: Line, expired: list[str]) -> bool:
         """A finished step's manifest, and every tile that it names, but for an expired image's."""
@@ -293,3 +303,5 @@ class Load:
             self._read_results(run)
         for path, index in itertools.product(self._observations, range(sky.CHUNKS)):
             self.insist("GET", f"{path}/chunks/{index}")
+        for look in self.last_looks:
+            look()

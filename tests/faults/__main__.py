@@ -49,6 +49,7 @@ def campaign(
     imagers: AuditCount = AuditUsers.imagers,
     astronomers: AuditCount = AuditUsers.astronomers,
     calibrators: AuditCount = AuditUsers.calibrators,
+    pushers: AuditCount = AuditUsers.pushers,
     aim: Annotated[
         str, typer.Option(help="With 'predict', faults wait for a predict to be part saved.")
     ] = AuditUsers.aim,
@@ -83,7 +84,7 @@ def campaign(
     if crowded:
         setup = replace(setup, facet_memory=str(tight_cap(shape, nodes)))
     everyone = Users(
-        users, shape, AuditUsers(imagers, astronomers, calibrators, aim) if audit else None
+        users, shape, AuditUsers(imagers, astronomers, calibrators, pushers, aim) if audit else None
     )
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = _new_folder(out)
@@ -104,6 +105,7 @@ def load(
     imagers: AuditCount = AuditUsers.imagers,
     astronomers: AuditCount = AuditUsers.astronomers,
     calibrators: AuditCount = AuditUsers.calibrators,
+    pushers: AuditCount = AuditUsers.pushers,
     pixels: int = 1024,
     chunks: int = 100,
     rows: Annotated[int, typer.Option(help="Of a typical chunk, with 16 channels.")] = 200,
@@ -113,7 +115,7 @@ def load(
     if audit and not catalog:
         raise typer.BadParameter("Give --catalog, or else --no-audit.")
     folder, address = _new_folder(out), Address(parse_urls(url), token)
-    team = AuditUsers(imagers, astronomers, calibrators) if audit else None
+    team = AuditUsers(imagers, astronomers, calibrators, pushers) if audit else None
     backends = open_store(store, create=False), open_catalog(catalog) if audit else None
     work = Load(folder, Users(users, Shape(pixels, chunks, rows), team), seed, address, *backends)
     work.start()

@@ -15,8 +15,9 @@ from skyfacet.catalog import Catalog
 from skyfacet.client.address import Locator
 from skyfacet.store import Store
 from tests.audit.calibrators import start_calibrators
+from tests.audit.push_judge import PushJudge
+from tests.audit.pushers import start_pushers
 from tests.audit.team import Team
-from tests.audit.team_judge import TeamJudge
 from tests.audit.users import Record
 from tests.faults.checker import Verdict, check
 from tests.faults.data import Shape
@@ -31,6 +32,7 @@ class AuditUsers:
     imagers: int = 3
     astronomers: int = 3
     calibrators: int = 2
+    pushers: int = 2
     aim: str = "(?!predict)"  # faults wait until a run whose id matches has saved some of its work
 
 
@@ -69,6 +71,7 @@ class Load:
             self.team.start(self._seed, audit.imagers)
             self.team.start_team(self._seed, audit.astronomers)
             start_calibrators(self.team, self._seed, audit.calibrators)
+            start_pushers(self.team, self._seed, audit.pushers)
         self.workload.start()
 
     def await_saved_work(self, seconds: float) -> None:
@@ -106,7 +109,7 @@ def judge(folder: Path) -> Verdict:
     verdict = check(History(folder))
     if not (folder / AUDIT_FOLDER).exists():
         return verdict
-    audit = TeamJudge(folder / AUDIT_FOLDER)
+    audit = PushJudge(folder / AUDIT_FOLDER)
     return replace(
         verdict,
         violations=verdict.violations | ({"audit": audit.problems} if audit.problems else {}),

@@ -70,11 +70,12 @@ def install() -> None:
 
 
 def plan_as_if_large() -> None:
-    """Give a small run many units, and have it clean on several facets, as a large run does."""
-    from skyfacet.planning import cleaning, units
+    """Give a small run many units or loads, and several facets to clean, as a large run has."""
+    from skyfacet.planning import cleaning, regrouping, units
 
     units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.001, 5
     cleaning.MIN_FACET = 16
+    regrouping._MIN_LOAD_BYTES = 2**19
 
 
 def _backend(name: str) -> type:
