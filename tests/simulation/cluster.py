@@ -33,7 +33,7 @@ from skyfacet.state.commits import DeposedError
 from skyfacet.state.identity import IdentifiedStore, identity_key
 from skyfacet.state.runs import Runs
 from skyfacet.store.hedged import HedgedStore
-from skyfacet.workers import unit_log
+from skyfacet.workers import gridder, unit_log
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.faults.inside.hooks import plan_as_if_large
 
@@ -52,6 +52,7 @@ class Node:
     supervisor: Process | None = None
     processes: dict[str, Process] = field(default_factory=dict)  # the latest, by keeper's name
     api: Context | None = None
+    cache: "_CacheDisk" = field(default_factory=lambda: _CacheDisk())
     relay: Relay = field(default_factory=Relay)
     redis: HeadState = field(default_factory=HeadState)  # what its latest Redis holds
     primary: str | None = None  # the node whose Redis that one replicates
@@ -74,6 +75,8 @@ class Cluster:
         self.fences: dict[Process, int] = {}
         """For each coordinator, the version of `leader` that it was started with."""
         self._heads: dict[int, Head] = {}  # by epoch
+        for node in self.nodes.values():
+            node.cache.chunk_seconds = chunk_seconds
         self._redis_server = world.random.choice(["redis"] * 5 + [None])
 
     @contextmanager
@@ -99,6 +102,7 @@ class Cluster:
             patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
             patch("gc.collect", _nothing),
             patch("psutil.net_io_counters", lambda **_: {}),
+            patch.object(gridder, "node_disk", lambda: self._own_node().cache),
             patch.object(unit_log, "FIRST_SECONDS", float("inf")),  # these are real seconds
             patch.multiple(
                 unit_log, Segment=_Segment, log_folder=lambda: "log", has_room=_has_room
@@ -248,6 +252,40 @@ class _Redis:
             return None
         node.redis = primary.redis.copy()
         return True
+
+
+class _CacheDisk:
+    """Stands in for the disk of a node's chunk cache. It is often slow, full, emptied or wrong."""
+
+    def __init__(self) -> None:
+        self.chunk_seconds = 0.0
+        """As with the store, a read takes this long on average, in place of gridding."""
+        self._entries: dict[str, bytes] = {}
+
+    def read(self, group: str, name: str, size: int) -> memoryview | None:
+        self._misbehave()
+        if (data := self._entries.get(name)) is None:
+            return None
+        time.sleep(2 * self.chunk_seconds * random.random())
+        chance, damaged = random.random(), bytearray(data)
+        damaged[len(data) // 2] ^= 0x40
+        if chance < 0.06:
+            another = random.choice([data, *self._entries.values()])
+            data = self._entries[name] = random.choice([bytes(damaged), data[:-1], another])
+        return memoryview(bytearray(data[:size]))
+
+    def write(self, group: str, name: str, data: memoryview) -> None:
+        self._misbehave()
+        if random.random() < 0.95:
+            self._entries[name] = bytes(data)
+
+    def _misbehave(self) -> None:
+        chance = random.random()
+        time.sleep(random.choice([1, 30]) if chance < 0.004 else 0.001)
+        if chance > 0.999:
+            self._entries.clear()
+        if chance > 0.995:
+            raise OSError("The disk has failed.")
 
 
 class _Segment:

@@ -122,7 +122,13 @@ class Judge:
             require(run.progress >= before.progress, 5, f"The progress of run {id} fell.")
             self._counts["steps completed"] += run.steps_done - before.steps_done
             for step in run.steps[before.steps_done : run.steps_done]:
-                for name in ("facets_adopted", "units_adopted", "units_from_logs"):
+                for name in (
+                    "facets_adopted",
+                    "units_adopted",
+                    "units_from_logs",
+                    "cache_read_bytes",
+                    "store_read_bytes",
+                ):
                     self._counts[name.replace("_", " ")] += int(step.statistics.get(name, 0))
         require((run.progress == 1) == (run.state == "complete"), 5, f"Run {id} shows 1 wrongly.")
         named, known = dict(self._objects_of(run)), self._named.get(id, {})

@@ -20,6 +20,17 @@ FacetMemory = Annotated[
     str | None,
     typer.Option(metavar="SIZE", help="Cap on a node's facet worker. Default: derived."),
 ]
+CacheSize = Annotated[
+    str | None,
+    typer.Option(
+        metavar="SIZE",
+        help="Of a node's cache of chunks from a remote store; 0 for none. Default: half its disk.",
+    ),
+]
+CacheFolder = Annotated[
+    Path | None,
+    typer.Option(help="For that cache, on a fast local disk. Default: in the scratch folder."),
+]
 TlsCert = Annotated[
     Path | None, typer.Option(metavar="PEM", help="Serve the API by TLS, with this certificate.")
 ]
@@ -53,6 +64,8 @@ def up(
     tls_cert: TlsCert = None,
     tls_key: TlsKey = None,
     log_format: LogFormat = "text",
+    cache_size: CacheSize = None,
+    cache_folder: CacheFolder = None,
 ) -> None:
     """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
     _start_no_blas_threads()
@@ -62,6 +75,7 @@ def up(
     from skyfacet.node.tls import Tls
 
     os.environ[FORMAT] = log_format
+    _set_up_cache(cache_size, cache_folder)
     log_to_stderr("WARNING", "up")
     caps, tls = (_bytes(gridder_memory), _bytes(facet_memory)), Tls.checked(tls_cert, tls_key)
     settings = LocalSettings(nodes, cores_per_node, port, *caps, store, catalog, tls)
@@ -128,6 +142,8 @@ def node(
     ] = None,
     gridder_memory: GridderMemory = None,
     facet_memory: FacetMemory = None,
+    cache_size: CacheSize = None,
+    cache_folder: CacheFolder = None,
     api: Annotated[bool, typer.Option(help="Serve the HTTP API.")] = True,
     lead: Annotated[bool, typer.Option(help="Stand for election as leader.")] = True,
     tls_cert: TlsCert = None,
@@ -147,6 +163,7 @@ def node(
     from skyfacet.node.tls import Tls
 
     os.environ[FORMAT] = log_format
+    _set_up_cache(cache_size, cache_folder)
     name = name or socket.gethostname().split(".")[0]
     cores = machine.usable_cores() if cores is None else cores
     gridder_cap, facet_cap = machine.memory_caps(
@@ -180,6 +197,14 @@ def _start_no_blas_threads() -> None:
     from skyfacet.node.processes import ONE_BLAS_THREAD
 
     os.environ.update(ONE_BLAS_THREAD)
+
+
+def _set_up_cache(size: str | None, folder: Path | None) -> None:
+    """Gridders inherit these settings in their environment."""
+    from skyfacet.store.cache import BYTES_VARIABLE, FOLDER_VARIABLE
+
+    os.environ[BYTES_VARIABLE] = str(quantities.byte_size(size)) if size else ""
+    os.environ[FOLDER_VARIABLE] = str(folder.absolute()) if folder else ""
 
 
 def _bytes(size: str | None) -> int | None:

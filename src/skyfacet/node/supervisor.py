@@ -42,6 +42,7 @@ from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Leader, decode
+from skyfacet.store.cache import FOLDER_VARIABLE
 
 log = logging.getLogger(__name__)
 
@@ -246,6 +247,8 @@ class Supervisor:
         command = engine.raylet_command(self._settings, self._folders, self._relay.address)
         unit_log = os.environ.get(UNIT_LOG) or str(self._folders.run)
         variables = {EPOCH: str(term.leader.session), UNIT_LOG: unit_log}
+        cache = os.environ.get(FOLDER_VARIABLE) or Path(self._settings.scratch) / "cache"
+        variables[FOLDER_VARIABLE] = str(Path(cache).absolute())
         return Launch(command, term.leader.session, variables)
 
     def _coordinator_launch(self, term: Term) -> Launch:

@@ -1,5 +1,6 @@
 """What the coordinator, the gridders and the facet workers say to each other."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -61,6 +62,7 @@ class Gridded:
     spent: Spent
     report: Any = None  # for the operation: see `Gridding.report`
     logged: bool = False  # they will probably be in the gridder's log, after their release too
+    read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
 
 
 @dataclass(frozen=True)

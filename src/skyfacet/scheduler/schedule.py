@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.planning import Plan
 from skyfacet.scheduler.fair_share import Portion
+from skyfacet.scheduler.locality import HomeQueues
 from skyfacet.scheduler.messages import Incarnation, Spent, Worker
 from skyfacet.scheduler.placement import Demand, Homes, place
 from skyfacet.scheduler.residency import Residency
@@ -111,6 +112,7 @@ class Schedule(ABC):
         self._pending: list[tuple[float, int]] = []  # a heap, so that a replay goes first
         self._is_pending: set[int] = set()
         self._pending_cost = 0.0
+        self._by_home: HomeQueues | None = None
         self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
         self._off_cores: dict[int, Attempt] = {}  # running, but only to write their results
         self._writing: Counter[Worker] = Counter()  # those, by gridder
@@ -182,6 +184,12 @@ class Schedule(ABC):
 
     # Handing out units
 
+    def prefer(self, homes: dict[int, str]) -> None:
+        """From now on, give each of these units to the named node unless that would cost time."""
+        self._by_home = HomeQueues(homes, self._turns, isinstance(self._turns, range))
+        for unit in self._is_pending:
+            self._by_home.add(unit)
+
     def _best_turns(self) -> NDArray[np.float64]:
         """Return a sort key for each unit: the costliest goes first, so that the pass ends evenly.
 
@@ -218,15 +226,16 @@ class Schedule(ABC):
                 return accused if due else None
             self.quarantine.acquit(accused)
         while self._pending and not self._is_open(self._pending[0][1]):
-            _, taken = heapq.heappop(self._pending)
-            self._is_pending.remove(taken)
-            self._pending_cost -= self.plan.costs[taken]
+            self._dequeue(heapq.heappop(self._pending)[1])
         if not self._pending:
             # One that still writes may be the very gridder that is overdue.
             return self._straggler(now) if idle and not self._writing[gridder] else None
+        _, unit = self._pending[0]
+        if self._by_home:
+            crowd = gridders or len(self._by_gridder)
+            unit = self._by_home.choose(unit, gridder.node, crowd, self._is_open)
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
-        _, unit = self._pending[0]
         in_time = self._cost_until(unit, gridder) * gridders <= self._pending_cost
         return unit if idle or in_time or not gridders else None
 
@@ -245,6 +254,9 @@ class Schedule(ABC):
             next(self._ids) if id is None else id, unit, gridder, now, cost, trial, adopted
         )
         self.counts["units_speculated"] += unit in self._by_unit and not adopted
+        self._dequeue(unit)
+        if self._by_home:
+            self._by_home.begun(gridder.node)
         self.running[attempt.id] = attempt
         self._by_gridder[gridder].append(attempt)
         self._by_unit.setdefault(unit, []).append(attempt)
@@ -329,6 +341,14 @@ class Schedule(ABC):
                 self._is_pending.add(unit)
                 self._pending_cost += self.plan.costs[unit]
                 heapq.heappush(self._pending, (self._turns[unit], unit))
+                if self._by_home:
+                    self._by_home.add(unit)
+
+    def _dequeue(self, unit: int) -> None:
+        """The unit may stay in the heaps, from which it is dropped when it comes to the top."""
+        if unit in self._is_pending:
+            self._is_pending.remove(unit)
+            self._pending_cost -= self.plan.costs[unit]
 
     def _straggler(self, now: float) -> int | None:
         """Return a unit whose only attempt is overdue, so that it can be tried elsewhere too.

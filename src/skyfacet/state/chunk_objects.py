@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import DamagedError
 from skyfacet.state.chunk_format import split_sections
-from skyfacet.store import Bytes, Ref, Store, checksum, is_in_memory, read, read_ranges
+from skyfacet.store import Bytes, RangeReader, Ref, Store, checksum, is_in_memory, read, read_ranges
 
 LOCATION = np.dtype(
     [
@@ -81,13 +81,15 @@ class StoredChunk:
             [each.hex() for each in location["section_checksums"].tolist()],
         )
 
-    def read(self, store: Store, first: Section, last: Section) -> list[memoryview]:
+    def read(
+        self, store: Store, first: Section, last: Section, reader: RangeReader = read_ranges
+    ) -> list[memoryview]:
         """Read and check the sections from `first` to `last`, inclusive, in one request."""
         wanted = slice(first, last + 1)
         ranges = list(zip(self.section_sizes[wanted], self.section_checksums[wanted], strict=True))
         start = sum(self.section_sizes[:first])
         try:
-            return read_ranges(store, self.key, self.offset + start, ranges)
+            return reader(store, self.key, self.offset + start, ranges)
         except DamagedError:
             with suppress(DamagedError):
                 return read_ranges(store, self._replacement_key, start, ranges)

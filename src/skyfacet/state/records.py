@@ -369,6 +369,8 @@ class Live:
     placement: dict[str, list[int]] = field(default_factory=dict)  # node name -> its facets
     facets_streamed: tuple[float, ...] = ()  # invert: the share of the pass that each facet holds
     sample_streamed: bytes = b""  # a bit for each chunk of `Plan.sample`
+    cache_read_bytes: int = 0  # of chunks that this pass has found in the nodes' caches
+    store_read_bytes: int = 0  # and of those that it has read from the store
 
     def of(self, run: Run) -> "Live":
         """Return this progress as users see it, saying so if the run is paused and at rest.

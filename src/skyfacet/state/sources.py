@@ -24,7 +24,7 @@ from skyfacet.state.chunk_format import (
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.chunk_table import ChunkTable
 from skyfacet.state.records import Observation, SimulationSpec, decode
-from skyfacet.store import Bytes, Store, read
+from skyfacet.store import Bytes, RangeReader, Store, read, read_ranges
 
 if TYPE_CHECKING:
     from skyfacet.simulate import Simulation
@@ -155,12 +155,14 @@ class WholeSource(ChunkSource):
         return (summaries["footprint"] for summaries in self.summaries())
 
 
-def whole_source(store: Store, observation: Observation) -> WholeSource:
+def whole_source(
+    store: Store, observation: Observation, reader: RangeReader = read_ranges
+) -> WholeSource:
     if observation.state != "sealed":
         raise ConflictError(f"{observation.name} is not all here yet: finish its ingest first.")
     if observation.recipe and observation.streamed:
         return _GeneratedChunkSource(simulation_of(observation.recipe))
-    return _StoredChunkSource(store, observation)
+    return _StoredChunkSource(store, observation, reader)
 
 
 def simulation_of(recipe: SimulationSpec) -> "Simulation":
@@ -188,16 +190,20 @@ class OpenStoredChunk(OpenChunk):
     stored: StoredChunk
     sampling: Sampling
     weight_columns: int
+    reader: RangeReader
 
     @classmethod
-    def open(cls, store: Store, stored: StoredChunk) -> "OpenStoredChunk":
-        [section] = stored.read(store, Section.COORDINATES, Section.COORDINATES)
+    def open(
+        cls, store: Store, stored: StoredChunk, reader: RangeReader = read_ranges
+    ) -> "OpenStoredChunk":
+        [section] = stored.read(store, Section.COORDINATES, Section.COORDINATES, reader)
         sampling, weight_columns = decode_coordinates(section)
-        return cls(store, stored, _with_shared_frequencies(sampling), weight_columns)
+        return cls(store, stored, _with_shared_frequencies(sampling), weight_columns, reader)
 
     def read(self, visibilities: bool = True) -> Chunk:
         last = Section.VISIBILITIES if visibilities else Section.WEIGHTS
-        sections, shape = self.stored.read(self.store, Section.WEIGHTS, last), self.sampling.shape
+        sections = self.stored.read(self.store, Section.WEIGHTS, last, self.reader)
+        shape = self.sampling.shape
         weights = decode_weights(sections[0], (shape[0], self.weight_columns))
         if visibilities:
             return Chunk(self.sampling, decode_visibilities(sections[1], shape), weights)
@@ -228,8 +234,8 @@ def _frequencies(encoded: bytes) -> NDArray[np.float64]:
 
 
 class _StoredChunkSource(WholeSource):
-    def __init__(self, store: Store, observation: Observation) -> None:
-        self._store, self._observation = store, observation
+    def __init__(self, store: Store, observation: Observation, reader: RangeReader) -> None:
+        self._store, self._observation, self._reader = store, observation, reader
 
     @cached_property
     def contents(self) -> Contents:
@@ -244,7 +250,7 @@ class _StoredChunkSource(WholeSource):
         return self._table.summaries()
 
     def open(self, index: int) -> OpenChunk:
-        return OpenStoredChunk.open(self._store, self._locate(index))
+        return OpenStoredChunk.open(self._store, self._locate(index), self._reader)
 
     def encoded(self, index: int) -> list[Bytes]:
         return [*self._locate(index).read(self._store, Section.COORDINATES, Section.VISIBILITIES)]

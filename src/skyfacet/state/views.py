@@ -24,18 +24,20 @@ from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.records import Observation, encode
 from skyfacet.state.sources import ChunkSource, OpenChunk, WholeSource, whole_source
-from skyfacet.store import Store, checksum, read
+from skyfacet.store import RangeReader, Store, checksum, read, read_ranges
 
 _BLOCK_BITS = 4096
 
 
-def open_source(store: Store, observation: Observation) -> ChunkSource:
+def open_source(
+    store: Store, observation: Observation, reader: RangeReader = read_ranges
+) -> ChunkSource:
     """Open a reader of the chunks of a sealed observation, or of a stored view of several."""
     members, picks = observation.members, observation.table
     if not members:
-        return whole_source(store, observation)
+        return whole_source(store, observation, reader)
     assert picks is not None
-    sources = [whole_source(store, member) for member in members]
+    sources = [whole_source(store, member, reader) for member in members]
     return View(observation, sources, lambda: bytes(read(store, picks)))
 
 

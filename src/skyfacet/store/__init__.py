@@ -6,7 +6,7 @@ An object counts for nothing until the catalog names it.
 
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import islice
@@ -162,6 +162,10 @@ def read_ranges(
         _require(checksum(parts[-1]), Ref(key, size, expected))
         data = data[size:]
     return parts
+
+
+RangeReader = Callable[[Store, str, int, Sequence[tuple[int, str]]], list[memoryview]]
+"""`read_ranges`, or something that gives the same answers from a cache."""
 
 
 def read_unchecked(store: Store, key: str, start: int, size: int) -> memoryview:

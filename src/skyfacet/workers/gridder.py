@@ -37,6 +37,7 @@ from skyfacet.state.runs import folder
 from skyfacet.state.sources import ChunkSource, OpenChunk
 from skyfacet.state.views import open_source
 from skyfacet.store import Store, write
+from skyfacet.store.cache import ChunkCache, CountingReader, node_disk
 from skyfacet.transform import (
     Unit,
     Workspace,
@@ -73,6 +74,7 @@ class _Attempt:
 @dataclass
 class _State:
     source: ChunkSource
+    reader: CountingReader
     log: UnitLog
     attempts: dict[int, _Attempt] = field(default_factory=dict)  # until they fail or are released
     logged: dict[int, tuple[int, Gridded]] = field(default_factory=dict)  # as in `Holding`
@@ -130,6 +132,8 @@ class Gridder(Actor[_State]):
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
         self._behind = WriteBehind(self._store, writers, IO_BYTES)
         self._reserve = Reserve(memory)
+        disk = node_disk() if store.remote else None
+        self._chunk_cache = ChunkCache(disk, READ_THREADS) if disk else None
         self._log_writer = ThreadPoolExecutor(1, "log")
         self._tidy_soon()
 
@@ -140,7 +144,10 @@ class Gridder(Actor[_State]):
             if not self._jobs and self._core.acquire(timeout=0.1):
                 self._reserve.workspace(job.layout, job.sample_bytes)
                 self._core.release()
-        return _State(open_source(self._store, job.observation), UnitLog(self._log_writer))
+        # A rewrite reads its input once, and later passes read what it has written.
+        reader = CountingReader(None if isinstance(job.operation, Rewrite) else self._chunk_cache)
+        source = open_source(self._store, job.observation, reader)
+        return _State(source, reader, UnitLog(self._log_writer))
 
     def _holding(self, job: str, state: _State) -> Holding:
         attempts = {id: each.unit for id, each in list(state.attempts.items())}
@@ -182,7 +189,7 @@ class Gridder(Actor[_State]):
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
             logged = made.images is not None and state.log.add(attempt, made.images, spent.busy)
             sizes_made = made.size, made.facet_bytes, made.subgrids, count
-            result = Gridded(*sizes_made, spent, made.report, logged)
+            result = Gridded(*sizes_made, spent, made.report, logged, state.reader.take_counts())
             if logged:
                 state.logged[attempt] = number, result
             return state.keep_result(attempt, result)

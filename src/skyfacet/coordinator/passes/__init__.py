@@ -52,4 +52,7 @@ async def new_pass(context: Context, runs: Runs, fenced: FencedRun, id: str) -> 
         return MapPass(context, fenced, job, schedule, served)
     assert isinstance(operation, Reduce)
     model = await retry_until_available(operation.model.image, store) if operation.model else None
-    return ReducePass(context, fenced, job, plan, model)
+    reduce, observation = ReducePass(context, fenced, job, plan, model), job.observation
+    if store.remote and not observation.streamed:
+        await reduce.follow(context.locality.holders(observation.id, observation.accepted.chunks))
+    return reduce

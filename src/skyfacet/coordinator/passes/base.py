@@ -5,7 +5,7 @@ import logging
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 from skyfacet.coordinator.fleet import Clock, Fleet, WorkerLostError
@@ -21,6 +21,7 @@ from skyfacet.errors import (
 )
 from skyfacet.operations.base import Gathered, Job, Operation
 from skyfacet.runtime import Method
+from skyfacet.scheduler.locality import Locality
 from skyfacet.scheduler.messages import (
     Freed,
     GoneError,
@@ -95,6 +96,7 @@ class Context:
     feed_all: Callable[[], None]
     released: dict[Worker, Released]
     """Goes with each gridder's next unit, of any run: only then is the room needed."""
+    locality: Locality = field(default_factory=Locality)
 
 
 class Pass(ABC, Generic[S, O]):

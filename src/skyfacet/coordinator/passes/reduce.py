@@ -20,6 +20,7 @@ from skyfacet.errors import DamagedError
 from skyfacet.operations.base import Gathered, Job, Reduce
 from skyfacet.planning import Plan
 from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save, Trim
+from skyfacet.scheduler.locality import ChunkHolders
 from skyfacet.scheduler.messages import Delivery, Incarnation, Offer, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import Attempt
@@ -46,6 +47,13 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self._reports: dict[int, Any] = {}  # by unit
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
+        self._holders: ChunkHolders | None = None
+
+    async def follow(self, holders: ChunkHolders) -> None:
+        """Send units to the nodes that have read their chunks before, and note who reads them."""
+        self._holders, nodes = holders, {gridder.node for gridder in self._fleet.gridders}
+        if homes := await asyncio.to_thread(holders.homes, self.schedule.plan, nodes):
+            self.schedule.prefer(homes)
 
     def adopt(self, job: InheritedJob) -> None:
         super().adopt(job)
@@ -83,6 +91,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             hosts = self.schedule.facets.by_host() if self._model else {}
             result = await self._call_gridder(attempt, Gridder.grid, hosts, attempt.unit)
         self._reports[attempt.unit] = result.report
+        self.schedule.counts.update(result.read)
+        if self._holders:
+            chunks, whole = self.schedule.plan.unit(attempt.unit), self.operation.READS_VISIBILITIES
+            self._holders.record(chunks, attempt.gridder.node, whole)
         self.schedule.gridded(attempt, result, self._now())
         if not self.schedule.running:
             self._gridders_idle.set()

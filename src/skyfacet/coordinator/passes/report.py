@@ -25,6 +25,8 @@ COUNTS = (
     "saving_seconds",
     "contributions",
     "exchanged_bytes",
+    "cache_read_bytes",
+    "store_read_bytes",
 )
 
 
@@ -60,6 +62,8 @@ class Report:
             placement,
             tuple(round(share, 3) for share in schedule.facets_streamed),
             np.packbits(schedule.are_streamed(sampled_units)).tobytes(),
+            schedule.counts["cache_read_bytes"],
+            schedule.counts["store_read_bytes"],
         )
 
     def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:

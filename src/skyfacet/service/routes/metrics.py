@@ -143,6 +143,10 @@ def _active_run_metrics(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     yield _gauge("run_streamed", "Of the present pass, saved or not.", streamed, "run")
     rates = {(id,): live.rate for id, live in lives.items()}
     yield _gauge("run_visibilities_per_second", "Over the last few seconds.", rates, "run")
+    read = {(id, "cache"): live.cache_read_bytes for id, live in lives.items()}
+    read |= {(id, "store"): live.store_read_bytes for id, live in lives.items()}
+    meaning = "Of chunks in the present pass, from the nodes' caches or from the store."
+    yield _gauge("run_read_bytes", meaning, read, "run", "origin")
     waits = {(id, live.waiting_for): 1 for id, live in lives.items()}
     yield _gauge("run_waiting", "What holds it back.", waits, "run", "reason")
 
