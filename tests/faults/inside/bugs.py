@@ -54,7 +54,7 @@ def non_atomic_chunk(store: Any) -> None:
         put(self, key, data)
 
     store.put = in_halves
-    predictions.read = lambda source, ref, start: source.get(ref.key, ref.size, start)
+    predictions.read = lambda source, ref, start=0: source.get(ref.key, ref.size, start)
 
 
 def progress_from_memory(_: Any) -> None:
