@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Any
 
 ONE_ARENA = {"MALLOC_ARENA_MAX": "1"}
-"""With an arena for each thread, a worker keeps every thread's peak. This must be in the
-environment, because Ray starts its threads before any of our code runs."""
+"""The environment that makes malloc use one arena, so a worker does not keep every thread's peak.
+It must be set before the process starts, because Ray starts threads before any of our code runs."""
 
 PAGE = mmap.PAGESIZE
 

@@ -24,19 +24,19 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
-"""XXH3-128 of a binary body, in hex. Whoever receives the body checks it."""
+"""The HTTP header with a binary body's XXH3-128 checksum, in hex, which its receiver checks."""
 
 MAX_CHUNKS_AT_ONCE = 48  # in one request, and so in one stored object and one commit
 
 MAX_SENDERS = 1024  # of one observation
 
 LARGEST_TILE = 2048
-"""Pixels along the side of a model's tile."""
+"""The most pixels along the side of an uploaded model's tile."""
 
 CHECKPOINT_SECONDS = 300.0
 
 MAX_PORTIONS = 256
-"""Observations times sub-bands, in one run. Its record lists them, and every commit writes it."""
+"""The most observations times sub-bands in one run, since every commit writes their list."""
 
 Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
 Index = Annotated[int, Field(ge=0, lt=2**31)]

@@ -10,14 +10,14 @@ ABSENT = 0
 """The version of a key that does not exist."""
 
 MAX_KEYS = 100
-"""Keys that one commit may expect, keys that it may change, and keys that one call may get."""
+"""The most keys that one commit may expect, or change, and that one call may get."""
 
 LARGEST_COMMIT = 8 * 2**20
-"""Bytes in all the values of one commit."""
+"""The most bytes in all the values of one commit."""
 
 
 Change = tuple[dict[str, int], dict[str, bytes], list[str]]
-"""What a commit is to expect, put and delete."""
+"""A commit to the catalog: the versions to expect, the values to put and the keys to delete."""
 
 
 @dataclass(frozen=True)

@@ -25,13 +25,13 @@ from skyfacet.failover import Failover
 Json = dict[str, Any]
 
 GET_SECONDS = 1.5
-"""A member that takes longer over one key is paused or cut off."""
+"""The timeout for reading one key. An etcd member that takes longer is paused or cut off."""
 
 WORK_SECONDS = 5.0
-"""For a commit, one page of a scan, or several keys."""
+"""The timeout for a commit, one page of a scan, or a read of several keys."""
 
 PATIENCE_SECONDS = 6.0
-"""Enough for an election."""
+"""How long a read is retried, which is enough for etcd to elect a new leader."""
 
 PAGE_KEYS = 2000
 

@@ -1,7 +1,7 @@
 """A catalog in one SQLite file, on a local disk.
 
 Many processes may open it, but one that is paused in mid-commit blocks every other writer.
-Processes that may be paused should go through `catalog_socket` instead.
+Processes that may be paused should go through `socket_client` instead.
 
 Commits that wait for the same fsync go into one transaction. Each is still judged on its own, in
 order, and none is answered until all are durable.

@@ -10,7 +10,7 @@ from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
-"""Those that lie beside the restored image."""
+"""The images that are written beside the restored one."""
 
 Mask = Annotated[
     str | None, typer.Option(metavar="MASK.fits", help="Clean only where this is not 0.")

@@ -16,7 +16,7 @@ from skyfacet.data import quantities
 from skyfacet.errors import BadInputError, ConflictError
 
 Target = tuple[str, Callable[[], None]]
-"""What something is called, and how to delete it."""
+"""Something to delete: its description, and the function that deletes it."""
 
 
 def pause(run: RunId) -> None:

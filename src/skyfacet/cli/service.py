@@ -20,7 +20,7 @@ from skyfacet.errors import ConflictError
 from skyfacet.node.processes import in_use, sole_use
 
 _TEMPORARY = "temporary"
-"""The folder that is locked while the home's cluster is some command's own."""
+"""The folder that is locked while the local cluster is a temporary one, started by a command."""
 
 _CORES_PER_NODE = 8
 _MAX_NODES = 4

@@ -22,7 +22,8 @@ class Address:
 
 
 Locator = Callable[[], Address]
-"""Asked again after every failure. Raises `UnavailableError` while there is no service."""
+"""A function that finds the service, or raises `UnavailableError`. It is called after each
+failure."""
 
 
 def parse_urls(text: str) -> tuple[str, ...]:

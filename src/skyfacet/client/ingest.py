@@ -52,10 +52,10 @@ UPLOADS_PER_PROCESS = 2
 MAX_PROCESSES = 32
 PROCESS_BYTES = 2**29
 VISIBILITIES_PER_PROCESS = 10**7
-"""Fewer are sent sooner than a new process starts."""
+"""The fewest visibilities that are worth starting another sending process for."""
 
 REQUEST_SAMPLES = 2**21
-"""Chunks travel together up to this size, which is 17 to 25 MB, and are stored as one object."""
+"""The most samples in one upload, which is 17 to 25 MB, and is stored as one object."""
 
 SEVERAL_SENDERS = "files-of-several-senders"
 """The fingerprint of an observation whose files no one sender knows. Each declares its own."""

@@ -46,7 +46,8 @@ class Jobs(Api):
     """The client's methods for queueing runs: invert, predict, solve, selfcal and regroup."""
 
     owner: str
-    """Written on what is submitted, if the token is the cluster's own."""
+    """The owner that is recorded for new runs and observations, if the token is the cluster's
+    own."""
 
     def suggest(
         self,

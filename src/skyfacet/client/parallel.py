@@ -21,7 +21,7 @@ from skyfacet.errors import SkyfacetError
 A = TypeVar("A")
 R = TypeVar("R")
 Progress = Callable[[int, int], None]
-"""Told how many pieces are done, and of how many."""
+"""A callback that is told how many pieces of a transfer are done, and how many there are."""
 
 _forking_allowed = threading.Event()
 

@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 _MJD_ZERO = datetime(1858, 11, 17, tzinfo=UTC)
 TIME_SLACK = 0.0005
-"""Seconds beyond each end of a range, so that a time from `date_text` selects its dump."""
+"""The seconds added to each end of a time range, so that a rounded time still selects its dump."""
 
 
 _DISTANCE = "Such as 100, 2klambda, or in metres 50m or 3km."

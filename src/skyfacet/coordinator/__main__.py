@@ -21,7 +21,7 @@ from skyfacet.state.runs import Runs
 log = logging.getLogger("skyfacet.coordinator")
 
 OBJECTS_BETWEEN_COLLECTIONS = 100_000
-"""Offers live for a second or two. By default, the collector would walk them all several times."""
+"""The garbage collector's threshold, raised so that it does not keep walking short-lived offers."""
 
 
 def main() -> None:

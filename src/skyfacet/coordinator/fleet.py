@@ -40,12 +40,12 @@ ADOPTION_SECONDS = 3.0
 """How long a new coordinator waits to hear what the workers hold. Later answers are not used."""
 
 REPLACEMENT_SECONDS = 5.0
-"""The same, for the replacement of a facet worker on a node that is otherwise well."""
+"""The longest that facets wait for a replacement facet worker on a node that is otherwise well."""
 
 GRIDDER_PINGS_PER_SECOND = 50
 NODE_PINGS_PER_SECOND = 250
 NODE_PING_SECONDS = 0.5
-"""Between pings of each facet worker, which stands for its node."""
+"""The seconds between pings of each facet worker, which stands for its node."""
 
 LATE_SECONDS = 1.0
 """Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
@@ -56,7 +56,7 @@ DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 LINK_SECONDS = 1.0
 LINK_TIMINGS_PER_SECOND = 50
 LINK_PEERS = 3
-"""A node times its link with only so many others, since each pair keeps a connection."""
+"""The number of other nodes that a node times its link with, since each pair keeps a connection."""
 
 Role = type[Gridder] | type[FacetWorker]
 

@@ -18,7 +18,7 @@ from skyfacet.state.runs import Runs
 log = logging.getLogger(__name__)
 
 SWEEP_SECONDS = 5.0
-"""Between an end or a deletion and its sweep, by when the writes and reads under way are over."""
+"""The delay before deleting an ended run's leftovers, by when its writes and reads are over."""
 
 IDLE_UPLOAD_SECONDS = 3600.0
 """An upload of a model that sends no tile for so long, or up to twice that, is given up."""

@@ -16,7 +16,7 @@ from skyfacet.state.records import Run, encode
 from skyfacet.store import checksum
 
 CLAIM_SECONDS = 60.0
-"""No new run starts while old jobs hold memory, so a job that is not adopted by then is ended."""
+"""The seconds after which a job that no pass has adopted is ended, since it blocks new runs."""
 
 
 def new_job_id(run: Run) -> str:

@@ -1,7 +1,7 @@
 """The coordinator: one for each epoch, on the leader. It admits runs and shares out the workers.
 
 It is a single event loop, and keeps nothing that matters: its successor starts from the catalog.
-What it decides is in `decisions`, and what it commits is in `skyfacet.state.commits`.
+What it decides is in `scheduler`, and what it commits is in `skyfacet.state.commits`.
 """
 
 import asyncio
@@ -60,15 +60,15 @@ EMPTY_QUEUE_SECONDS = 0.01
 TICK_SECONDS = 0.25
 NODES_SECONDS = 0.5
 USE_SECONDS = 10.0
-"""Between commits of what each owner has used, which is all of it that a new leader can lose."""
+"""The seconds between commits of each owner's usage, which is the most a new leader can lose."""
 
 OVERDUE_SECONDS = 30.0
 RETRY_SECONDS = 30.0
-"""Before a run that could be neither read nor failed is tried again, or a failed chore is."""
+"""The delay before retrying a failed background task, or a run that could not even be failed."""
 
 MISSING_POLL_SECONDS = 2.0
 MISSING_RETRY_SECONDS = 600.0
-"""A suspended run is tried again this often even so, in case it can now do without the object."""
+"""The seconds between retries of a run that lacks an object, in case it can now do without it."""
 
 IO_THREADS = 64
 

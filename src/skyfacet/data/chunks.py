@@ -14,7 +14,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 
 LARGEST_CHUNK = 2**22
-"""Visibilities in any chunk."""
+"""The most visibilities that one chunk may have."""
 
 _ALL = slice(None)
 _FARTHEST = 1e30  # metres: off any grid, but finite as a float32
@@ -103,7 +103,7 @@ class Chunk:
     weights: NDArray[np.float32]  # [row, channel], or [row, 1] where a row has one weight
     whole: "Tally | None" = None  # the `tally` of the chunk that it was cut from, if it was
     factors: NDArray[np.complex64] | None = None
-    """[row], by which the visibilities are yet to be multiplied. Gridding does that as it goes."""
+    """Gain corrections, as [row], that are yet to be applied. Gridding applies them as it goes."""
 
     def multiplied(self) -> "Chunk":
         """Return the chunk with its `factors` applied to its visibilities."""
@@ -188,7 +188,7 @@ FOOTPRINT = np.dtype(
         ("channels", "<u4"),
     ]
 )
-"""All that the planner knows of a chunk."""
+"""The record of a chunk's size and its bounds in (u, v, w), which is all that the planner knows."""
 
 EXTENT = np.dtype(
     [
@@ -200,13 +200,13 @@ EXTENT = np.dtype(
         ("rows", "<u4"),
     ]
 )
-"""The part of a footprint that depends on the rows alone, and not on their frequencies."""
+"""The record of some rows' bounds in metres: the part of a footprint that is free of frequency."""
 
 PLACE = np.dtype([("window", "<u4"), ("first_channel", "<u4"), ("times", "<f8", 2)])
-"""Where a chunk lies in its observation. Its times are the earliest and the latest."""
+"""The record of a chunk's spectral window, first channel, and earliest and latest times."""
 
 SUMMARY = np.dtype([("footprint", FOOTPRINT), ("weight_sum", "<f8"), *PLACE.descr])
-"""Enough to choose a chunk and to count it, without reading it."""
+"""The record that is enough to select a chunk and to count it, without reading it."""
 
 
 def tally_of(summaries: NDArray[np.void]) -> Tally:

@@ -9,7 +9,7 @@ from skyfacet.errors import BadInputError
 
 MAX_ANTENNAS = 2**16
 MAX_DUMPS = 2**17
-"""That are listed. Data whose baselines were averaged unevenly may have a time for each row."""
+"""The most distinct times that an observation lists. Unevenly averaged data may have one a row."""
 
 
 @dataclass(frozen=True)

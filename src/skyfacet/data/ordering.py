@@ -27,7 +27,7 @@ from skyfacet.data.chunks import LARGEST_CHUNK, polar_coordinates
 
 MAX_BLOCK_ROWS = 2**21
 MAX_BLOCK_SAMPLES = 2**29
-"""Bounds on a block of several dumps. A single dump may exceed them."""
+"""The most rows and samples in a block of dumps that is sorted together, unless it is one dump."""
 
 MAX_CHUNK_CHANNELS = 2048
 MAX_CHUNK_ROWS = 2**15

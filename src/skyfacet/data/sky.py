@@ -20,7 +20,7 @@ _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
 Stokes = Literal["I", "Q", "U", "V"]
 STOKES: tuple[Stokes, ...] = ("I", "Q", "U", "V")
-"""In the order of their codes in FITS and in casacore, which count from 1."""
+"""The Stokes parameters, in the order of their codes in FITS and casacore, which count from 1."""
 
 
 @dataclass(frozen=True)

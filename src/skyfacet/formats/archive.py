@@ -13,10 +13,10 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.correlations import Samples, SpectralSetup
 
 Rows = NDArray[np.int64]
-"""Row numbers, ascending."""
+"""An array of a file's row numbers, in ascending order."""
 
 LABEL = np.dtype([("time", np.float64), ("antennas", np.int32, 2), ("excluded", np.bool_)])
-"""A row is excluded if it is flagged as a whole, or is an autocorrelation."""
+"""The record of a row's time, its antennas, and whether it is flagged or an autocorrelation."""
 
 ALL_CHANNELS = slice(None)
 
@@ -53,7 +53,7 @@ class VisibilityReader(ABC):
     row_counts: dict[int, int]  # by setup
 
     probe_runs: int
-    """How many scattered places are cheap to read."""
+    """How many scattered places in the file are cheap enough to read for its fingerprint."""
 
     @abstractmethod
     def field(self) -> Field: ...

@@ -19,7 +19,7 @@ _SUMS: dict[Stokes, list[tuple[str, str, int, complex]]] = {
     "U": [("XY", "YX", 1, 1), ("RL", "LR", -1, -1j)],
     "V": [("XY", "YX", -1, -1j), ("RR", "LL", -1, 1)],
 }
-"""`CorrelationPair` by name, for linear feeds and for circular ones."""
+"""The pair of correlations that forms each Stokes parameter, for linear and for circular feeds."""
 
 
 class CorrelationPair(NamedTuple):

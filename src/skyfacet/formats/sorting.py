@@ -39,16 +39,17 @@ from skyfacet.formats.staging import (
 from skyfacet.formats.survey import FileSurvey
 
 STAGED_SAMPLES = 2**29
-"""What one pass puts in scratch files, at 8 bytes each, or 12 if weights vary along a row."""
+"""The most samples in scratch files at once, at 8 bytes each, or 12 if weights vary along a row."""
 
 PART_SAMPLES = 2**21
-"""What one process reads at a time, and about what it sends at a time."""
+"""The samples that one process of an ingest reads at a time, and about what it sends at a time."""
 
 BUNDLE_SAMPLES = 2**23
-"""A group of rows that has more than this in all its bands is taken a few bands at a time."""
+"""The most samples read as one bundle. A larger group of rows is taken a few sub-bands at a
+time."""
 
 MAX_SORTED_ROWS = 2**24
-"""Twice a dump of 4,096 antennas. Only a set whose times are wrong has a larger dump."""
+"""The most rows that are sorted together: twice a dump of 4,096 antennas."""
 
 _MAX_DUMPS_IN_SEGMENT = 2**15  # a set in baseline order has a new time in every row
 _EFFICIENT_READ_BYTES = 2**18  # reading so many at a random place does not waste a disk
@@ -56,12 +57,12 @@ _LABELLED_ROWS = 2**15  # by one process at a time
 _CACHE_SHARE = 0.7  # of the available memory
 
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
-"""`map`, perhaps over other processes."""
+"""A function like `map`, which may share its work among other processes."""
 
 Bundles = dict[Stokes, list[ChunkBundle]]
 
 _Part = tuple[NDArray[np.void], ScratchFile]
-"""The heads of rows that one process reads at a time, and where it sets them down."""
+"""Some rows that one process reads at a time, and the scratch file that it writes them to."""
 
 
 @dataclass(frozen=True)

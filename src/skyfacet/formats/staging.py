@@ -24,7 +24,7 @@ from skyfacet.formats.archive import LABEL
 from skyfacet.formats.correlations import Samples
 
 HEAD = np.dtype([("row", np.int64), ("uvw", np.float64, 3), ("group", np.int64)])
-"""What is known of a row before its samples are read."""
+"""The record of a row's number, uvw and group, which are known before its samples are read."""
 
 _PIECE_SAMPLES = 2**17  # stays in the cache between being gathered and being written
 

@@ -13,7 +13,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows, VisibilityReader
 
 PROBE_SAMPLES = 2**19
-"""How many samples stand for all in a fingerprint. A resumed ingest compares all that it sent."""
+"""How many of a file's samples go into its fingerprint. A resumed ingest compares all it sent."""
 
 _SEARCH_SAMPLES = 2**17
 _LATEST = 1e10  # seconds from MJD 0, which is the year 2175

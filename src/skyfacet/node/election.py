@@ -15,11 +15,12 @@ from skyfacet.catalog import ABSENT
 from skyfacet.state.records import Leader, Lease, Node
 
 STEP_SECONDS = 0.5
-"""Between a node's looks at the two keys, and so between renewals of the lease."""
+"""The seconds between a node's reads of the leader and lease, and so between renewals of the
+lease."""
 
 BEAT_SECONDS = 1.0
 LEASE_SECONDS = 3.0
-"""How long a follower watches the lease stand still before it takes over."""
+"""How long the leader's lease must go unrenewed before another node takes over."""
 
 HEAD_START_SECONDS = 2.0
 """A node that would have to restart every worker waits this much longer, if a standby need not."""
@@ -27,7 +28,7 @@ HEAD_START_SECONDS = 2.0
 STANDBYS = 2
 
 RELUCTANT_SECONDS = 30.0
-"""The same, for a node that has reason to think that any other would lead better."""
+"""The extra seconds that a node waits before taking over, if any other would lead better."""
 
 GIVE_WAY_SECONDS = 20.0
 """How long a leader stays on while it is unfit. A new epoch's nodes must join within this."""

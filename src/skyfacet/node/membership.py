@@ -45,7 +45,7 @@ _STORE_CHECK_SECONDS = 5.0
 _STORE_PATIENCE = 15.0
 _FAREWELL_SECONDS = 2.0
 _MAX_PROPOSALS = 4
-"""Under way at once, while the catalog is slow to answer them."""
+"""The most commits of the election that may be under way at once, while the catalog is slow."""
 
 
 @dataclass(frozen=True)

@@ -50,11 +50,12 @@ _TICK_SECONDS = 0.25
 _STARTING_TICK_SECONDS = 0.05
 _TRIM_SECONDS = 30.0
 _HASTE_SECONDS = 5.0
-"""For so long after its start, or after a change of leader, a node uses the shorter tick."""
+"""The seconds after its start, or a change of leader, for which a node tends its processes
+faster."""
 
 _FAILING = 3  # processes of one kind lost in quick succession
 _CUT_OFF_SECONDS = 10.0
-"""A raylet hears from its head every few seconds. After so long it no longer counts as joined."""
+"""The seconds without word from Ray's head after which a raylet no longer counts as joined."""
 
 _CLOCK_STEP_SECONDS = 2.0
 

@@ -126,7 +126,7 @@ class Operation(ABC):
     """
 
     KIND: ClassVar[str]
-    """What users see the step called, and how workflows find its result."""
+    """The kind of step that users are shown, by which workflows also find its result."""
     MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("image",)
     CACHED_AS: ClassVar[CachedAs | None] = None
     """The cached tile, if any, that this operation's image replaces."""
@@ -226,7 +226,8 @@ class Gridding:
     """
 
     cut: Callable[[Sequence[int], int], Piece]
-    """Given some facets and a first subgrid, returns about one message of their contributions."""
+    """A function that cuts about one message of contributions, given some facets and a first
+    subgrid."""
     tally: Tally
     size: int  # bytes that it holds
     facet_bytes: int  # the most that one facet pulls
@@ -262,7 +263,7 @@ class Unit(Protocol):
 
     job: Job
     chunks: Iterator[Chunk]
-    """As they are stored. Each can be taken only once."""
+    """The unit's chunks as they are stored. Each can be taken only once."""
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         """Grid the unit's chunks, which may have been given other values and weights."""
@@ -296,7 +297,8 @@ class Reduce(Operation):
     """
 
     READS_VISIBILITIES: ClassVar[bool] = True
-    """If not, the chunks have only their coordinates and weights."""
+    """Whether the operation needs visibilities. If not, chunks have only coordinates and
+    weights."""
 
     model: Input | None = None
     """An image that the facets hold as well, so that `Unit.with_model` can be used."""
@@ -381,9 +383,10 @@ class PerFacet(Operation):
     """
 
     READS_CACHED_TILES: ClassVar[bool] = False
-    """If so, the steps before it keep their residual and model in the facet workers."""
+    """Whether the steps before this one should keep their residual and model in the facet
+    workers."""
     OCCUPIES_CORES: ClassVar[bool] = False
-    """If so, it may keep cores busy for minutes, and its owner is charged for them."""
+    """Whether the operation may keep cores busy for minutes, for which its owner is charged."""
 
     def effort(self, data: Dataset) -> float:
         return 1e-8 * data.pixels

@@ -37,7 +37,7 @@ from skyfacet.store import Ref, Store, read
 from skyfacet.transform import Subgrid
 
 _ONE_SOLVE = threading.Lock()
-"""The plan leaves a worker room for the scratch of one interval."""
+"""The lock that lets a worker solve one interval at a time, which is all that it has memory for."""
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 VISIBILITY_BYTES = 8
 
 Source = Literal["generated", "folder", "network"]
-"""Where chunks come from."""
+"""Where a pass's chunks come from: a simulation, a local folder, or a store across the network."""
 
 
 class TimeTerms(NamedTuple):

@@ -11,7 +11,7 @@ from skyfacet.science.deconvolution.minor_cycles import MARGIN, widest_box
 from skyfacet.transform.layout import FACET_QUANTA, Layout
 
 MIN_FACET = 128
-"""Pixels along the side of a facet that is cleaned by itself, if the image has room for two."""
+"""The fewest pixels along the side of a facet for cleaning, if the image has room for two."""
 
 _LIBRARY_BYTES = 100 * memory.MIB  # radler and astropy
 _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 and 235

@@ -16,7 +16,7 @@ from skyfacet.data.chunks import FOOTPRINT
 from skyfacet.data.sky import ImageGeometry
 
 MIN_GROUPS = 100_000
-"""A shorter table is left as it is."""
+"""The number of chunks up to which the planner takes them singly, and not in groups."""
 
 MAX_GROUP_CHUNKS = 48
 
@@ -152,4 +152,4 @@ def _merged(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[
 
 
 _SPREAD = np.sum([(np.arange(2048) >> bit & 1) << 3 * bit for bit in range(11)], axis=0)
-"""From eleven bits to the same bits, three places apart."""
+"""A table that spreads eleven bits three places apart, for building keys of a Z-order curve."""

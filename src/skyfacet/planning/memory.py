@@ -22,22 +22,22 @@ from skyfacet.transform.towers import largest_tower, scratch_bytes
 MIB = 2**20
 
 PROCESS_BYTES = 220 * MIB
-"""An idle worker, with its libraries and caches."""
+"""The memory of an idle worker, with its libraries and caches."""
 
 IO_BYTES = 128 * MIB
-"""What a gridder may hold in chunks that are being read or written."""
+"""The memory that a gridder may hold in chunks that are being read or written."""
 
 GAIN_CACHE_BYTES = 32 * MIB
-"""The tiles of a table of gains that a gridder keeps."""
+"""The memory in which a gridder caches tiles of a table of gains."""
 
 FOLD_THREADS = 8
-"""Of a facet worker. They share out the blocks of every fold."""
+"""The number of threads that share a facet worker's FFTs."""
 
 MAX_SCRATCH = 640 * MIB
-"""For a tower, however much room a gridder has."""
+"""The most scratch memory for one w-tower, however much room a gridder has."""
 
 SLACK = 0.92
-"""The share of a cap that a plan may use."""
+"""The fraction of a worker's memory limit that a plan may use."""
 
 # Bytes for a row: its coordinates, the next unit's, and its geometry. A ray is copied to be sorted.
 _ROW = 180

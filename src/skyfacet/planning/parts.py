@@ -33,7 +33,7 @@ from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform.layout import Layout
 
 MAX_PARTS = 1_000_000
-"""In one plan. Finding so many takes minutes, and reading them would take far longer."""
+"""The most parts of chunks in one plan. Finding so many takes minutes, and reading them longer."""
 
 # What `too_large` allows for, as shares of a gridder's room.
 _IMAGE_SHARE = 0.2
@@ -54,7 +54,7 @@ _CHUNKS_AT_ONCE = 32
 _W_COST = 0.25  # depth in w costs less than breadth in u and v
 
 TooLarge = Callable[[NDArray[np.void]], NDArray[np.bool_]]
-"""Says, of each of some footprints, whether it must be cut."""
+"""A function that says, of each of some chunks' footprints, whether it must be cut into parts."""
 
 
 def plan_with_parts(

@@ -29,7 +29,7 @@ from skyfacet.planning.tasks import task_plan
 
 MAX_LOAD_BYTES = 1024 * MIB
 MAX_BLOCK_LOADS = 1024
-"""A bucket takes a range from each load of its block. More would make the ranges too short."""
+"""The most loads that are shuffled together. With more, each bucket's reads would be too short."""
 
 _MIN_LOAD_BYTES = 16 * MIB
 _LOADS_PER_GRIDDER = 4  # at least, unless they would be tiny

@@ -16,7 +16,8 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import DamagedError
 
 FAR = 3.0
-"""Times the grid's edge in u or v, or times the depth that is known to be needed in w."""
+"""How many times beyond the grid's edge, or the usual depth in w, a chunk must reach to be
+suspect."""
 
 MAX_READS = 1024
 _TYPICAL_CHUNKS = 10_000

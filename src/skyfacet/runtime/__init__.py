@@ -47,7 +47,7 @@ class Role(Protocol):
     THREAD_POOLS: ClassVar[Mapping[str, int]]
     """The number of threads in each pool that serves calls: see `served_by`."""
     CACHE_PUTS: ClassVar[bool]
-    """Whether the objects that it writes should stay in the page cache."""
+    """Whether the objects that this kind of worker writes should stay in the page cache."""
 
     def __init__(self, store: Store, memory: int) -> None: ...
 

@@ -33,7 +33,7 @@ from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
 
 NAMESPACE = "skyfacet"
-"""Workers are detached actors with names in this namespace, so that any coordinator finds them."""
+"""The Ray namespace in which workers are named, so that any coordinator can find them."""
 
 
 class RayRuntime:

@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 CAPACITY = 2**28
-"""The bytes of a buffer. Only those that have been written take memory."""
+"""The size of a shared buffer in bytes. Only the pages that have been written take memory."""
 
 MIN_KEPT_BYTES = 32 * 2**20
 MAX_BUFFERS = 128  # of one process; each takes two file descriptors

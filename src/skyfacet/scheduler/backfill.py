@@ -12,7 +12,7 @@ from skyfacet.scheduler.placement import is_small
 from skyfacet.scheduler.schedule import Attempt, Release, Schedule
 
 LONG_UNIT = 2.0
-"""Estimated seconds. Waiting for a shorter unit is better than calling it off."""
+"""The estimated seconds above which a unit may be cancelled to let a small run in."""
 
 SHORTER = 4.0  # times, than the longest, that a borrower's units must be
 LENT_SHARE = 0.5

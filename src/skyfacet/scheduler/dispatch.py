@@ -7,7 +7,7 @@ from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import Schedule
 
 DEPTH = 2
-"""Units given to a gridder at once: one computes while the other reads."""
+"""The number of units that a gridder is given at once: one computes while the other reads."""
 
 
 def choose(

@@ -35,7 +35,7 @@ class Shares:
 
     def __init__(self, use: Mapping[str, float]) -> None:
         self.use = defaultdict(float, use)
-        """Core-seconds, by owner."""
+        """Each owner's recent use of the cluster, in core-seconds."""
         self.entitled: Mapping[str, float] = {}
         """The shares that admins have set. Any other owner has 1."""
         self._unserved: dict[str, float] = {}  # for how long each has had no run active

@@ -16,13 +16,13 @@ from statistics import median
 from typing import NamedTuple
 
 PAYLOAD_BYTES = 2 << 20
-"""Sent each way."""
+"""The bytes that are sent each way to time a link."""
 
 SLOW_SECONDS = 0.15
-"""An exchange that takes less never counts as slow. At 100 Mbit/s, one takes 0.34 s."""
+"""The time within which a test message never counts as slow. At 100 Mbit/s, one takes 0.34 s."""
 
 LONGEST_SECONDS = 0.6
-"""An exchange is not waited for any longer."""
+"""The longest that a test message between two nodes is waited for."""
 
 SAMPLES = 4
 SLOWER = 5.0
@@ -39,7 +39,7 @@ ALARM_GAP = 20.0
 """The least seconds between two alarms, so that each is checked before the next is raised."""
 
 DISTRUST_SECONDS = 600.0
-"""No alarm follows a false one for this long. It doubles each time."""
+"""The seconds for which no link is called slow after a false alarm. They double each time."""
 
 
 class Timing(NamedTuple):

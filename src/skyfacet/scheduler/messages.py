@@ -109,7 +109,8 @@ class Delivery:
 
 
 MAX_WRITING = 6
-"""A gridder gets no more of a run while so many units have left its core, but lack a receipt."""
+"""The most predicted units of a run that a gridder may still be writing, and yet be given
+another."""
 
 
 @dataclass(frozen=True)

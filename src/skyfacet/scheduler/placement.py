@@ -9,13 +9,14 @@ from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.scheduler.messages import Worker
 
 MAX_RUNS = 8
-"""Large ones active at once, and small ones too. More would only share the gridders more thinly."""
+"""The most large runs, and small ones, active at once. More would only share the gridders
+thinly."""
 
 SMALL_SECONDS = 20.0
 """A run is small if all the gridders together would do it in this time."""
 
 MIN_HOSTS = 4
-"""The leader is spared facets if so many other nodes can share them."""
+"""The leader's node gets no facets if at least this many other nodes can hold them."""
 
 Homes = dict[Worker, Sequence[int]]
 

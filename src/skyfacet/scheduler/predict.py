@@ -20,7 +20,7 @@ class PredictSchedule(Schedule):
     def __init__(self, plan: Plan, committed: Iterable[tuple[int, Receipt]], now: float) -> None:
         super().__init__(plan, now)
         self.tally = Tally()
-        """Of the committed receipts."""
+        """The total of the chunks whose receipts have been committed."""
         self.uncommitted: dict[int, Receipt] = {}
         self._shares = plan.costs / plan.costs.sum()
         self._written = np.zeros(plan.unit_count, bool)

@@ -17,10 +17,10 @@ One that has made way before keeps its place for as long as that cost it, so it 
 """
 
 SLICE = 1800.0
-"""The same, before it makes way for another large run whose owner's turn it is."""
+"""The seconds for which a run is processed before it makes way for another owner's large run."""
 
 LONGEST_SWITCH = 600.0
-"""In case the run for which way was made can no longer start, or end."""
+"""The timeout of a preemption, in case the run that it was for can no longer start, or end."""
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,8 @@ class Residency:
     def __init__(self, facet_count: int) -> None:
         self.homeless = set(range(facet_count))
         self.away = set(range(facet_count))
-        """Homeless, loading, or about to be moved: not serving, and not finished either."""
+        """The facets that are not serving and not finished: unplaced, loading, or about to be
+        moved."""
         self.current: dict[int, Incarnation] = {}
         self._numbers = count()
 

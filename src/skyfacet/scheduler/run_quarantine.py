@@ -1,6 +1,6 @@
 """Telling a run that kills its facet workers from one that was merely there when they died.
 
-As for a unit (see `suspicion`), counting cannot do it. A run that loses a facet worker three times,
+As in `unit_quarantine`, counting cannot do it. A run that loses a facet worker three times,
 and never gets further than the first time, is put on trial: it has the cluster to itself, and after
 each death it rests, holding nothing, for much longer than all its trials have lasted. Any other
 death voids the trials so far, and whatever kills at random would far sooner strike in a rest.
@@ -15,7 +15,8 @@ from skyfacet.scheduler.unit_quarantine import TRIALS
 
 STRIKES = 3
 ECHO_SECONDS = 2.0
-"""Every facet gets every unit, so a bad one may kill several workers. That is a single death."""
+"""The seconds within which several workers' deaths count as one, since one bad unit may kill
+many."""
 
 
 class Tenant(NamedTuple):

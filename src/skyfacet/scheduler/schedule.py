@@ -31,7 +31,7 @@ SHUN_SECONDS = 120.0  # doubled each time
 STORE_PAUSE = 1.0
 REBALANCE_SECONDS = 5.0
 NEARLY_STREAMED = 0.9
-"""From this share on, a move that is only a precaution costs more than it saves."""
+"""The fraction of a pass beyond which moving a facet as a precaution costs more than it saves."""
 
 
 @dataclass(frozen=True)
@@ -92,7 +92,7 @@ class Schedule(ABC):
         """Facet workers that died with some of our facets."""
         self.counts: Counter[str] = Counter()
         self.spent = vars(Spent())
-        """By all the attempts that succeeded."""
+        """The seconds that all successful attempts have spent computing and waiting."""
         self.first_begun: float | None = None
         self.last_succeeded: float | None = None
         self.last_served = now
@@ -100,11 +100,11 @@ class Schedule(ABC):
         self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
         self.portion = Portion()
         self.crowded = False
-        """If so, the gridders are all at work, and some of them for other runs."""
+        """Whether the gridders are all at work, and some of them for other runs."""
         self.cleaning_cores = 0
-        """How many cores of the facet workers its minor cycles keep busy."""
+        """How many cores of the facet workers this pass's minor cycles keep busy."""
         self.winding_down = False
-        """If so, it begins no more units, and makes all its work durable."""
+        """Whether the pass is stopping: it begins no more units, and makes all its work durable."""
         self._ids = count()
         # The plan numbers units plane by plane, which matters only if some are not resident.
         any_order = plan.slots >= plan.layout.plane_count

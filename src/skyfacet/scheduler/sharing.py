@@ -46,7 +46,7 @@ class Sharing:
 
     def __init__(self, standing: Standing, now: float) -> None:
         self.tickets: Mapping[str, Ticket] = {}
-        """Of every run that any method is told of."""
+        """The queue entry of every run that any method of this class is told of."""
         self.shares = Shares(standing.use)
         self.backfill = Backfill(now)
         self._turns = Preemption()

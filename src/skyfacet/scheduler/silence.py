@@ -8,14 +8,16 @@ from collections.abc import Mapping
 from statistics import median
 
 NODE_FLOOR = 2.5
-"""Seconds, when all of a node's workers are silent at once, while most other nodes answer."""
+"""The least timeout in seconds for a node whose workers are all silent, while most others
+answer."""
 
 WORKER_FLOOR = 8.0
-"""Seconds, for one worker. A long call that holds Python's lock also silences a process."""
+"""The least timeout in seconds for one worker, which a long call that holds the GIL also
+silences."""
 
 CEILING = 15.0
 MARGIN = 4.0
-"""The limit is this many times the slowest recent answer."""
+"""A ping's timeout is this many times the slowest recent answer."""
 
 HALF_LIFE = 60.0
 """Seconds in which the memory of a slow answer fades by half."""

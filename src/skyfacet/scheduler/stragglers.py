@@ -10,10 +10,12 @@ STARVED_SHARE = 0.25
 SLOWER = 3.0
 FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
 SLUGGISH, PROBES, PEERS = 4.0, 3, 3
-"""Sluggish is this many times the median, in so many probes in a row, among so many others."""
+"""A worker is slow if it takes this many times the median, in so many probes, among so many
+peers."""
 
 STRANDED_SECONDS = 15.0
-"""Far longer than nodes take to agree that the store has gone, or has come back."""
+"""The seconds that a node may be cut off from the store: far longer than nodes take to agree on
+it."""
 
 
 class Stranding:

@@ -12,10 +12,8 @@ from skyfacet.errors import UnauthorisedError
 from skyfacet.state.users import CLUSTER, User, Users, name_in
 
 TRUST_SECONDS = 2.0
-"""For so long a user's record lets in reads and uploads, so that these seldom ask the catalog.
-
-Any other request asks afresh: a token that has just been revoked must not make itself an heir.
-"""
+"""The seconds for which a cached token lets in reads and uploads, without asking the catalog. Other
+writes skip the cache, or a revoked token could still issue itself a new one."""
 
 _LOOKUPS = 4  # at once, for each user; all tokens that are not yet known share as many
 

@@ -14,10 +14,11 @@ from skyfacet.service.limits import MIB, REQUESTER, Limits
 T = TypeVar("T")
 
 IDLE_CHILDREN = 2
-"""Kept for the next call, with their connections to the backends and their cached tables."""
+"""The number of idle child processes that are kept, with their connections and cached tables."""
 
 REUSE_SECONDS = 10.0
-"""A child whose call took longer may hold much memory, so it is not kept."""
+"""The longest call after which a child process is reused. After a longer one it may hold much
+memory."""
 
 _FORK_SERVER = ForkServer("skyfacet.service.app", "skyfacet.simulate")
 

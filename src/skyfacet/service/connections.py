@@ -17,13 +17,15 @@ import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 MAX_CONNECTIONS = 2000
-"""Each may buffer some hundred kilobytes before any budget has seen it."""
+"""The most open connections. Each may buffer some hundred kilobytes before any budget has seen
+it."""
 
 MAX_HEAD_BYTES = 2**17
-"""Of a request's line and headers, which the HTTP parser would otherwise collect without end."""
+"""The most bytes in a request's line and headers, which the parser would otherwise collect for
+ever."""
 
 MAX_PIPELINED = 16
-"""Requests that wait behind another on one connection."""
+"""The most requests that may wait behind another on one connection."""
 
 _MAX_ACCEPTED_AT_ONCE = 64
 

@@ -30,10 +30,10 @@ BYTE_SHARES = 2
 """All users' uploads together may hold this many times one user's; and so may downloads."""
 
 SLOT_SHARES = 4
-"""The same, for plans, verifications and the viewer's tiles."""
+"""All users together may run this many times one user's plans, verifications and viewer's tiles."""
 
 BackendUrls = tuple[str, str]
-"""Of the catalog and the store."""
+"""The URLs of the catalog and of the store."""
 
 
 class Context:

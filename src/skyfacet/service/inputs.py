@@ -14,7 +14,7 @@ from skyfacet.state.sources import ChunkSource, whole_source
 from skyfacet.state.views import View
 
 LARGEST_OFFSET = 1e-3
-"""Pixels between two centres, of observations or of a model, that still count as the same."""
+"""The largest distance in pixels between two phase centres that still count as the same."""
 
 
 class ImageData(NamedTuple):

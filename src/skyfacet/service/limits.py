@@ -30,7 +30,7 @@ class Requester:
 
 
 REQUESTER = ContextVar("requester", default=Requester())  # noqa: B039 (frozen)
-"""Set by the gatekeeper, so that no route can take room without being charged for it."""
+"""The user of the current request, set by the middleware so that every route's work is charged."""
 
 
 @dataclass(frozen=True)

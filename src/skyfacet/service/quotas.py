@@ -20,7 +20,7 @@ from skyfacet.store import Store
 QUEUE_RETRY_SECONDS = 5.0
 RECOUNT_SECONDS = 2.0
 RECOUNT_REST = 20.0
-"""A count is trusted for this many times as long as it took, or for `RECOUNT_SECONDS`."""
+"""A count of usage is trusted for this many times as long as it took, or for `RECOUNT_SECONDS`."""
 
 RECORD_OVERHEAD = 500
 """Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""

@@ -15,7 +15,7 @@ from skyfacet.service.limits import Budget
 from skyfacet.store import Bytes, checksum
 
 CHUNK_COST = 8 * LARGEST_CHUNK
-"""What a chunk's download is charged, before its size is known."""
+"""The bytes of budget that a chunk's download is charged, before its size is known."""
 
 _MEDIA_TYPE = "application/octet-stream"
 _CONTENT = {_MEDIA_TYPE: {"schema": {"type": "string", "format": "binary"}}}

@@ -36,7 +36,7 @@ from skyfacet.workflows.selfcal import SelfcalStage
 MIN_MAJOR_CYCLES_TO_THIN = 4
 
 Planner = Callable[[ChunkSource, ImageGeometry, Duties | None, int | None], tuple[Plan, Resources]]
-"""Plans a pass over some chunks, with the request's options or else with so many facets."""
+"""A function that plans a pass over some chunks, optionally with a given number of facets."""
 
 
 def duties_of(new: PlanRequest) -> Duties:
@@ -57,12 +57,12 @@ class WorkflowBuilder:
     """
 
     observation: Observation
-    """All that the run reads, once `build` has returned."""
+    """The observation, or the view of several, that the run reads. It is set by `build`."""
 
     def __init__(self, context: Context, run: str, planner: Planner) -> None:
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
-        """Of the model and the gains, for the run's provenance."""
+        """The checksums of the model and the gains, for the run's provenance."""
         self.warnings: list[str] = []
         self._context, self._planner = context, planner
 

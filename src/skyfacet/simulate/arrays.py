@@ -20,7 +20,7 @@ CENTRE = 1 / 32
 """The radius of the uv plane's centre, as a share of the longest baseline."""
 
 EDGE = 1 / 2
-"""Where its edge begins."""
+"""The radius at which the uv plane's edge begins, as a share of the longest baseline."""
 
 _CORE_RADIUS = 0.025  # as a share of the array's
 _DENSITY_ROWS = 2**17

@@ -59,7 +59,7 @@ _KAROO = Preset(
 )
 
 TRUE_DUMPS = 1564
-"""With so many dumps, `karoo` is the whole 400 TB."""
+"""The number of dumps with which the preset `karoo` is the whole 400 TB."""
 
 PRESETS = {
     "demo": Preset(

@@ -21,7 +21,7 @@ _ALIGNMENT = 64
 _PART = 16 * 2**20  # read back at a time
 
 COPIES = 2
-"""Progress can never be taken back, so what it reports must outlive a damaged object."""
+"""The copies of each checkpoint. Reported progress must survive one damaged object."""
 
 
 @dataclass(eq=False)

@@ -35,7 +35,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.store import Bytes
 
 ALIGNMENT = 64
-"""Bytes. Every section starts at a multiple of this, also in chunks that lie end to end."""
+"""Every section of an encoded chunk starts at a multiple of this many bytes."""
 
 _MAGIC = b"SKYCHUNK"
 _HEADER = struct.Struct("<8sIIIIii")
@@ -66,7 +66,7 @@ def _padded(size: int) -> int:
 
 
 LARGEST_ENCODED = sum(_Header(LARGEST_CHUNK, 1, 1, 1).section_sizes)
-"""Bytes in any chunk."""
+"""The most bytes that one encoded chunk may have."""
 
 
 def encode_chunk(chunk: Chunk) -> list[Bytes]:

@@ -29,12 +29,13 @@ from skyfacet.store import Ref, Store, checksum, read, read_unchecked, write
 ROW = np.dtype([("summary", SUMMARY), ("location", LOCATION)])
 
 FORMAT_VERSION = 3
-"""Raise this with any change to a row, or to how a footprint is found."""
+"""The version of the chunk table's format. Raise it with any change to a row or a footprint."""
 
 PAGE_ROWS = 4096
 
 LONGEST_BASELINE = 1e12
-"""In metres and in wavelengths: beyond any telescope, and far from overflowing a footprint."""
+"""The longest baseline accepted, in metres and wavelengths: beyond any telescope, short of
+overflow."""
 
 _CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
 _BLOCK_ROWS = 128  # locations that are read at once

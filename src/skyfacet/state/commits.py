@@ -44,7 +44,7 @@ from skyfacet.state.runs import (
 from skyfacet.store import Ref, delete_many, read
 
 MAX_RECEIPTS = MAX_KEYS - 2
-"""In one commit, which also expects `leader` and the run."""
+"""The most receipts in one commit, which must also expect the leader's record and the run's."""
 
 NEARLY_COMPLETE = 0.999
 MAX_WARNINGS = 100
@@ -80,7 +80,7 @@ class FencedRun:
 
     def __init__(self, runs: Runs, run: Run, fence: int) -> None:
         self.run = run
-        """The record as of the last commit that is certain."""
+        """The run's record, as of the last commit that is known to have succeeded."""
         self.store, self._runs = runs.store, runs
         self._fence = fence
         self._step = run.steps_done

@@ -16,7 +16,8 @@ from skyfacet.state.backends import open_store
 from skyfacet.store import Bytes, Health, Store, exists, is_in_memory
 
 RECHECK_SECONDS = 30.0
-"""How long a successful check is trusted. A missing object always causes a fresh check."""
+"""How long a check of the store's identity is trusted. A missing object always causes a new
+check."""
 
 
 class WrongStoreError(UnavailableError):

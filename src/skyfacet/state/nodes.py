@@ -16,7 +16,7 @@ NODES = "nodes/"
 ROSTERS = "rosters/"
 
 LIVE_BEATS = 15
-"""A node is alive until its last report is this many beats, or about as many seconds, old."""
+"""A node counts as alive until its last report is this many beats of the leader's lease old."""
 
 
 def report(catalog: Catalog, node: Node) -> None:

@@ -31,7 +31,8 @@ SIDE = 256
 """Cells along the side of a viewer's tile, and rows in a band."""
 
 FIRST_STORED = 2
-"""Level 1 is made from the image when it is asked for: stored, it would add a quarter to that."""
+"""The finest zoom level that is stored. Level 1 would add a quarter to the image, so it is
+computed."""
 
 FORMAT_VERSION = 1
 BUILDERS = 2

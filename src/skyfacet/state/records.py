@@ -50,7 +50,7 @@ RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
 VISIBILITY_BYTES = 8
-"""What a predicted visibility counts for against a quota."""
+"""The bytes that a predicted visibility counts for against a quota."""
 
 
 @dataclass(frozen=True)

@@ -37,7 +37,7 @@ from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, wr
 T = TypeVar("T")
 
 OBJECT_BYTES = 32 * 2**20
-"""In one stored object, unless a single chunk or a single bucket of one load has more."""
+"""The most bytes in one stored object, unless a single chunk or one load's bucket has more."""
 
 _WRITES_IN_FLIGHT = 2
 

@@ -44,13 +44,14 @@ from skyfacet.store import Ref, Store, checksum, delete_many, find_damage, read,
 T = TypeVar("T")
 
 ACTIVE: tuple[RunState, ...] = ("queued", "running")
-"""Every other state is final: the run's record and receipts never change again."""
+"""The states of a run that has not ended. In any other, its record and receipts never change
+again."""
 
 RECENT = 100
-"""Ended runs that are listed without reading all. Twice as many are kept, as some are deleted."""
+"""The number of ended runs in a quick listing. Twice as many are kept, as some are deleted."""
 
 LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
-"""A run's last commit holds it twice. The rest is slack, for warnings and steps that are added."""
+"""The most bytes in a run's record. Its last commit holds it twice, and must leave room to grow."""
 
 _CHECKPOINT_BYTES = 600
 _UNREADABLE = "The record of this run could not be read."

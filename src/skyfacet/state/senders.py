@@ -19,12 +19,12 @@ from skyfacet.state.records import Observation, decode, encode
 from skyfacet.store import Ref, Store, checksum, read, write
 
 RECORD_BYTES = 500
-"""What a declaration takes in the catalog, at most."""
+"""The most bytes that one sender's declaration takes in the catalog."""
 
 MAX_CHUNKS = 10**9
 MAX_FILES = 2**16
 MAX_CHANNELS = 2**18
-"""In a whole observation. They bound what an API process must hold."""
+"""The limits on a whole observation, which bound what an API process must hold."""
 
 _READ_AT_ONCE = 64
 _CACHED_LOGS = 8

@@ -30,7 +30,7 @@ if TYPE_CHECKING:
     from skyfacet.simulate import Simulation
 
 MAX_ROWS_TO_SUM = 2 * 10**10
-"""Of a streamed simulation with uneven weights or flags, which take some 40 ns each to add up."""
+"""The most rows in a streamed simulation with flags or uneven weights, each 40 ns to add up."""
 
 
 class OpenChunk(ABC):

@@ -66,7 +66,7 @@ class User:
 
 
 CLUSTER = User("cluster", admin=True, max_runs=None)
-"""Whoever holds the token that the nodes were started with."""
+"""The built-in admin: whoever holds the token that the nodes were started with."""
 
 
 def name_in(token: str) -> str | None:

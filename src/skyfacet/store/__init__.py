@@ -33,7 +33,7 @@ class Health:
 
     used_bytes: int | None = None
     free_bytes: int | None = None
-    """How much more can be put, allowing for copies."""
+    """How many more bytes can be stored, allowing for copies."""
     missing_copies: int | None = None
     """Copies, or erasure-coded parts, that have yet to be rebuilt."""
     servers_down: int | None = None

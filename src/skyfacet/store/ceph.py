@@ -47,7 +47,7 @@ STRIPE_BYTES = 8 * 2**20
 MAX_INLINE_BYTES = 2048
 SHARDS = 256
 TIMEOUT_SECONDS = 20.0
-"""For one request to Ceph. It outlasts the loss of a machine that also leads the monitors."""
+"""The timeout of one request to Ceph. It outlasts the loss of a machine that leads the monitors."""
 
 CLIENT_SETTINGS = {
     # Leave a silent monitor quickly, or the news that an OSD is down arrives late.

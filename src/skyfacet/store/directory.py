@@ -18,13 +18,15 @@ from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.store import Bytes, Health, check_key
 
 SLACK_BYTES = 2 * 2**30
-"""Left free, or a tenth of a smaller disk, for the catalog and logs that may share it."""
+"""The bytes left free on the disk, or a tenth of a smaller one, for a catalog and logs beside
+it."""
 
 ABANDONED_SECONDS = 3600
-"""A temporary file this old has lost its writer. If not, that writer's put fails cleanly."""
+"""The age at which a temporary file is deleted as abandoned. A writer that still lives fails
+cleanly."""
 
 SMALLEST_DIRECT = 2**18
-"""Bytes. For fewer, the copy costs less than a second wait for the disk."""
+"""The fewest bytes that are written past the page cache. For fewer, the copy is cheaper."""
 
 _MAX_KNOWN_FOLDERS = 4096
 

@@ -17,17 +17,19 @@ from skyfacet.store import Bytes, Health, Store
 T = TypeVar("T")
 
 MAX_HEDGED_BYTES = 64 * 2**20
-"""A larger request is passed straight on, because there may be no memory for a second copy."""
+"""The largest request that gets a second attempt, since there may be no memory for a second
+copy."""
 
 MAX_SPARE_BYTES, MAX_SPARE_REQUESTS = 2 * MAX_HEDGED_BYTES, 8
 """Bounds on the requests of one process that have two attempts under way, or an abandoned one."""
 
 MIN_HEDGE_SECONDS, HEDGE_FACTOR = 0.5, 8
 MIN_DEADLINE_SECONDS, DEADLINE_FACTOR = 10.0, 80
-"""The factors multiply the usual time of such a request."""
+"""A request's least deadline, and its deadline as a multiple of the usual time of such a
+request."""
 
 HEALTH_SECONDS = 3.0
-"""Well within the time that Prometheus allows for a scrape."""
+"""The timeout for the store's report of its health, well within that of a Prometheus scrape."""
 
 _UNIT_BYTES = 4 * 2**20
 _TOO_SLOW = "The store did not answer in time: check its servers."

@@ -18,10 +18,11 @@ Array = NDArray[np.complex128]
 
 
 Spread = Callable[[Callable[[slice], None], Iterable[slice]], Iterable[None]]
-"""`map`, or that of a thread pool, which then shares out the blocks of a fold."""
+"""A function like `map`, which may share the blocks of a facet's FFT among threads."""
 
 BLOCK_POINTS = 150_000
-"""Worked on at a time. Smaller blocks would leave threads queueing for the GIL."""
+"""The points in one block of a facet's FFT. Smaller blocks would leave threads queueing for the
+GIL."""
 
 
 class _Axis:

@@ -12,7 +12,8 @@ from skyfacet.transform.rays import END_STEPS, RAY, trace_rays
 from skyfacet.transform.rows import RowSet
 
 MAX_STEPS_PER_CHANNEL = 3.0
-"""A row with more is quicker to grid channel by channel."""
+"""The most steps along its ray, for each channel, above which a row is gridded channel by
+channel."""
 
 MIN_RAY_CHANNELS = int(2 * END_STEPS / MAX_STEPS_PER_CHANNEL)
 

@@ -39,7 +39,7 @@ RAY = np.dtype(
 )
 
 OVERSAMPLING = 1.5
-"""Steps, over the fewest that could describe the fastest phase along a ray."""
+"""How many times as finely a ray is sampled as the fastest phase along it strictly needs."""
 
 END_STEPS = PHASE_TAPS // 2 + 2
 """Steps by which a ray extends beyond its row's channels, at each end."""

@@ -11,7 +11,8 @@ from skyfacet.transform import _native
 from skyfacet.transform.layout import Layout
 
 MAX_JOINED_SAMPLES = LARGEST_CHUNK
-"""Of chunks that are gridded together. An invert holds them all until the last has come."""
+"""The most samples in chunks that are gridded together. An invert holds them until the last
+comes."""
 
 _MAX_SAMPLE_BYTES = 48  # three steps of a ray
 _MAX_GAP = 0.25  # between joined sub-bands, as a share of the width of the later one

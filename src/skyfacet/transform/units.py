@@ -43,7 +43,7 @@ Allocator = Callable[[tuple[int, int]], NDArray[np.complex64]]
 DEFAULT_MEMORY = 2**30
 
 LATTICE_SHARE = 0.75
-"""The most of a unit's memory that its lattices may take."""
+"""The largest fraction of a unit's memory that its lattices of rays may take."""
 
 # Rays wait to be merged until they take this many times the size of the lattices, or this many
 # doubles. The more that share each node, the less often it is fetched.

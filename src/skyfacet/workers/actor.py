@@ -27,7 +27,8 @@ log = logging.getLogger(__name__)
 State = TypeVar("State")
 
 TIDY_AFTER = 1.0
-"""Seconds after a job's end, by when the calls that it left running have given up."""
+"""The seconds between a job's end and freeing its memory, by when its remaining calls have
+stopped."""
 
 
 class Actor(ABC, Generic[State]):

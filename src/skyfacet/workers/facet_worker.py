@@ -52,16 +52,17 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 PULLS = 16
-"""Offers that one job works on at once, so that a silent gridder does not hold up the others."""
+"""The most units that one job pulls at once, so that a silent gridder does not hold up the
+others."""
 
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
 
 FACETS_AT_ONCE = 8
-"""By one job on one worker. Their boxes share the threads of the job's owner."""
+"""The most facets that one job cleans at once on one worker. They share their owner's threads."""
 
 _PROBE = np.broadcast_to(1e9, 2**18)
-"""Some 20 ms of work: longer than the turns that a scheduler gives a process which it throttles."""
+"""The input of some 20 ms of work, longer than the turns that a throttled process is given."""
 
 
 class Ready(NamedTuple):
@@ -88,7 +89,8 @@ class _State:
     )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     deliveries: dict[int, Deliveries] = field(default_factory=dict)
-    """By the fence of the coordinator that made the offers, so that none takes another's."""
+    """The finished deliveries, by the fence of the coordinator that offered them and alone may take
+    them."""
 
 
 class FacetWorker(Actor[_State]):

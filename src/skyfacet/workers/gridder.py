@@ -81,7 +81,7 @@ class _State:
     cache: dict[str, Any] = field(default_factory=dict)
     """What the operation keeps from one unit to the next, such as tiles of density."""
     outbox: dict[int, Gridding] = field(default_factory=dict)
-    """By attempt. It is bounded because the coordinator hands out no unit without room for it."""
+    """The gridded units, by attempt. The coordinator hands out no unit without room for it here."""
     writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
 
     def keep_result(self, attempt: int, result: T) -> T:

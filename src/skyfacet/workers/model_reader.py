@@ -22,7 +22,7 @@ class ModelReader:
         self, job: Job, hosts: dict[Worker, list[Incarnation]], subgrids: list[Subgrid]
     ) -> None:
         self.pulls = dict.fromkeys(hosts, (0.0, 0))
-        """Seconds and bytes, by facet worker."""
+        """The seconds and bytes of all reads so far, by facet worker."""
         self.waited = 0.0
         self._job = job
         self._hosts, self._subgrids = hosts, subgrids

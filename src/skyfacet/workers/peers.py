@@ -19,10 +19,11 @@ from skyfacet.transform import Subgrid
 from skyfacet.workers.actor import Actor
 
 MESSAGE_BYTES = 4 << 20
-"""What a reply should hold: enough to hide the cost of a call, little enough to copy cheaply."""
+"""The target size of a reply: enough to hide the cost of a call, and little enough to copy
+cheaply."""
 
 COPIES = 3
-"""Of a message that exist at once while Ray receives it."""
+"""How many copies of a message exist at once while Ray receives it."""
 
 QUIET_SECONDS = 2
 PING_SECONDS = 10

@@ -17,7 +17,8 @@ class _Unit(Generic[T]):
     is_in_memory: Callable[[int], bool]
     unread: deque[tuple[int, int]]  # index and size
     begun: deque[tuple[int, int, Future[T] | None]] = field(default_factory=deque)
-    """Likewise, with the read that is under way, or None if it is left until it is wanted."""
+    """The index, size and read of each begun chunk. The read is None if it is left until it is
+    wanted."""
 
 
 class ReadAhead:

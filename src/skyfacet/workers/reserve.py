@@ -10,7 +10,7 @@ from skyfacet.transform import Layout, Workspace
 from skyfacet.transform.towers import scratch_bytes
 
 SMALLEST_CAP = 1024 * MIB
-"""A gridder with less keeps nothing, and one with less than twice this keeps none for samples."""
+"""The least memory at which a gridder keeps scratch ready. At twice this it keeps samples' too."""
 
 SCRATCH_BYTES = 256 * MIB
 STORE_BYTES = 256 * MIB  # for samples: as much as a short pass is planned with

@@ -35,14 +35,14 @@ from skyfacet.workers.unit import cut_images
 log = logging.getLogger(__name__)
 
 MAX_BYTES = 4 << 30
-"""Of one gridder's log for one pass."""
+"""The most bytes in one gridder's log for one pass."""
 
 MAX_SHARE = 0.02
-"""Of the processor time spent gridding, that may be spent logging. Sparse data, whose images are
-large and quick to make, are therefore logged only in part."""
+"""The most processor time for logging, as a fraction of that for gridding. Sparse data, whose
+images are large and quick to make, are therefore logged only in part."""
 
 FIRST_SECONDS = 0.02
-"""Of logging that a pass may do before that share counts."""
+"""The seconds of logging that a pass may do before `MAX_SHARE` applies."""
 
 SEGMENT_BYTES = 256 << 20
 MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1

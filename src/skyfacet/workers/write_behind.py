@@ -17,7 +17,8 @@ from skyfacet.state.artifacts import ChunkRange
 from skyfacet.store import Ref, Store, checksum, write
 
 OBJECT_BYTES = 16 * 2**20
-"""The most in one object, unless it is a single chunk. A put costs as much as copying a few MB."""
+"""The most bytes in one object, unless it is a single chunk. A put costs as much as copying a few
+MB."""
 
 _NO_BUFFER = np.empty(0, np.uint8)
 

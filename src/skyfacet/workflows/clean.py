@@ -15,7 +15,8 @@ DIVERGED = 2.0
 """A major cycle has diverged if it leaves a peak this many times the one that it began with."""
 
 CHANCE_OF_ANOTHER = 0.8
-"""That a major cycle is followed by another. It serves only to estimate progress."""
+"""The probability that a major cycle is followed by another. It serves only to estimate
+progress."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -50,7 +51,7 @@ class Cleaner:
     def __init__(self, settings: Clean, history: History) -> None:
         self.settings, self.history = settings, history
         self.gains = settings.gains
-        """Those by which the next residual is corrected."""
+        """The gains by which the next residual is corrected."""
         self.density: Input | None = None
         self.psfs: dict[bool, StepOutcome] = {}
         """The latest PSF of all the data (False), and of the thinned data (True)."""

@@ -29,13 +29,13 @@ NOISIER = 3.0
 at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
 
 STALLED = 1.1
-"""A cycle ends once three residuals running have the same noise to within this factor."""
+"""A cycle ends once three residuals in a row have the same noise to within this factor."""
 
 SELDOM = 0.1
 """The chance of the steps that most runs never come to. It serves only to estimate progress."""
 
 SPARE_MAJOR_CYCLES = 2
-"""The images of so many major cycles are kept, besides one for each series."""
+"""The number of major cycles whose images are kept, besides the last of each series."""
 
 _STEADY = 1.2  # the noise of one round over that of the next, once the model has settled
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
@@ -61,7 +61,7 @@ class SelfCalibrate(Clean):
     """The solve that follows a clean without gains. Both are left out if errors are clear."""
     branch: str | None = None  # the series of another run that this one goes on from
     copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
-    """The steps of a branch that only copy that run's results, by name."""
+    """The steps of a branched run that only copy its parent's results, by name."""
 
     def steps(self, history: History) -> None:
         calibrator = SelfCalibrator(self, history)
@@ -99,9 +99,10 @@ class SelfCalibrator(Cleaner):
         self.stages = list(settings.stages)
         """The cycles that have yet to begin."""
         self.thinned = settings.thinned
-        """None once every step must read all the data."""
+        """The thinned data for early cycles, or None once every step must read all the data."""
         self.comparison = settings.comparison
-        """None once the clean without gains has begun, or is known not to be needed."""
+        """The cycle that cleans without gains for comparison, or None once it has begun or is not
+        needed."""
         self.pooling = 1
         """How many solution intervals an adaptive solve joins."""
         self.without_gains = False

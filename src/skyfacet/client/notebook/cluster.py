@@ -25,7 +25,7 @@ from skyfacet.formats.fits import Role
 from skyfacet.science.suggestion import ImageSuggestion
 
 Sky: TypeAlias = Run | Model | Path | str
-"""A complete run or its id, a model, or the path of a FITS file."""
+"""A model of the sky: a complete run or its id, a `Model`, or the path of a FITS file."""
 
 
 class Cluster:
@@ -37,7 +37,8 @@ class Cluster:
 
     def __init__(self, client: Client) -> None:
         self.client = client
-        """For all that is not here, such as users and predicted chunks."""
+        """The underlying client, for all that this class lacks, such as users and predicted
+        chunks."""
 
     def __enter__(self) -> Self:
         return self

@@ -19,7 +19,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import image_header
 
 _ALONE = ("BTYPE", "TELESCOP", "DATE-OBS", "BMAJ", "BMIN", "BPA")
-"""The keywords that a WCS does not carry."""
+"""The FITS keywords that a cut-out must copy itself, because a WCS does not carry them."""
 
 
 class Image:
@@ -36,13 +36,13 @@ class Image:
         self._client, self._run, self._product = client, run, self._remote.product
         info = self._remote.info
         self.shape: tuple[int, int] = (info.geometry.size,) * 2
-        """As [y, x]."""
+        """The whole image's size in pixels, as [y, x]."""
         self.header: Header = image_header(
             info.geometry, info.pointing, info.dtype, self._remote.label()
         )
-        """That of the whole image's FITS file."""
+        """The FITS header of the whole image."""
         self.wcs: WCS = WCS(self.header, fix=False).celestial
-        """Between right ascension and declination, and pixels of the whole image."""
+        """The mapping between right ascension and declination, and pixels of the whole image."""
         self.unit: units.UnitBase = units.Unit(info.unit)
 
     def __repr__(self) -> str:

@@ -54,14 +54,15 @@ P = ParamSpec("P")
 log = logging.getLogger(__name__)
 
 PATIENCE = 600.0
-"""Added to the deadline of real work. Pings find a dead worker; this finds a thread that hangs."""
+"""The seconds added to a call's deadline. Pings find a dead worker; this finds a thread that
+hangs."""
 
 SLOWEST_CORE = 100.0  # times the planner's estimate
 SLOWEST_STORE = 1e6  # bytes/s
 CONTROL_SECONDS = 60.0
 FAREWELL_SECONDS = 0.5
 NUMBERS_PER_FENCE = 1 << 32
-"""For the attempts, and for the incarnations, of one pass under one coordinator."""
+"""How many numbers each coordinator has for a pass's attempts, and for its facets' incarnations."""
 
 
 class FacetError(Exception):
@@ -95,7 +96,8 @@ class Context:
     feed: Callable[[Worker], None]  # gives a gridder more units, if it has room
     feed_all: Callable[[], None]
     released: dict[Worker, Released]
-    """Goes with each gridder's next unit, of any run: only then is the room needed."""
+    """The results that each gridder may free. It is told with its next unit, when it needs the
+    room."""
     locality: Locality = field(default_factory=Locality)
 
 

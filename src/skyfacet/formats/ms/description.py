@@ -13,7 +13,7 @@ from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segmen
 CORRELATIONS = dict(
     enumerate(["I", "Q", "U", "V", "RR", "RL", "LR", "LL", "XX", "XY", "YX", "YY"], start=1)
 )
-"""By casacore's CORR_TYPE."""
+"""The name of each correlation, by its code in casacore's CORR_TYPE."""
 
 _IDENTIFYING_ROWS = 64
 

@@ -31,7 +31,7 @@ from skyfacet.formats.ms.tables import (
 )
 
 SLAB_SAMPLES = 2**24
-"""What is put in row order at once, at 9 bytes each; and what waits to be written, at 8."""
+"""The most samples that are sorted at once, at 9 bytes each, or wait to be written, at 8."""
 
 _SLAB_ROWS = 2**20
 _ROW_SAMPLES = 4  # a row's number and uvw take as many bytes

@@ -23,7 +23,7 @@ from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms.tables import Table
 
 MIN_CHANNELS = 128
-"""In one stretch of a file. With fewer, a system call for each costs more than casacore does."""
+"""The fewest contiguous channels for which reading a file directly is quicker than casacore."""
 
 _TYPES = {"complex": "<c8", "float": "<f4", "boolean": "?"}
 _PROBED_BYTES = 2**22  # one byte shows whether so many are likely to be cached

@@ -19,7 +19,7 @@ from skyfacet.data.contents import Window
 from skyfacet.errors import BadInputError, SkyfacetError
 
 LARGEST_ZARR_CHUNK = 2**31
-"""Bytes. A Zarr chunk is decompressed whole, so this bounds the memory of a reader."""
+"""The most bytes in a Zarr chunk. Each is decompressed whole, so this bounds a reader's memory."""
 
 _GROUPS = {"DATA": "base", "CORRECTED_DATA": "corrected", "MODEL_DATA": "model"}
 _EPOCHS = {"unix": 40587 * 86400.0, "mjd": 0.0}  # seconds since MJD 0

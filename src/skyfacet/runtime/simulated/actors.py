@@ -88,7 +88,7 @@ class SimulatedRuntime:
 
     def __init__(self, network: Network, open_store: Callable[[], Store]) -> None:
         self.loss_of: Callable[[str], Loss | None] = lambda method: None
-        """Asked about each call, by the name of its method."""
+        """A function that decides, from its method's name, whether each simulated call is lost."""
         self._network, self._world, self._open_store = network, network.world, open_store
         self._actors: dict[str, _Actor] = {}
         self._heads: dict[Process, Head] = {}  # by coordinator

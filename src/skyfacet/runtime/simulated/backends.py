@@ -42,9 +42,10 @@ class _Server:
     def __init__(self, network: Network, name: str) -> None:
         self.machine = Machine(name)
         self.on_send: list[Callable[[Write], object]] = []
-        """Called before a write leaves its sender."""
+        """The observers that are called before a write leaves its sender."""
         self.on_effect: list[Callable[[Write], object]] = []
-        """Called when a write has taken effect, before its sender can know."""
+        """The observers that are called when a write has taken effect, before its sender can
+        know."""
         self._network, self._world = network, network.world
 
     def _read(self, read: Callable[[], T], seconds: float = 0.0) -> T:
@@ -139,7 +140,7 @@ class SimulatedStore(_Server):
         super().__init__(network, "store")
         self.contents = MemoryStore()
         self.synced = MemoryStore()
-        """What a power cut would leave."""
+        """The objects that have been synced, and so would survive a power cut."""
         self._seconds = seconds
         self._power_cuts = 0
 

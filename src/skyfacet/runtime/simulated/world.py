@@ -17,7 +17,7 @@ from typing import Any
 from greenlet import getcurrent, greenlet
 
 SHORTEST_WAIT = 1e-6
-"""Seconds. Rounding must not let a loop that waits for a deadline stop the clock."""
+"""The shortest wait in seconds, so that rounding cannot let a waiting loop stop the clock."""
 
 WAKE_SECONDS = 2e-4
 """The longest that a thread takes to run once it can. The delay varies the order of threads."""

@@ -18,7 +18,7 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError
 
 Span = tuple[float, float]
-"""The first and the last value, both included."""
+"""A range of time or frequency, as its first and its last value, both included."""
 
 MAX_INTERVALS = 2**17
 _JITTER = 1e-3  # of an interval: a dump this near its end begins the next

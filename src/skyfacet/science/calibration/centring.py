@@ -20,10 +20,11 @@ from scipy import linalg
 from skyfacet.science.calibration.gain_sums import BaselineSums
 
 LEAST_EXPLAINED = 0.5
-"""Of the slopes' power. If a shift explains less, they are noise or the antennas' own delays."""
+"""The fraction of the phase slopes' power that a shift of the sky must explain to be believed."""
 
 FARTHEST = 1.0
-"""The rms turn of a baseline, in radians. No model that is so far off was made from these data."""
+"""The largest believable shift of the sky, as the rms phase that it gives a baseline, in
+radians."""
 
 _RIDGE = 1e-9  # only differences between antennas are measured
 

@@ -12,7 +12,8 @@ from skyfacet.science.calibration import Flag, SolutionIntervals
 from skyfacet.science.calibration.gain_sums import IntervalLocator
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
-"""Of one antenna in one interval. A flagged gain is 1."""
+"""The record of one antenna's gain, signal to noise and flag in one interval. A flagged gain is
+1."""
 
 _SOLUTIONS_AT_ONCE = 2**18
 

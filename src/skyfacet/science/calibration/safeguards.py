@@ -29,13 +29,14 @@ SETTLED_FLUX = 0.02
 MAX_NOISE_KEPT = 0.98
 MIN_FLUX_KEPT = 0.97
 DECISIVE_NOISE = 0.5
-"""Fractions of the uncalibrated image's figures: see `reason_to_roll_back`."""
+"""The fractions of the uncalibrated image's noise and flux that `reason_to_roll_back` compares
+with."""
 
 MAX_THERMAL_RATIO = 1.5
 """A run warns if its residual is more than this many times the thermal noise."""
 
 Figures = Mapping[str, float]
-"""The statistics of a step."""
+"""The statistics of a step, by name."""
 
 
 def model_is_complete(fluxes: Sequence[float]) -> bool:

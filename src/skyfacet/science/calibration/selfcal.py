@@ -9,25 +9,27 @@ from skyfacet.science.deconvolution import Cleaning
 
 MAX_CYCLES = 6
 MAX_SOLVES = 80
-"""In one run. Its record lists every step, and every commit writes it."""
+"""The most gain solves in one run, whose record lists every step."""
 
 FINAL = "final"
-"""The series of the last clean, which keeps its gains. A cycle's series is its number."""
+"""The name of the last clean's series of steps, which keeps its gains. A cycle's is its number."""
 
 UNCALIBRATED = "uncalibrated"
 """The series that cleans without gains, for comparison, and then solves against that model."""
 
 WANTED_SNR = 5.0
-"""Of the mean solution. Below this, many are flagged, and the rest are off by 10 degrees."""
+"""The wanted signal to noise of a gain. Below it many are flagged, and the rest are 10 degrees
+off."""
 
 HURRIED = 3
-"""Major cycles, when a thinned last cycle is repeated on all the data. Fused ones can swing."""
+"""How many major cycles clean twice as deep, when a thinned last cycle is repeated on all the
+data."""
 
 MAX_CENTRED = 512
-"""Antennas. The errors of more hardly move the sky, and their sums have no memory to spare."""
+"""The most antennas for which the sky is re-centred. The errors of more hardly move it."""
 
 FINAL_CLEANING = Cleaning(niter=1_000_000, auto_threshold=1, auto_mask=5)
-"""Its pace is that of plain cleaning, so data that need no gains give the same image."""
+"""The settings of the final clean: those of plain cleaning, so data needing no gains match it."""
 
 
 @dataclass(frozen=True)

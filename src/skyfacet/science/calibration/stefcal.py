@@ -24,7 +24,7 @@ MAX_ITERATIONS = 1000
 SETTLED = 1e-9  # a relative step that ends the iteration
 CONVERGED = 1e-5  # and one that is good enough, if it does not end
 WEAKEST = 1 / 3
-"""Of the median amplitude. Correcting a weaker antenna would swamp the image with its noise."""
+"""The fraction of the median amplitude below which a gain is flagged, as it would amplify noise."""
 
 Gains = NDArray[np.complex128]
 

@@ -15,12 +15,13 @@ from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.selfcal import MAX_CENTRED
 
 LEAST_THINNING = 3
-"""Any less would not pay for the PSF of its own and the cycle on all the data that it needs."""
+"""The least factor of thinning that pays for its own PSF and an extra cycle on all the data."""
 
 MAX_THINNING = 64
 
 LEAST_PER_PIXEL = 8
-"""Visibilities. With fewer, a pass is mostly FFTs and thinning it further saves little."""
+"""The fewest visibilities per pixel to thin to. With fewer, a pass is mostly FFTs, and saves
+little."""
 
 _GOLDEN = (1 + math.sqrt(5)) / 2
 

@@ -9,7 +9,7 @@ from scipy import ndimage, optimize
 from skyfacet.data.sky import HALF_POWER, Beam
 
 CUT_OUT = 1024
-"""Pixels along the side of the most of a PSF that is looked at."""
+"""The most pixels along the side of the part of a PSF that the beam is fitted to."""
 
 WIDTHS = 4
 """How far the fit reaches from the peak, in widths of the main lobe. A Gaussian is 5e-20 there."""

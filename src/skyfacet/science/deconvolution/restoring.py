@@ -13,7 +13,7 @@ from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 
 FAINTEST_SOURCE = 5.0
-"""In sigmas, of both its peak and its flux: the peak may be only a bright neighbour's wing."""
+"""The least peak and flux of a listed source, in sigmas. A peak alone may be a neighbour's wing."""
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 

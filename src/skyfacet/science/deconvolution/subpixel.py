@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from scipy import optimize
 
 FAINTEST = 50.0
-"""In sigmas, of a point's brightest component. The error is under 2%, and so below the noise."""
+"""The least brightness, in sigmas, of a point that is moved between pixels. Fainter ones gain
+nothing."""
 
 _TAPS = 4  # pixels to either side that a point is spread over
 _REACH = _TAPS + 1  # of the patch of model that it replaces

@@ -55,4 +55,4 @@ def _range(least: float | None, most: float | None) -> tuple[float, float]:
 
 
 NATURAL = Weighting()
-"""The data's own weights, unchanged."""
+"""Natural weighting, which uses the data's own weights unchanged."""

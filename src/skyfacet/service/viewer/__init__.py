@@ -18,7 +18,7 @@ from skyfacet.state.runs import folder
 from skyfacet.store import checksum
 
 BUILDING_SECONDS = 0.5
-"""After this long a request gives way to others, and its client asks again."""
+"""The seconds for which one request builds a viewer's tile, before its client must ask again."""
 
 router = APIRouter(prefix="/runs/{id}/pyramid", tags=["results"])
 
