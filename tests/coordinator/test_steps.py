@@ -126,6 +126,17 @@ def submit_long(runs: Runs, id: str) -> None:
     submit(runs, id, LONG, plan_of(LONG), 0.05, weighting=BRIGGS, psf=True)
 
 
+def await_facets_on_both_nodes(cluster, runs: Runs, id: str, killed: list) -> None:
+    """Otherwise the next step may begin on one node, and its kill would find no facets."""
+    node = cluster.leader().node
+    wait_for(lambda: set(cluster.processes(node, "facet_worker")) - set(killed), "a new worker")
+    replaced = time.time()
+    wait_for(
+        lambda: (live := runs.live(id)) and live.updated > replaced and len(live.placement) == 2,
+        "the new worker to take facets",
+    )
+
+
 @pytest.mark.parametrize(
     ("roles", "restored"), [(("gridder", "facet_worker"), 2), (("coordinator",), 4)]
 )
@@ -135,11 +146,14 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
     submit_long(runs, id)
     for step in ("density", "psf", "image"):
         run = saved_in(runs, id, step, seen)
-        for role in roles:
-            cluster.process(cluster.leader().node, role).kill()
+        victims = [cluster.process(cluster.leader().node, role) for role in roles]
+        for victim in victims:
+            victim.kill()
         assert run.worth(0) < run.progress < run.worth(1)
         with pytest.raises(ConflictError):
             runs.manifest(run)
+        if "facet_worker" in roles:
+            await_facets_on_both_nodes(cluster, runs, id, victims)
         cluster.holds.release_step(id)
     cluster.holds.release(id)
     assert_right(client, runs, id, true_long_products())

@@ -94,7 +94,7 @@ def test_the_store_stands_in_for_a_neighbour_that_does_not_answer(scene, monkeyp
 
 
 def test_a_facet_keeps_one_model_and_none_for_a_run_that_does_not_clean(scene):
-    newer = scene.load(scene.job, 2.0)
+    newer = scene.load(replace(scene.job, id="run/2"), 2.0)  # each step has a job of its own
     assert not scene.kept and (scene.worker.margin(newer, WHOLE) == 2).all()
     plain = scene.load(replace(scene.job, id="plain/1", run="plain", caches_tiles=False), 3.0)
     assert scene.worker.margin(plain, WHOLE) is None
