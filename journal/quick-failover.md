@@ -102,3 +102,33 @@ therefore stops logging whenever that has taken more than 2% of its time, and th
 
 Checkpoints are as they were. Float32 would halve them, but each restore would add an error of 3e-8, and nothing bounds the
 number of restores. That needs a count of roundings in each checkpoint, and a return to float64 after a few.
+
+## Measured
+
+### On one machine
+
+    python -m benchmarks.recovery standin --set dumps=20 --set size=4096 --jobs invert --baseline-runs 2
+
+Five nodes of one core and three members of etcd, each in a network namespace, with the store in a folder in memory and
+generated data. The machine's load was 40 to 140 on 32 cores. Inverts and predicts had 8 of those cores nearly to themselves,
+but ingests shared the other 24. The figures are the seconds added by a fault at 15%, 50% and 85% of the job, in single trials.
+The inverts were measured before the log was limited to 2% of a gridder's time.
+
+| fault | invert, 8.3 s | predict, 4.6 s (12 dumps) | ingest, 10 to 14 s (6 dumps) |
+|---|---|---|---|
+| a worker is silent | 2.2, 2.3, 4.8 | 3.4, 3.2, 2.8 | -0.7, 8.3, -1.5 |
+| it crashes | 1.8, 2.6, 3.1 | | 4.0, 3.9, 5.2 |
+| it is frozen | 1.4, 2.3, 4.3 | | |
+| its link is slow | 1.9, 2.7, 2.5 | 4.3, 1.3, 0.9 | 24.0, -4.1, and one that ended before its fault |
+| the leader is frozen | 5.0, 6.9, 4.9 | 3.0, 4.2, 5.2 | 9.8, 12.0, 22.6 |
+| the leader and etcd's leader are silent | 7.5, 6.3, 5.4 | 6.7, 4.5, 5.5 | 6.2, 8.0, 9.1 |
+
+An upload waits 10 s for a frozen node. The 22.6 s looks like two such waits, since the process that seals had not sent any
+chunks and so did not know of the fault. It now makes a quick request first. Shortening the 10 s would repeat uploads whenever
+the store is slow, so that needs a separate check of whether the node is alive, which has not been built.
+
+With 48 nodes the machine's load passed 400, and undisturbed passes took 37 and 83 s, so no fault could be timed. In those five
+minutes no worker was retired and no leader deposed.
+
+In the simulation, 40,000 faults with all these mechanisms broke no promise. The planted bug `no-fence` was no longer caught,
+because a deposed coordinator is now stopped before it can commit. That bug now removes the other checks of the fence too.
