@@ -179,6 +179,15 @@ class Fleet:
         return any(now < until for until in (*self._joining.values(), *replacing))
 
     @property
+    def replacing(self) -> bool:
+        """Whether a facet worker has died and may soon be back, even if its node seems dead.
+
+        New passes wait for it. Lost facets do not, since their pass would stand still meanwhile.
+        """
+        now = self._clock.now()
+        return any(now < until + REPLACEMENT_SECONDS for until in self._replacing.values())
+
+    @property
     def sluggish(self) -> set[Worker]:
         """The facet workers that have a slow processor or a slow link."""
         behind_slow_links = (each for each in self.facet_workers if each.node in self.links.slow)
@@ -211,6 +220,7 @@ class Fleet:
                 self._retire(worker, "its node has left, or alone cannot reach the store")
             if (name := self._node_of.pop(raylet)) not in self._node_of.values():
                 self._joining.pop(name, None)
+                self._replacing.pop(name, None)
                 self.links.forget(name)
         for raylet in sorted(alive.keys() - self._raylets.keys()):
             if node := working.get(alive[raylet]):
@@ -323,6 +333,7 @@ class Fleet:
             ):
                 for each in (worker, *gridders):
                     self._retire(each, f"its node was silent for {now - since:.1f} s")
+                self._replacing.pop(worker.node, None)
 
     async def _second_opinion(self, gridder: Worker) -> None:
         with suppress(WorkerLostError):

@@ -421,6 +421,8 @@ class Coordinator:
                 self._queue[id].since = now
         if self._fleet.settling or self._fleet.inheritance or self._drainer.handing_over:
             return
+        if self._fleet.replacing:
+            demands = {id: each for id, each in demands.items() if id in self._admitted()}
         overdue = [
             id
             for id, entry in self._queue.items()

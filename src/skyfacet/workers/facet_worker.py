@@ -78,6 +78,7 @@ Deliveries = Queue[tuple[int, Delivery]]
 class _State:
     job: Job
     credit: Budget
+    model: StoredImage | None = None  # of which `models` are the facets
     stays: dict[Incarnation, threading.Lock] = field(default_factory=dict)
     """The facets that are resident or being loaded, each with a lock that its loader holds."""
     facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
@@ -301,8 +302,9 @@ class FacetWorker(Actor[_State]):
         state = self._open(job)
         region = job.layout.facet_region(incarnation.facet)
         with state.stays.setdefault(incarnation, threading.Lock()):
-            if incarnation in state.models:  # an earlier coordinator had it loaded
-                return
+            if incarnation in state.models and state.model == model:
+                return  # an earlier coordinator had it loaded
+            state.model = model
             pixels = self._facet(job, incarnation).read(model, region, "model")
             facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
             _move_in(state, state.models, incarnation, (facet, threading.Lock()))
