@@ -33,7 +33,7 @@ class Failover(Generic[Server]):
         self._waiting: dict[object, tuple[int, float]] = {}  # each request's server, and its start
 
     def leave_slow_server(self) -> None:
-        """From now on use the server whose oldest unanswered request is the youngest, if any."""
+        """Switch to the server that has kept its requests waiting for the shortest time."""
         count, now = len(self._servers), time.monotonic()
         ages = [0.0] * count
         for index, started in list(self._waiting.values()):

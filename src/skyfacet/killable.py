@@ -42,11 +42,11 @@ _MAX_TIME_STEP = 1.0  # seconds; a longer gap between two polls means that the n
 
 
 class StoppedError(Exception):
-    """The caller no longer wanted the result, and the child was killed."""
+    """The caller no longer wanted the result, and the child process was killed."""
 
 
 class DeadlineError(Exception):
-    """The call took longer than it was allowed, and the child was killed."""
+    """The call took longer than it was allowed, and the child process was killed."""
 
 
 class ChildDiedError(Exception):

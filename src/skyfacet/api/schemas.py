@@ -59,7 +59,7 @@ class GarbledError(errors.UnavailableError):
 
 
 class AbsentError(errors.NotFoundError):
-    """The run exists, and has not written this predicted chunk."""
+    """The predicted chunk that was asked for has not been written yet, though its run exists."""
 
 
 ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {

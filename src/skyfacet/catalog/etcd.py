@@ -37,6 +37,8 @@ PAGE_KEYS = 2000
 
 
 class EtcdCatalog:
+    """A catalog that is kept in an etcd cluster, and fails over between its members."""
+
     def __init__(
         self, members: Sequence[str], namespace: str, tls: ssl.SSLContext | None = None
     ) -> None:

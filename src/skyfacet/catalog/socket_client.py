@@ -1,4 +1,4 @@
-"""A catalog that another process on this machine serves over a Unix socket: see `catalog_server`.
+"""A client of a catalog that another process on this machine serves: see `socket_server`.
 
 A call is one request and one reply, each a length and then MessagePack. Connections are kept,
 because on a busy machine every system call may cost a wait for the GIL and another for a core.

@@ -1,4 +1,4 @@
-"""Serving one process's catalog to others on the same machine: see `catalog_socket`.
+"""Serving one process's catalog to others on the same machine: see `socket_client`.
 
 One event loop answers every read itself, since a read of a local file takes less time than waking
 a thread. Commits wait for the disk in threads, where they share an fsync. No lock is held while a

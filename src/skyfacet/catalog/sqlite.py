@@ -50,6 +50,8 @@ class _Batch:
 
 
 class SqliteCatalog:
+    """A catalog that is kept in one SQLite file."""
+
     def __init__(self, path: Path) -> None:
         # Two connections, so that reads do not queue behind a commit's fsync.
         self._writer = _Connection(path)

@@ -1,4 +1,7 @@
-"""Where a run's results go. A place is checked before the run, and written after it."""
+"""Checking where a run's results will go, before the run, and writing them after it.
+
+A place is checked before the run, and written after it.
+"""
 
 import glob
 from pathlib import Path

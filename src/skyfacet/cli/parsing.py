@@ -1,4 +1,4 @@
-"""Options of `simulate` as people write them."""
+"""Parsing the options of `simulate` and `ingest`."""
 
 import re
 

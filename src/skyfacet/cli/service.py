@@ -1,4 +1,4 @@
-"""Finding the service for a command, and standing in for it when there is none.
+"""Finding the service for a command, or running it within the command when there is none.
 
 With no cluster to be found, the command serves the API itself, from the catalog and store in
 SKYFACET_HOME; any number of commands can do that at once. A command that also needs workers
@@ -96,7 +96,7 @@ def _serve_api_locally(home: Path) -> Iterator[Address]:
 
 
 class _TemporaryCluster(ExitStack):
-    """A temporary cluster, started whenever the home has no cluster."""
+    """A local cluster that a command starts for itself, whenever no other is running."""
 
     def __init__(self, home: Path) -> None:
         super().__init__()

@@ -1,4 +1,4 @@
-"""Where the service is, and the token that it wants."""
+"""Finding the service's URLs, and the token that it wants."""
 
 import json
 import os

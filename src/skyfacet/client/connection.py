@@ -1,4 +1,6 @@
-"""Requests that outlast faults: any node will do, and every request is safe to repeat."""
+"""Sending HTTP requests through faults: any node can answer, and every request is safe
+to repeat.
+"""
 
 import itertools
 import os

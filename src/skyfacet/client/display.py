@@ -1,4 +1,7 @@
-"""What users are shown. Results go to standard output; progress and asides, only to a person."""
+"""Showing results, tables and progress bars to the user.
+
+Results go to standard output; progress and asides, only to a person.
+"""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""From settings as people write them, in a command, a file or a notebook, to what is submitted.
+"""Parsing users' settings, from a command, a file or a notebook, into the fields of a request.
 
 Each argument has the name of the command's option.
 """

@@ -19,6 +19,8 @@ log = logging.getLogger(__name__)
 
 
 class Drainer:
+    """The coordinator's part in moving work off nodes that are being drained."""
+
     def __init__(self, catalog: Catalog, node: str, fence: int) -> None:
         self.leaving: set[str] = set()
         """Nodes that must be given no units and no facets."""

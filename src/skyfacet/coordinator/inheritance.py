@@ -1,4 +1,4 @@
-"""What the workers still hold from the last coordinator's passes, until this one adopts it.
+"""Adopting the facets and units that workers still hold from an earlier coordinator.
 
 A pass is adopted under its old job's id, with its facets where they are and its units in progress.
 Nothing has to be handed over: a facet's own ledger says what is in it, and a gridder knows its own

@@ -106,7 +106,9 @@ class Chunk:
     """Gain corrections, as [row], that are yet to be applied. Gridding applies them as it goes."""
 
     def multiplied(self) -> "Chunk":
-        """Return the chunk with its `factors` applied to its visibilities."""
+        """Return the chunk with its pending gain corrections (`factors`) applied to its
+        visibilities.
+        """
         if self.factors is None:
             return self
         with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
@@ -129,7 +131,7 @@ class Chunk:
         return float(self.weights.sum(dtype=np.float64)) * repeats
 
     def take(self, rows: NDArray[np.integer] | slice, channels: slice = _ALL) -> "Chunk":
-        """Select some rows, and a run of consecutive channels, as a chunk of their own."""
+        """Return some rows, in a range of consecutive channels, as a chunk of their own."""
         columns = channels if self.weights.shape[1] > 1 else _ALL
         return Chunk(
             self.sampling.take(rows, channels),

@@ -39,7 +39,7 @@ class ChunkPart:
 
     @classmethod
     def from_row(cls, row: np.void) -> Self:
-        """Read a row of type `PART`."""
+        """Build a part of a chunk from one `PART` record."""
         rows, channels, low, high = (
             tuple(row[name].tolist()) for name in ("rows", "channels", "low", "high")
         )

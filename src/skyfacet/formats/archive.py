@@ -1,4 +1,4 @@
-"""What ingest needs of a file of visibilities, whatever its format."""
+"""The interface through which ingest reads a file of visibilities, whatever its format."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""From correlations, flags and weights to a Stokes parameter, as WSClean does it."""
+"""Forming a Stokes parameter from correlations, flags and weights, as WSClean does it."""
 
 from dataclasses import dataclass
 from typing import NamedTuple

@@ -1,4 +1,7 @@
-"""A file of visibilities, opened by whichever reader suits it. Each is slow to import."""
+"""Opening a file of visibilities with the reader for its format, which is imported only then.
+
+Each is slow to import.
+"""
 
 from pathlib import Path
 

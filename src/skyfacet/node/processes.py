@@ -82,7 +82,9 @@ class ManagedProcess:
 
     @property
     def spent(self) -> int | None:
-        """The term whose process has ended, once it is time to start another."""
+        """The term (epoch) whose process has ended, once it is time to start another,
+        or else None.
+        """
         ended = self._process is None and time.monotonic() >= self._not_before
         return self._launch.term if self._launch and ended else None
 

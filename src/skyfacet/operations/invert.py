@@ -82,7 +82,7 @@ class Invert(Reduce):
 
 @dataclass(frozen=True, kw_only=True)
 class Psf(Invert):
-    """Image 1 Jy at the phase centre with the data's weights, and fit a beam to it."""
+    """The operation that makes the PSF with the data's weights, and fits a beam to it."""
 
     KIND = "psf"
     CACHED_AS = None

@@ -9,7 +9,9 @@ from skyfacet.state.records import VISIBILITY_BYTES
 
 @dataclass(frozen=True, kw_only=True)
 class Predict(Map):
-    """Write V = sum I exp(+i phase) for every sample, from a `model` in Jy/pixel."""
+    """The operation that predicts V = sum I exp(+i phase) for every sample, from a model in
+    Jy/pixel.
+    """
 
     KIND = "predict"
 

@@ -42,7 +42,7 @@ _ONE_SOLVE = threading.Lock()
 
 @dataclass(frozen=True)
 class Solver:
-    """The settings of a solve."""
+    """The settings of one gain solve within a run, and the assembly of its table."""
 
     solving: Ref  # the encoded Solving, which may be too large for the catalog
     table_bytes: int

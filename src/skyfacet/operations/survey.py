@@ -1,4 +1,4 @@
-"""What minor cycles and restoring share: each begins by measuring the residual, box by box."""
+"""The first step of minor cycles and of restoring: measuring the residual, box by box."""
 
 import math
 from collections.abc import Callable, Iterable, Iterator

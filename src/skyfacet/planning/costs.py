@@ -160,7 +160,7 @@ class CostModel:
         )
 
     def _lattices(self, units: Boxes, any_lattice_fits: bool) -> tuple[Floats, NDArray[np.bool_]]:
-        """Return the points of each unit's lattices, and whether the transform will use them."""
+        """Return the size of each unit's lattices of rays, and whether gridding will use them."""
         points = shapes.lattice_points(self.layout, units)
         room = math.inf if any_lattice_fits else LATTICE_SHARE * self.sample_bytes
         fits = self.lattice_copies * STEP_BYTES * points <= 0.9 * room

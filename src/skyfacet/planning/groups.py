@@ -53,7 +53,7 @@ class ChunkGroups:
 
     @classmethod
     def merge(cls, image: ImageGeometry, pages: Iterable[NDArray[np.void]]) -> Self:
-        """Group the chunks of a table.
+        """Merge an observation's neighbouring chunks into groups, from their footprints.
 
         Args:
             image: What they will be gridded for.

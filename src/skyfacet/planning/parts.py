@@ -165,7 +165,7 @@ def _memory_needed(found: NDArray[np.void], image: ImageGeometry, resources: Res
 
 @dataclass(frozen=True)
 class SplitChunks:
-    """An observation's chunks, some of them in parts.
+    """The footprints of an observation's chunks, with oversized ones replaced by their parts.
 
     A chunk that is cut is replaced by its leading part, and its other parts follow the last chunk.
     """
@@ -241,7 +241,9 @@ class SplitChunks:
 
 
 class _PartNumbering:
-    """The parts of a table that is cut a batch at a time, numbered as if it were cut at once."""
+    """The numbering of oversized chunks' parts, kept consistent while the chunks are cut in
+    batches.
+    """
 
     def __init__(self) -> None:
         self.chunk_count = 0

@@ -76,7 +76,10 @@ def lattice_points(layout: Layout, boxes: Boxes) -> Floats:
 
 
 def towers(layout: Layout, boxes: Boxes, merged: NDArray[np.bool_] | bool = False) -> Towers:
-    """Estimate each unit's towers. `merged` says whether its rays go through a lattice."""
+    """Estimate the number and size of each work unit's w-towers.
+
+    `merged` says whether its rays go through a lattice.
+    """
     rays = boxes.steps > 0
     return _towers(
         layout, boxes, rays * np.where(merged, 12, 8), np.where(merged, MARGIN_NODES / 2, 0), 0

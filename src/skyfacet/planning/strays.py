@@ -1,4 +1,4 @@
-"""Footprints without the stray rows that a pass will leave out.
+"""Shrinking chunks' footprints by leaving out the outlying rows that a pass will not use.
 
 A footprint is made at ingest, around all of a chunk's rows. One row with a wild uvw, which is off
 the grid or flagged, would have the planner provide for a box that is nearly empty, or refuse the

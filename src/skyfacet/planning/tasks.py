@@ -13,7 +13,7 @@ from skyfacet.planning.request import Options, Resources
 
 
 def task_plan(sizes: NDArray[np.int64], seconds: NDArray[np.float64], gridder_bytes: int) -> Plan:
-    """Plan independent units, each of which has its own number as its only member.
+    """Plan work that needs no image as independent units, which are known only by their numbers.
 
     The layout is that of the smallest image. Its one facet is never loaded: it only holds the
     run's place among those that are active.

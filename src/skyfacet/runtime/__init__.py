@@ -40,7 +40,10 @@ class FencedError(Exception):
 
 
 class Role(Protocol):
-    """A kind of worker. The runtime makes one instance in each process that it starts."""
+    """The interface of a kind of worker, such as a gridder.
+
+    The runtime makes one instance in each process that it starts.
+    """
 
     ROLE: ClassVar[str]
     """The name of the role in logs, and of the resource that a node offers for it."""
@@ -189,12 +192,12 @@ _current: Runtime | None = None
 
 
 def use(runtime: Runtime) -> None:
-    """Choose the runtime of this process."""
+    """Set the runtime through which this process starts and calls workers."""
     global _current
     _current = runtime
 
 
 def current() -> Runtime:
-    """Return the runtime of this process."""
+    """Return the runtime through which this process starts and calls workers."""
     assert _current, "No runtime has been chosen for this process."
     return _current

@@ -20,6 +20,8 @@ MAX_CREDIT = 120.0  # seconds of each gridder
 
 
 class Backfill:
+    """The policy that lends gridders to small runs, by cancelling long runs' units."""
+
     def __init__(self, now: float) -> None:
         self.lent: set[Worker] = set()
         self._borrowers: set[Schedule] = set()

@@ -1,4 +1,4 @@
-"""What the coordinator, the gridders and the facet workers say to each other."""
+"""The messages between the coordinator, the gridders and the facet workers."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field

@@ -23,7 +23,7 @@ Homes = dict[Worker, Sequence[int]]
 
 @dataclass(frozen=True)
 class Demand:
-    """What one run asks of the facet workers' memory."""
+    """The memory that one run needs on facet workers, and where it already holds some."""
 
     facet_bytes: int
     overhead_bytes: int  # once on each worker that holds any of its facets

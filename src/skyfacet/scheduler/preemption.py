@@ -32,6 +32,8 @@ class _Switch:
 
 
 class Preemption:
+    """The policy that suspends large runs to let more deserving ones start."""
+
     def __init__(self) -> None:
         self._switch: _Switch | None = None
         self._holding: dict[str, float] = {}  # since when each has had its turn, through all steps

@@ -1,4 +1,4 @@
-"""Where each facet of a run lives, and in which incarnation."""
+"""Tracking which worker holds each facet of a run."""
 
 from collections import Counter
 from itertools import count

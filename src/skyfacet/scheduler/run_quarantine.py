@@ -37,6 +37,8 @@ class _Case:
 
 
 class RunQuarantine:
+    """A detector of a run that crashes facet workers, which tries each suspect alone."""
+
     def __init__(self) -> None:
         self._cases: dict[str, _Case] = {}
         self._echoes_until = -math.inf

@@ -20,6 +20,8 @@ class _Failure(NamedTuple):
 
 
 class UnitQuarantine:
+    """A detector of a work unit that fails every time, which tries each suspect alone."""
+
     def __init__(self) -> None:
         self.accused: int | None = None
         self._strikes: Counter[int] = Counter()

@@ -1,4 +1,4 @@
-"""A size and a scale for an image, from what the data can resolve and how far out they can see."""
+"""Suggesting an image's size and scale, from the data's resolution and field of view."""
 
 import math
 from collections.abc import Sequence

@@ -48,7 +48,7 @@ class NoiseSums(NamedTuple):
 
     @classmethod
     def total(cls, parts: Iterable["NoiseSums"]) -> "NoiseSums":
-        """Add the sums of several chunks."""
+        """Add up several chunks' sums for the estimate of thermal noise."""
         return cls._make(map(sum, zip(cls(), *parts, strict=True)))
 
     def image_noise(self, weight_sum: float) -> float | None:

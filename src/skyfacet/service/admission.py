@@ -1,4 +1,4 @@
-"""Whether a run may join the queue, and with what plan."""
+"""Checking and planning a submitted run, before it joins the queue."""
 
 from contextlib import suppress
 from functools import partial

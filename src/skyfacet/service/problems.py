@@ -1,4 +1,4 @@
-"""Every refusal has one shape: the error's name, and a sentence that says what to do."""
+"""Turning errors into HTTP responses, each with the error's name and a sentence of advice."""
 
 import math
 

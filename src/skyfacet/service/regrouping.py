@@ -1,4 +1,4 @@
-"""From a request to regroup an observation to its workflow."""
+"""Building the workflow of a run that regroups an observation."""
 
 from contextlib import suppress
 

@@ -1,4 +1,4 @@
-"""The catalog's records as users see them: no store keys, and nothing that is not theirs to use."""
+"""Converting the catalog's records to the API's responses, without keys or other private fields."""
 
 from skyfacet.api.schemas import (
     Counts,

@@ -1,4 +1,4 @@
-"""What is in the sky: a pattern that is hard to image, or a picture that is pleasant to see."""
+"""The sources of simulated skies: a pattern that is hard to image, or a picture to show."""
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray

@@ -1,4 +1,4 @@
-"""A preset and a seed, as an observation that can be read in any order."""
+"""A simulated observation that is generated from a preset and a seed, in any order."""
 
 import math
 from collections.abc import Iterator

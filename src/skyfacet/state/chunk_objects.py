@@ -46,7 +46,9 @@ def folder(observation_id: str) -> str:
 
 
 def locate(chunks: Mapping[int, Bytes]) -> NDArray[np.void]:
-    """Give the `LOCATION` of each encoded chunk, if they are stored in this order as one object."""
+    """Return the offset and checksums of each encoded chunk, if they are stored in order as one
+    object.
+    """
     out, offset = np.zeros(len(chunks), LOCATION), 0
     for location, data in zip(out, chunks.values(), strict=True):
         sections = split_sections(data)

@@ -59,7 +59,7 @@ def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
 
 
 def summarise(chunk: Chunk) -> np.void:
-    """Give a chunk's `SUMMARY`."""
+    """Return a chunk's footprint, times and weight, as a `SUMMARY` record."""
     sampling, summary = chunk.sampling, np.zeros(1, SUMMARY)[0]
     summary["footprint"] = footprints(sampling.uvw, [sampling.frequencies])[0]
     summary["weight_sum"] = chunk.weight_sum

@@ -1,4 +1,4 @@
-"""Which nodes there are, and which of them are alive.
+"""The catalog's records of which nodes there are, and which of them are alive.
 
 Machines' clocks may disagree by any amount, so a report's age is counted in beats of the leader's
 lease. The beat stops while the catalog is out of reach, so an outage makes no node look dead.

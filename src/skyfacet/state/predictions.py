@@ -66,7 +66,7 @@ class PredictedChunks:
         return np.flatnonzero(whole).tolist()
 
     def units(self, index: int) -> list[int]:
-        """List the units whose receipts a chunk needs."""
+        """List the work units that write some part of one predicted chunk."""
         return sorted({self._unit_at(place) for place, _ in self._members(index)})
 
     def read(

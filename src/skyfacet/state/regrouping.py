@@ -49,7 +49,9 @@ One of these is read by itself, with no checksum. If it is damaged, its chunks f
 
 
 class ScatteredLoadError(DamagedError):
-    """The store has lost or damaged what was scattered from a load, which can be made again."""
+    """The scratch data that regrouping wrote for one load are lost or damaged, and can be made
+    again.
+    """
 
     def __init__(self, load: int, reason: str) -> None:
         super().__init__(reason)
@@ -183,7 +185,9 @@ class Regrouper:
     def _write_groups(
         self, unit: int, batches: Iterable[list[Chunk]]
     ) -> tuple[Ref, SampleChecksum]:
-        """Sort each batch, and store the chunks that result, and then their rows of the table."""
+        """Sort batches of chunks into compact groups, and store those with their rows of the chunk
+        table.
+        """
         plan = self.plan
         limits = plan.bands, plan.longest_baseline, plan.max_chunk_visibilities
         encoded = (

@@ -1,4 +1,4 @@
-"""Runs as their users see them: submit, cancel, read the results.
+"""Submitting and cancelling runs, and reading their results, in the catalog and the store.
 
 What the coordinator writes while a run goes on is in `commits`.
 """

@@ -47,7 +47,7 @@ class OpenChunk(ABC):
 
     @abstractmethod
     def max_bytes(self, visibilities: bool = True) -> int:
-        """Give a bound on the memory that `read` takes."""
+        """Return an upper bound on the memory that reading this chunk takes."""
 
     def is_in_memory(self) -> bool:
         """Tell whether `read` is known not to wait for a disk or a network."""

@@ -32,6 +32,8 @@ _MAX_KNOWN_FOLDERS = 4096
 
 
 class DirectoryStore:
+    """A store of objects as files in a folder."""
+
     remote = False
 
     def __init__(self, root: Path, create: bool = True, cache_puts: bool = True) -> None:

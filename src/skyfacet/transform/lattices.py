@@ -64,7 +64,9 @@ class RayLattice:
         )
 
     def rays(self, offset: int) -> NDArray[np.void]:
-        """Return a ray for each node that its members reach, if its values start at `offset`."""
+        """Return the lattice's own rays, one for each node in use, given where its values are
+        stored.
+        """
         nodes = np.flatnonzero(self._firsts < self._stops)
         rays = np.zeros(len(nodes), RAY)
         up, across = np.divmod(nodes, self._shape[1])
@@ -94,7 +96,9 @@ class RayLattice:
         across: NDArray[np.intp],
         steps: NDArray[np.int32],
     ) -> NDArray[np.int32]:
-        """Reduce `steps` over the members that reach each node, given their first nodes."""
+        """Find for each node of the lattice the extreme of `steps` among the rays that are merged
+        into it.
+        """
         out = np.full(self._shape, empty, np.int32)
         reducer.at(out.reshape(-1), up * self._shape[1] + across, np.ascontiguousarray(steps))
         for view in (out, out.T):

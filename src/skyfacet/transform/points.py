@@ -50,7 +50,7 @@ class PointRows:
         survey.add_tracks(self._rates, self._counts, self._waves)
 
     def join(self, tracks: _native.Tracks, store: NDArray[np.float64]) -> None:
-        """Add the rows to the tracks that towers grid."""
+        """Add these rows' samples to the native list of uv tracks that is to be gridded."""
         for band in self._bands:
             for channels, values in self._blocks(band, store):
                 counts = np.clip(self._counts - band.channels[channels.start], 0, values.shape[2])

@@ -101,7 +101,7 @@ def trace_rays(
 
 
 def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
-    """Return the doubles that each ray's values take, in whole blocks."""
+    """Return how many float64 numbers each ray's values take, rounded up to whole blocks."""
     blocks = (rays["stop"] - 1) // BLOCK - rays["first"] // BLOCK + 1
     return blocks.astype(np.int64) * BLOCK_DOUBLES
 
@@ -113,7 +113,8 @@ def row_resampler(layout: Layout) -> _native.RowResampler:
 
 @cache
 def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Design the two stages of resampling, which together err by 1.1e-8 at worst.
+    """Design the kernel and filter that resample a row's channels along its ray, to 1.1e-8 at
+    worst.
 
     Channels are spread over half steps by a kernel of 8 taps. A filter then undoes that kernel's
     taper, and removes what would alias when every second value is dropped.

@@ -52,7 +52,7 @@ class SubBand:
 
 
 class RowSet:
-    """The same rows in one or more neighbouring sub-bands, each of which is a chunk.
+    """The same rows in one or more neighbouring sub-bands, which are gridded together.
 
     Every ray costs some steps at its ends, so a row's sub-bands are gridded as one where they can
     be. Channel c of a row lies at `rates[row] * waves[c]`.

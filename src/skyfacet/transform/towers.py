@@ -221,7 +221,9 @@ class SortedBatch:
         self._runs.sort()
 
     def _edges(self, tower: Tower) -> NDArray[np.int64]:
-        """Find where the runs of each [strip, slab] of a tower start, and where the last end."""
+        """Find where each [strip, slab] of a w-tower starts among the sorted samples, and where
+        they end.
+        """
         strips, slabs = (
             self._within[axis][tower.box[axis][0] - self._towers.low[axis]]
             + np.arange(len(tower.box[axis]) + extra)

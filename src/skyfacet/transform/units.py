@@ -245,7 +245,7 @@ class Unit:
         return [each.lattice.cleared(self._store, offset + each.offset) for each in self._mergings]
 
     def _contents(self, swapped: bool, sets: range, lattice_offset: int | None) -> TowerSamples:
-        """Collect what these sets of rows give the towers along one radial axis.
+        """Collect the samples that these sets of rows put into the w-towers along u, or along v.
 
         The lattices are included if there is an offset to say which copy of them is meant.
         """

@@ -1,4 +1,4 @@
-"""What gridders and facet workers have in common: they serve several jobs, and outlive them."""
+"""The base class of gridders and facet workers."""
 
 import gc
 import logging

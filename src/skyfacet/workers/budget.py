@@ -4,6 +4,8 @@ import threading
 
 
 class Budget:
+    """A semaphore that counts bytes."""
+
     def __init__(self, size: int) -> None:
         self._size = size
         self._taken = 0

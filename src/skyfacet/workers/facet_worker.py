@@ -95,6 +95,8 @@ class _State:
 
 
 class FacetWorker(Actor[_State]):
+    """The worker process, one for each node, that holds facets in memory."""
+
     ROLE = "facet_worker"
     # The work is loading, saving and finishing.
     THREAD_POOLS: ClassVar[Mapping[str, int]] = {

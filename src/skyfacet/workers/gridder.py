@@ -111,6 +111,8 @@ class _Turn:
 
 
 class Gridder(Actor[_State]):
+    """The worker process, one for each core, that grids or degrids work units."""
+
     ROLE = "gridder"
     # The work is two units, and two that were called off and are giving up.
     THREAD_POOLS: ClassVar[Mapping[str, int]] = {
@@ -288,7 +290,9 @@ class Gridder(Actor[_State]):
     def rewrite(
         self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]
     ) -> tuple[Spent, Receipt]:
-        """Do the unit of a `Rewrite` whose number is the only one of `members`."""
+        """Do one unit of a `Rewrite` operation, such as regrouping, and return its timing and
+        receipt.
+        """
         operation, index = job.operation, chunk_index(members[0])
         assert isinstance(operation, Rewrite)
         with self._attempt(job, attempt, released) as (state, check), self._core:

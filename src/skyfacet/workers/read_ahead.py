@@ -22,7 +22,7 @@ class _Unit(Generic[T]):
 
 
 class ReadAhead:
-    """Units are read in the order that they came, so the store works while the core does.
+    """A prefetcher that reads units' chunks in order, so that the store works while the core does.
 
     Chunks that are being read, that wait or that are in use take at most `size` bytes. The chunk
     that is wanted now is read even without room, so no unit can wait for another for ever.
@@ -44,7 +44,11 @@ class ReadAhead:
         sizes: Iterable[tuple[int, int]],
         is_in_memory: Callable[[int], bool] = lambda _: False,
     ) -> Iterator[Iterator[Future[T]]]:
-        """Begins at once. Asking for the next read says that the last is no longer in use."""
+        """Start prefetching a unit's chunks, and yield an iterator of the reads.
+
+        Asking for the next read says that the last is no longer in use. Asking for the next read
+        says that the last is no longer in use.
+        """
         unit = _Unit(read, is_in_memory, deque(sizes))
         try:
             with self._lock:

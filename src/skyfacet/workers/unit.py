@@ -1,4 +1,4 @@
-"""One unit on a gridder, as an operation sees it: its chunks, and the transform."""
+"""A work unit on a gridder, with the chunks and the transform that an operation uses."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass

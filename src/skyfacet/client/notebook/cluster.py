@@ -1,4 +1,4 @@
-"""Where a notebook submits its jobs."""
+"""The notebook's connection to a cluster, through which it submits runs."""
 
 from collections.abc import Sequence
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""A run, as a notebook holds it."""
+"""The notebook's handle on a run."""
 
 from dataclasses import dataclass, field
 from pathlib import Path

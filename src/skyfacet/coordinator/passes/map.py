@@ -43,6 +43,8 @@ class ReceiptPass(Pass[PredictSchedule, O]):
 
 
 class MapPass(ReceiptPass[Map]):
+    """A pass in which gridders write new visibilities, from a model that facets hold."""
+
     def __init__(
         self,
         context: Context,

@@ -13,6 +13,8 @@ from skyfacet.workers.facet_worker import FacetWorker, Ready
 
 
 class PerFacetPass(Pass[FacetSchedule, PerFacet]):
+    """A pass that measures every facet, decides once, and then finishes each."""
+
     def __init__(
         self, context: Context, fenced: FencedRun, job: Job, plan: Plan, materials: Any
     ) -> None:

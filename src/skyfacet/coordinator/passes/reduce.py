@@ -37,6 +37,8 @@ Nothing is held back while no unit is being gridded, as at the end of a pass."""
 
 
 class ReducePass(Pass[InvertSchedule, Reduce]):
+    """A pass in which gridders' contributions are summed in checkpointed facets."""
+
     def __init__(
         self, context: Context, fenced: FencedRun, job: Job, plan: Plan, model: StoredImage | None
     ) -> None:

@@ -1,4 +1,7 @@
-"""How a pass is going and how it went, for people. No decision depends on any of this."""
+"""The progress and statistics of a pass, which are shown to users and decide nothing.
+
+No decision depends on any of this.
+"""
 
 import time
 from collections import Counter, deque
@@ -31,6 +34,8 @@ COUNTS = (
 
 
 class Report:
+    """The progress and statistics of one pass, for users."""
+
     def __init__(self, schedule: Schedule, now: float) -> None:
         self._schedule = schedule
         self._started = self._last = now

@@ -13,6 +13,8 @@ from skyfacet.workers.gridder import Gridder
 
 
 class RewritePass(ReceiptPass[Rewrite]):
+    """A pass in which gridders read objects from the store, and write others."""
+
     def __init__(
         self, context: Context, fenced: FencedRun, job: Job, schedule: PredictSchedule, runs: Runs
     ) -> None:

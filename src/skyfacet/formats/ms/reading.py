@@ -41,6 +41,8 @@ _REQUIRED_COLUMNS = [
 
 
 class MeasurementSet(ChunkedFile):
+    """A Measurement Set, checked and ready to be read as chunks."""
+
     def __init__(
         self,
         path: str | Path,

@@ -1,4 +1,4 @@
-"""All that a solve needs of the data: two sums for each interval and baseline.
+"""The sums over the data from which gains are solved: two for each interval and baseline.
 
     X_pq = sum W V conj(M)        Y_pq = sum W |M|^2
 

@@ -83,6 +83,8 @@ class GainTable:
         return factors
 
     def _invert(self, interval: int) -> NDArray[np.complex128]:
-        """Return 1 / g for each antenna, or 0 where its gain is flagged."""
+        """Return 1 / g for each antenna in one solution interval, or 0 where its gain
+        is flagged.
+        """
         solutions = self.row(interval)
         return (solutions["flag"] == Flag.GOOD) / solutions["gain"].astype(np.complex128)

@@ -1,4 +1,4 @@
-"""Early cycles are limited by wrong gains and not by noise, so they read only some of the chunks.
+"""Thinning the data for early cycles of self-calibration, which are not limited by noise.
 
 A chunk is a group of rows in a block of channels. Thinning by k keeps every k-th block of each
 group, and begins at another block for the next group. So every baseline and dump stays, and

@@ -1,4 +1,6 @@
-"""Telling when a residual is as good as it will get, so that no pass is spent to find that out."""
+"""Detecting that a residual image has reached the noise, so that cleaning can stop a
+pass sooner.
+"""
 
 import math
 from dataclasses import dataclass

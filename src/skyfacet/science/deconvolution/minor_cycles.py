@@ -49,6 +49,7 @@ class Box:
 
     @property
     def inner(self) -> Region:
+        """The slices of the box's core within the array that holds its margin too."""
         return within(self.core, self.whole)
 
 

@@ -1,4 +1,4 @@
-"""From a model and its residual to the restored image, and to a list of sources."""
+"""Making the restored image and a list of sources, from a model and its residual."""
 
 import math
 from collections.abc import Iterator

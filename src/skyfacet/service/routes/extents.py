@@ -1,4 +1,6 @@
-"""What an observation can resolve and see, from which a client suggests a size and a scale."""
+"""The route that gives an observation's resolution and field, from which image sizes
+are suggested.
+"""
 
 from functools import partial
 
