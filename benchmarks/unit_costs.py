@@ -21,7 +21,7 @@ from skyfacet.data.parts import ChunkOrPart, ChunkPart
 from skyfacet.machine import usable_cores
 from skyfacet.planning import Options, Plan, Resources, memory
 from skyfacet.planning.boxes import chunk_boxes
-from skyfacet.planning.costs import TRANSFORM_SECONDS, CostModel, Work
+from skyfacet.planning.costs import TRANSFORM_SECONDS, CostModel, WorkAmounts
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit, Workspace, cut_contributions, join_contributions
@@ -65,7 +65,7 @@ CASES = [
 class Measured:
     """One real unit, beside what the planner would say of it."""
 
-    work: Work
+    work: WorkAmounts
     seconds: float  # the mean of the two directions
     exchange_bytes: int
     image_bytes: int
@@ -119,7 +119,9 @@ def measure(
     found = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
     box = chunk_boxes(layout, found).merged(np.arange(len(found)), np.array([0]))
     return Measured(
-        work=Work(*(float(each[0]) for each in CostModel(layout, plan.sample_bytes).work(box))),
+        work=WorkAmounts(
+            *(float(each[0]) for each in CostModel(layout, plan.sample_bytes).work(box))
+        ),
         seconds=seconds,
         exchange_bytes=layout.facet_count * sum(map(layout.contribution_bytes, subgrids)),
         image_bytes=image_bytes,
@@ -180,7 +182,7 @@ def _measure_case(count: int, case: Case) -> tuple[Case, list[Measured]]:
     return case, [measure(plan, list(map(sampling, unit)), simulation.observe) for unit in units]
 
 
-def fit(units: Sequence[Measured]) -> Work:
+def fit(units: Sequence[Measured]) -> WorkAmounts:
     """Find the seconds for each term that give the least relative error, near the present ones."""
     present = np.array(TRANSFORM_SECONDS)
     shares = np.array([np.array(unit.work) * present / unit.seconds for unit in units])
@@ -188,7 +190,7 @@ def fit(units: Sequence[Measured]) -> Work:
     # The last three, of images and contributions, are small and would otherwise be fitted as 0.
     prior = np.diag([0.5] * (len(present) - 3) + [3] * 3)
     factors, _ = nnls(np.vstack([shares, prior]), np.r_[np.ones(len(units)), prior.diagonal()])
-    return Work(*(factors * present))
+    return WorkAmounts(*(factors * present))
 
 
 def main() -> None:

@@ -117,7 +117,7 @@ def predict(
 
 
 @dataclass(frozen=True)
-class _Piece:
+class _ChunkSlices:
     """The rows and channels of the caller's arrays that make up one chunk."""
 
     rows: NDArray[np.int64] | slice
@@ -147,12 +147,12 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
 
 def _plan(
     whole: Sampling, image: ImageGeometry, options: Options, memory: int, data: Chunk | None = None
-) -> tuple[list[_Piece], Plan]:
+) -> tuple[list[_ChunkSlices], Plan]:
     blocks = ordering.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
     groups = list(_row_groups(whole, image, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
-    pieces = [_Piece(rows, block) for rows in groups for block in blocks]
+    pieces = [_ChunkSlices(rows, block) for rows in groups for block in blocks]
     chunk = (lambda index: pieces[index].chunk(data)) if data else None
     footprints = trim_outlier_rows(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
     plan = make_plan(image, footprints, Resources(1, 1, memory // 2, memory // 2), options)

@@ -203,7 +203,7 @@ def _run_child(connection: Connection, memory: int, server: int) -> NoReturn:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         _limit_memory(memory)
         while os.getppid() == server:
-            connection.send_bytes(_answer(connection.recv_bytes()))
+            connection.send_bytes(_run_pickled_call(connection.recv_bytes()))
     except (EOFError, ConnectionError):
         pass
     except BaseException:
@@ -222,7 +222,7 @@ def _limit_memory(memory: int) -> None:
             resource.setrlimit(resource.RLIMIT_AS, (mapped + memory, mapped + memory))
 
 
-def _answer(request: bytes) -> bytes:
+def _run_pickled_call(request: bytes) -> bytes:
     """Run a pickled call, and return the pickled pair of its result and its exception."""
     outcome: tuple[Any, Exception | None]
     try:

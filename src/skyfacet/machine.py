@@ -44,13 +44,13 @@ def memory_caps(
 
     A cap that is given is kept, and the other is derived.
     """
-    budget = _budget(memory)
+    budget = _memory_for_workers(memory)
     if gridder is None:
         usual = max(_GRIDDERS_SHARE * budget, min(cores * _USEFUL_GRIDDER_CAP, 0.75 * budget))
         for_gridders = usual if facet is None else budget - facet
-        gridder = _cap(min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP))
+        gridder = _rounded_memory_limit(min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP))
     if facet is None:
-        facet = _cap(budget - cores * gridder)
+        facet = _rounded_memory_limit(budget - cores * gridder)
     return gridder, facet
 
 
@@ -58,7 +58,7 @@ def affordable_cores(
     memory: int, cores: int, gridder: int | None = None, facet: int | None = None
 ) -> int:
     """Return how many gridders, at most one for each core, fit in a node's memory."""
-    room = _budget(memory) - (facet or _SMALLEST_CAP)
+    room = _memory_for_workers(memory) - (facet or _SMALLEST_CAP)
     return max(min(cores, int(room // (gridder or _SMALLEST_CAP))), 1)
 
 
@@ -90,11 +90,11 @@ def _address_towards(peer: str) -> str:
         return route.getsockname()[0]
 
 
-def _budget(memory: int) -> float:
+def _memory_for_workers(memory: int) -> float:
     return _USABLE_SHARE * memory - _NODE_BYTES
 
 
-def _cap(size: float) -> int:
+def _rounded_memory_limit(size: float) -> int:
     return max(int(size) // _MIB * _MIB, _SMALLEST_CAP)
 
 

@@ -81,7 +81,9 @@ def invert_blocks(
     for group in _batches_by_band(blocks, batch):
         uvw, frequencies = np.concatenate([block[0] for block in group]), group[0][1]
         with ThreadPoolExecutor(threads) as pool:
-            parts, sums = zip(*pool.map(lambda block: _weigh(block, pixel), group), strict=True)
+            parts, sums = zip(
+                *pool.map(lambda block: _weighted_visibilities(block, pixel), group), strict=True
+            )
         group.clear()
         values, weight_sum = np.concatenate(parts), weight_sum + sum(sums)
         del parts
@@ -191,9 +193,9 @@ def direct_invert(
     x: ArrayLike,
 ) -> Array:
     """Compute the dirty image at pixels (y, x) by direct Fourier summation, in float64."""
-    values, weight_sum = _weigh((uvw, frequencies, visibilities, weights), pixel)
+    values, weight_sum = _weighted_visibilities((uvw, frequencies, visibilities, weights), pixel)
     positions, values = _in_wavelengths(uvw, np.sort(frequencies)), values.ravel()
-    directions = _directions(size, pixel, y, x)
+    directions = _direction_cosines(size, pixel, y, x)
     total = np.zeros(directions.shape[1])
     for part in _slices(len(positions), directions.shape[1]):
         total += (values[part] @ np.exp(-2j * np.pi * (positions[part] @ directions))).real
@@ -210,10 +212,10 @@ def even_channel_sums(
     With z a row's phasor from one channel to the next, the sum over channels is a polynomial in
     z. Channel number 16 a + b has z^b (z^16)^a, so most of the work is a product of matrices.
     """
-    directions = _directions(size, pixel, y, x) * (-2 * np.pi / SPEED_OF_LIGHT)
+    directions = _direction_cosines(size, pixel, y, x) * (-2 * np.pi / SPEED_OF_LIGHT)
     total, weight_sum = np.zeros(directions.shape[1]), 0.0
     for block in blocks:
-        values, weight = _weigh(block, pixel)
+        values, weight = _weighted_visibilities(block, pixel)
         weight_sum += weight
         uvw, frequencies = block[0], np.sort(block[1])
         values = np.pad(values, [(0, 0), (0, -len(frequencies) % 16)]).reshape(len(uvw), -1, 16)
@@ -244,7 +246,7 @@ def direct_predict(
 ) -> Array:
     """Compute the visibilities of `fluxes` at pixels (y, x) by direct summation, in float64."""
     positions = _in_wavelengths(uvw, frequencies)
-    directions = _directions(size, pixel, y, x)
+    directions = _direction_cosines(size, pixel, y, x)
     values = np.empty(len(positions), np.complex128)
     for part in _slices(len(positions), directions.shape[1]):
         values[part] = np.exp(2j * np.pi * (positions[part] @ directions)) @ np.ravel(fluxes)
@@ -284,8 +286,8 @@ def closed_form_invert(
     runs = period * np.flatnonzero(np.diff(whole, prepend=False, append=False)).reshape(-1, 2)
     singles = np.setdiff1d(np.flatnonzero(kept), np.flatnonzero(whole.repeat(period)))
     to_radians = 2 * np.pi / SPEED_OF_LIGHT
-    at_sources = _directions(size, pixel, *sources[:2]) * to_radians
-    at_pixels = _directions(size, pixel, y, x) * to_radians
+    at_sources = _direction_cosines(size, pixel, *sources[:2]) * to_radians
+    at_pixels = _direction_cosines(size, pixel, y, x) * to_radians
     total = np.zeros((at_sources.shape[1], at_pixels.shape[1]))
     for part in _slices(len(uvw), total.size):
         slopes, own = (uvw[part] @ at_sources, uvw[part] @ at_pixels), weights[part]
@@ -353,7 +355,7 @@ def _run_sums(
     return sums / divisors
 
 
-def _directions(size: int, pixel: float, y: ArrayLike, x: ArrayLike) -> Array:
+def _direction_cosines(size: int, pixel: float, y: ArrayLike, x: ArrayLike) -> Array:
     """Return the direction cosines (l, m, n - 1) of the pixels (y, x), as [3, pixel]."""
     y, x = (axis.ravel() for axis in np.broadcast_arrays(y, x))
     l, m = (size / 2 - x) * pixel, (y - size / 2) * pixel
@@ -372,7 +374,7 @@ def _on_grid(uvw: Array, frequencies: Array, pixel: float) -> Array:
     return np.outer(np.abs(uvw[:, :2]).max(axis=1), per_metre) * pixel < 0.5
 
 
-def _weigh(block: Block, pixel: float) -> tuple[Array, float]:
+def _weighted_visibilities(block: Block, pixel: float) -> tuple[Array, float]:
     """Return a block's weighted visibilities, in ascending frequency for ducc0, and their total
     weight.
     """

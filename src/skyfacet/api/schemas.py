@@ -98,7 +98,7 @@ class RequestBody(BaseModel):
     model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, str_max_length=4096)
 
 
-class Answer(BaseModel):
+class ResponseBody(BaseModel):
     """The base of all response bodies.
 
     Unknown fields are ignored, so that an old client can talk to a newer service.
@@ -107,12 +107,12 @@ class Answer(BaseModel):
     model_config = ConfigDict(from_attributes=True, frozen=True)
 
 
-class Problem(Answer):
+class Problem(ResponseBody):
     error: str = Field(examples=list(ERRORS))
     message: str = Field(description="One sentence that says what to do.")
 
 
-class NodeInfo(Answer):
+class NodeInfo(ResponseBody):
     name: str
     host: str
     pid: int = Field(description="The supervisor, from which all the node's processes descend.")
@@ -133,7 +133,7 @@ class NodeInfo(Answer):
     load: float = Field(default=0.0, description="Of the machine, over the last minute.")
 
 
-class DrainInfo(Answer):
+class DrainInfo(ResponseBody):
     node: str
     state: NodeState
     warnings: list[str] = Field(default=[], description="The objections that were overruled.")
@@ -182,7 +182,7 @@ class NewDelivery(RequestBody):
         return self
 
 
-class DeliveryInfo(Answer):
+class DeliveryInfo(ResponseBody):
     sender: int
     first_chunk: int = Field(description="The chunks of its files follow on from here, in turn.")
     files: list[SourceFile]
@@ -195,7 +195,7 @@ class DeliveryInfo(Answer):
         return range(self.first_chunk, self.first_chunk + sum(each.chunks for each in self.files))
 
 
-class IngestProgress(Answer):
+class IngestProgress(ResponseBody):
     deliveries: list[DeliveryInfo] = Field(description="Of the senders who have declared so far.")
     received: list[tuple[int, int]] = Field(
         description="The chunks that are durable, as ascending runs from a start up to a stop."
@@ -211,7 +211,7 @@ class Seal(RequestBody):
     chunks: int = Field(ge=1, lt=2**31, description="Chunks 0 to chunks - 1 must have arrived.")
 
 
-class Counts(Answer):
+class Counts(ResponseBody):
     chunks: int
     visibilities: int = Field(description="Rows x channels, flagged and off-grid ones included.")
     weight_sum: float
@@ -219,7 +219,7 @@ class Counts(Answer):
     off_grid: int
 
 
-class ObservationInfo(Answer):
+class ObservationInfo(ResponseBody):
     name: str
     id: str
     owner: str
@@ -243,7 +243,7 @@ class NewModel(RequestBody):
     )
 
 
-class ImageInfo(Answer):
+class ImageInfo(ResponseBody):
     geometry: ImageGeometry
     pointing: Pointing
     tile: int
@@ -253,7 +253,7 @@ class ImageInfo(Answer):
     unit: str = Field(default="Jy/beam", examples=["Jy/beam", "Jy/pixel"])
 
 
-class ModelInfo(Answer):
+class ModelInfo(ResponseBody):
     id: str
     owner: str
     created: float | None
@@ -391,7 +391,7 @@ class NewSelfcal(PlanRequest):
 NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup
 
 
-class LiveInfo(Answer):
+class LiveInfo(ResponseBody):
     """The live progress of a run's current pass.
 
     None of it is durable, and a fault may set it back.
@@ -405,7 +405,7 @@ class LiveInfo(Answer):
     placement: dict[str, list[int]]
 
 
-class StepInfo(Answer):
+class StepInfo(ResponseBody):
     """One step of a run, such as making the PSF or one residual. They are done in order."""
 
     name: str
@@ -419,7 +419,7 @@ class StepInfo(Answer):
     statistics: dict[str, float]
 
 
-class CycleInfo(Answer):
+class CycleInfo(ResponseBody):
     """One cycle of self-calibration, with the figures of its latest residual and solve."""
 
     name: str = Field(examples=["dirty", "1", "2", "final"])
@@ -443,13 +443,13 @@ class CycleInfo(Answer):
     deepest_negative: float | None = Field(default=None, description="Restored, in Jy/beam.")
 
 
-class ProvenanceInfo(Answer):
+class ProvenanceInfo(ResponseBody):
     version: str = Field(default="", description="Of the software that accepted the run.")
     settings: dict[str, Any] = Field(default={}, description="The request that was submitted.")
     inputs: dict[str, str] = Field(default={}, description="Names, each with its fingerprint.")
 
 
-class RunStatus(Answer):
+class RunStatus(ResponseBody):
     id: str
     owner: str
     kind: Literal["invert", "predict", "solve", "selfcal", "regroup"]
@@ -486,14 +486,14 @@ class RunStatus(Answer):
         return self.state not in ("queued", "running")
 
 
-class ManifestInfo(Answer):
+class ManifestInfo(ResponseBody):
     product: str = Field(description="The step's own name. Read its tiles under this name.")
     accepted: Counts = Field(description="By ingest.")
     counted: list[Counts] = Field(description="Invert: by each facet. Predict: one, over all.")
     image: ImageInfo | None
 
 
-class GainsInfo(Answer):
+class GainsInfo(ResponseBody):
     product: str = Field(description="The step that solved for them.")
     solving: GainSolveSetup
     summary: GainSummary
@@ -502,5 +502,5 @@ class GainsInfo(Answer):
     direction: tuple[float, float] = Field(description="The phase centre: J2000, in radians.")
 
 
-class Verdict(Answer):
+class VerificationResult(ResponseBody):
     problems: list[str] = Field(description="Empty if every count and checksum is right.")

@@ -4,7 +4,7 @@ from typing import Any
 
 from pydantic import Field
 
-from skyfacet.api.schemas import Answer, RequestBody
+from skyfacet.api.schemas import RequestBody, ResponseBody
 
 
 class UserSettings(RequestBody):
@@ -22,7 +22,7 @@ class UserSettings(RequestBody):
         return self.model_dump(exclude_unset=True)
 
 
-class UserInfo(Answer):
+class UserInfo(ResponseBody):
     name: str
     admin: bool
     share: float
@@ -34,7 +34,7 @@ class NewToken(RequestBody):
     label: str = Field(default="", max_length=100, description="Says where it is used.")
 
 
-class TokenInfo(Answer):
+class TokenInfo(ResponseBody):
     id: str
     label: str
     created: float

@@ -56,7 +56,7 @@ class EtcdCatalog:
 
     def get(self, key: str) -> Entry | None:
         found = self._read("range", {"key": self._key(key)}, GET_SECONDS).get("kvs")
-        return _entry(found[0]) if found else None
+        return _decode_entry(found[0]) if found else None
 
     def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
         """Read several keys in one read-only transaction, which is linearisable and
@@ -66,7 +66,9 @@ class EtcdCatalog:
         reads = {"success": [{"request_range": {"key": self._key(key)}} for key in keys]}
         reply = self._read_much("txn", reads)
         found = (each["response_range"].get("kvs") for each in reply.get("responses", []))
-        return {key: _entry(items[0]) for key, items in zip(keys, found, strict=True) if items}
+        return {
+            key: _decode_entry(items[0]) for key, items in zip(keys, found, strict=True) if items
+        }
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         return self._scan(prefix, keys_only=False)
@@ -84,7 +86,7 @@ class EtcdCatalog:
             for key, version in expect.items()
         ]
         puts = [
-            {"request_put": {"key": self._key(key), "value": _text(value)}}
+            {"request_put": {"key": self._key(key), "value": _base64_text(value)}}
             for key, value in put.items()
         ]
         deletes = [{"request_delete_range": {"key": self._key(key)}} for key in delete]
@@ -95,14 +97,14 @@ class EtcdCatalog:
 
     def _scan(self, prefix: str, keys_only: bool) -> dict[str, Entry]:
         start, end = key_range(self._namespace + prefix)
-        request: Json = {"range_end": _text(end), "limit": PAGE_KEYS, "keys_only": keys_only}
+        request: Json = {"range_end": _base64_text(end), "limit": PAGE_KEYS, "keys_only": keys_only}
         entries = {}
         while True:
-            page = self._read_much("range", request | {"key": _text(start)})
+            page = self._read_much("range", request | {"key": _base64_text(start)})
             request.setdefault("revision", page["header"]["revision"])
             for item in page.get("kvs", []):
                 key = b64decode(item["key"])
-                entries[key.decode().removeprefix(self._namespace)] = _entry(item)
+                entries[key.decode().removeprefix(self._namespace)] = _decode_entry(item)
             if not page.get("more"):
                 return entries
             start = key + b"\0"
@@ -144,7 +146,7 @@ class EtcdCatalog:
         return reply
 
     def _key(self, key: str) -> str:
-        return _text((self._namespace + key).encode())
+        return _base64_text((self._namespace + key).encode())
 
 
 def _unavailable(member: str, reason: str) -> UnavailableError:
@@ -153,9 +155,9 @@ def _unavailable(member: str, reason: str) -> UnavailableError:
     )
 
 
-def _text(data: bytes) -> str:
+def _base64_text(data: bytes) -> str:
     return b64encode(data).decode()
 
 
-def _entry(item: Json) -> Entry:
+def _decode_entry(item: Json) -> Entry:
     return Entry(b64decode(item.get("value", "")), int(item["mod_revision"]))

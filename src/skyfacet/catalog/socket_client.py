@@ -101,10 +101,10 @@ class SocketCatalog:
         A request is sent again only if it was not taken whole, so no commit is made twice.
         """
         while peer := self._take_idle():
-            with suppress(BrokenPipeError), self._using(peer):  # its server has ended
+            with suppress(BrokenPipeError), self._using_connection(peer):  # its server has ended
                 peer.sendall(request)
                 return _receive(peer)
-        with self._using(socket.socket(socket.AF_UNIX)) as peer:
+        with self._using_connection(socket.socket(socket.AF_UNIX)) as peer:
             peer.settimeout(TIMEOUT_SECONDS)
             with short_address(self._path) as address:
                 peer.connect(address)
@@ -117,7 +117,7 @@ class SocketCatalog:
         return None
 
     @contextmanager
-    def _using(self, peer: socket.socket) -> Iterator[socket.socket]:
+    def _using_connection(self, peer: socket.socket) -> Iterator[socket.socket]:
         """Use a connection, then return it to the pool, or close it after any failure.
 
         A late reply may yet come on a failed connection, and the next caller must not receive it.

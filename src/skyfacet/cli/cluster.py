@@ -79,10 +79,10 @@ def up(
     log_to_stderr("WARNING", "up")
     caps, tls = (_bytes(gridder_memory), _bytes(facet_memory)), Tls.checked(tls_cert, tls_key)
     settings = LocalSettings(nodes, cores_per_node, port, *caps, store, catalog, tls)
-    run_local(default_home(), settings, lambda urls: _announce(urls[0]))
+    run_local(default_home(), settings, lambda urls: _announce_cluster(urls[0]))
 
 
-def _announce(url: str) -> None:
+def _announce_cluster(url: str) -> None:
     hint = f"The page is at {url}/, and `skyfacet page` prints a link that signs you in."
     print(f"ready {url}\n{hint}", flush=True)
 

@@ -69,7 +69,7 @@ def ingest(
         )
         others = [client.observation(stokes_name(name, each)) for each in files[0].stokes[1:]]
     for observation in (first, *others):
-        _report(observation, time.monotonic() - began)
+        _print_ingest_summary(observation, time.monotonic() - began)
 
 
 def simulate(
@@ -128,7 +128,7 @@ def simulate(
                 processes=processes,
                 progress=update,
             )
-    _report(observation, time.monotonic() - began)
+    _print_ingest_summary(observation, time.monotonic() - began)
     if model:
         _write_true_sky(simulation, model)
     display.print_figures(simulation.describe())
@@ -166,7 +166,7 @@ def _write_true_sky(simulation: Simulation, path: Path) -> None:
     write_image(path, simulation.image, simulation.pointing, pieces, label=MODEL)
 
 
-def _report(observation: ObservationInfo, seconds: float) -> None:
+def _print_ingest_summary(observation: ObservationInfo, seconds: float) -> None:
     accepted = observation.accepted
     text = (
         f"{observation.name}: {accepted.visibilities:,} visibilities in {accepted.chunks:,} chunks"

@@ -49,7 +49,9 @@ def check_ms_output(client: Client, observation: str, patterns: list[Path]) -> N
 
     client.require_stokes_i(observation)
     count = client.observation(observation).accepted.chunks
-    for path, chunks in chunks_of_files(client, observation, _matching(patterns), count).items():
+    for path, chunks in chunks_of_files(
+        client, observation, _expand_patterns(patterns), count
+    ).items():
         check_model_target(path, [client.chunk(observation, chunks.start).sampling])
 
 
@@ -71,14 +73,14 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
 
 
 def write_ms(client: Client, run: str, patterns: list[Path]) -> None:
-    paths = _matching(patterns)
+    paths = _expand_patterns(patterns)
     with progress_bar("Writing MODEL_DATA") as update:
         client.export_to_ms(run, paths, update)
     for path in paths:
         print(f"Wrote MODEL_DATA in {path}.")
 
 
-def _matching(patterns: list[Path]) -> list[Path]:
+def _expand_patterns(patterns: list[Path]) -> list[Path]:
     """Expand file patterns. One that matches nothing stays, to be reported as a missing file."""
     matches = (
         [each] if each.exists() else sorted(glob.glob(str(each))) or [each]  # noqa: PTH207

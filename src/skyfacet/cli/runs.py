@@ -85,8 +85,8 @@ def status(run: RunId, json: Json = False) -> None:
         "priority": found.priority,
         "place": found.place,
         "saved": display.saved(found),
-        "steps": _steps(found) if len(found.steps) > 1 and not found.cycles else None,
-        "step": _step(found) if found.cycles and not found.ended else None,
+        "steps": _steps_text(found) if len(found.steps) > 1 and not found.cycles else None,
+        "step": _current_step_name(found) if found.cycles and not found.ended else None,
         "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
         "now": display.activity(found) if found.live else None,
         "chunks": found.chunks,
@@ -180,9 +180,9 @@ def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None
     display.print_cycles(ended)
 
 
-def _step(run: RunStatus) -> str:
+def _current_step_name(run: RunStatus) -> str:
     return next(step.name for step in run.steps if step.progress < 1)
 
 
-def _steps(run: RunStatus) -> str:
+def _steps_text(run: RunStatus) -> str:
     return ", ".join(f"{step.name} {display.saved(step)}" for step in run.steps)

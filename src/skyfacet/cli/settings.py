@@ -27,7 +27,7 @@ _RENAMED = {
 }
 
 
-def _load(context: typer.Context, path: Path | None) -> None:
+def _load_settings_file(context: typer.Context, path: Path | None) -> None:
     """Load a TOML file of settings as the command's defaults, so that flags override them."""
     if path is None:
         return
@@ -54,7 +54,7 @@ File = Annotated[
     typer.Option(
         "--settings",
         metavar="FILE.toml",
-        callback=_load,
+        callback=_load_settings_file,
         is_eager=True,
         help="Take options from this file. Flags overrule it.",
     ),
@@ -79,7 +79,7 @@ def settings(run: RunId) -> None:
 
 def as_options(request: Mapping[str, Any]) -> dict[str, Any]:
     found: dict[str, Any] = {}
-    for name, value in _flattened(request):
+    for name, value in _request_options(request):
         key = _RENAMED.get(name, name.replace("_", "-"))
         if key in found:
             raise BadInputError(f"The run set {key} twice, which only the Python client can do.")
@@ -101,22 +101,22 @@ def _as_command_text(value: object) -> str | list[str]:
     return list(map(str, value)) if isinstance(value, list) else str(value)
 
 
-def _angle(radians: float) -> str:
+def _format_angle(radians: float) -> str:
     """Format an angle in arcseconds, or in radians if arcseconds would lose the last digit."""
     text = quantities.angle.text(radians, "asec")
     return text if quantities.angle(text) == radians else f"{radians!r}rad"
 
 
-def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
     """Yield the name and value of the command's option for each field of a stored request."""
     for name, value in group.items():
         if value is None or name in _NOT_OPTIONS or (name == "residual" and not value):
             continue
         match name:
             case "pixel":
-                yield "scale", _angle(value)
+                yield "scale", _format_angle(value)
             case "taper":
-                yield name, _angle(value)
+                yield name, _format_angle(value)
             case "scheme":
                 yield "weight", f"briggs:{group['robust']}" if value == "briggs" else value
             case "cycles":
@@ -141,6 +141,6 @@ def _flattened(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 ends = value[0] + wording.TIME_SLACK, value[1] - wording.TIME_SLACK
                 yield name, list(map(wording.date_text, ends))
             case _ if isinstance(value, dict):
-                yield from _flattened(value)
+                yield from _request_options(value)
             case _:
                 yield name, value

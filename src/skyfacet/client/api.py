@@ -30,7 +30,7 @@ from skyfacet.api.schemas import (
     PlanRequest,
     Priority,
     RunStatus,
-    Verdict,
+    VerificationResult,
 )
 from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
 from skyfacet.client.users import Users
@@ -73,14 +73,14 @@ class Api:
 
     def drain(self, node: str, force: bool = False) -> DrainInfo:
         """Begin to move all work off a node. `force`: even if the others cannot take over."""
-        path = f"{_drain(node)}?force={force}"
+        path = f"{_drain_path(node)}?force={force}"
         return DrainInfo(**self._request("PUT", path, LABORIOUS).json())
 
     def drain_status(self, node: str) -> DrainInfo:
-        return DrainInfo(**self._get(_drain(node)))
+        return DrainInfo(**self._get(_drain_path(node)))
 
     def undrain(self, node: str) -> None:
-        self._request("DELETE", _drain(node))
+        self._request("DELETE", _drain_path(node))
 
     def observations(self) -> list[ObservationInfo]:
         return [ObservationInfo(**each) for each in self._get("/observations")]
@@ -192,7 +192,9 @@ class Api:
         Give the observation's number of `chunks`, to allow time for planning a large one.
         """
         manner = _planning_retry_policy(chunks)
-        return RunStatus(**self._request("PUT", _run(id), manner, json=new.model_dump()).json())
+        return RunStatus(
+            **self._request("PUT", _run_path(id), manner, json=new.model_dump()).json()
+        )
 
     def runs(self, recent: bool = False) -> list[RunStatus]:
         """List all runs, oldest first. With `recent`, only the queue and the last 100 to end."""
@@ -200,65 +202,65 @@ class Api:
         return _RUNS.validate_json(answer.content)
 
     def status(self, run: str) -> RunStatus:
-        return RunStatus(**self._get(_run(run)))
+        return RunStatus(**self._get(_run_path(run)))
 
     def cancel(self, run: str) -> RunStatus:
-        return RunStatus(**self._request("POST", f"{_run(run)}/cancel").json())
+        return RunStatus(**self._request("POST", f"{_run_path(run)}/cancel").json())
 
     def pause(self, run: str) -> RunStatus:
         """Ask a run to pause, and return at once.
 
         The run then saves its work, and frees its workers.
         """
-        return RunStatus(**self._request("POST", f"{_run(run)}/pause").json())
+        return RunStatus(**self._request("POST", f"{_run_path(run)}/pause").json())
 
     def resume(self, run: str) -> RunStatus:
-        return RunStatus(**self._request("POST", f"{_run(run)}/resume").json())
+        return RunStatus(**self._request("POST", f"{_run_path(run)}/resume").json())
 
     def prioritise(self, run: str, priority: Priority) -> RunStatus:
-        path = f"{_run(run)}/prioritise?priority={priority}"
+        path = f"{_run_path(run)}/prioritise?priority={priority}"
         return RunStatus(**self._request("POST", path).json())
 
     def delete_run(self, run: str) -> None:
-        self._request("DELETE", _run(run))
+        self._request("DELETE", _run_path(run))
 
     def manifest(self, run: str, product: str = "image") -> ManifestInfo:
-        path = f"{_run(run)}/manifest?product={escape(product)}"
+        path = f"{_run_path(run)}/manifest?product={escape(product)}"
         return ManifestInfo(**self._request("GET", path, LABORIOUS).json())
 
     def verify(self, run: str) -> list[str]:
         """Check a run's results, and list any problems with their checksums and counts."""
-        return Verdict(
-            **self._request("POST", f"{_run(run)}/verify", _WHOLE_RESULT).json()
+        return VerificationResult(
+            **self._request("POST", f"{_run_path(run)}/verify", _WHOLE_RESULT).json()
         ).problems
 
     def tile(self, run: str, index: int, product: str = "image") -> bytes:
-        path = f"{_run(run)}/tiles/{index}?product={escape(product)}"
+        path = f"{_run_path(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
     def source_rows(self, run: str, facet: int) -> bytes:
-        return self._request("GET", f"{_run(run)}/sources/{facet}", BULK).content
+        return self._request("GET", f"{_run_path(run)}/sources/{facet}", BULK).content
 
     def patch(self, run: str, row: int, column: int, product: str = "image") -> bytes | None:
         """Fetch a small tile of an image at full resolution, or None if it is still
         being prepared.
         """
-        path = f"{_run(run)}/pyramid/0/{row}/{column}?product={escape(product)}"
+        path = f"{_run_path(run)}/pyramid/0/{row}/{column}?product={escape(product)}"
         answer = self._request("GET", path, BULK)
         return None if answer.status_code == HTTPStatus.ACCEPTED else answer.content
 
     def gains_info(self, run: str, product: str | None = None) -> GainsInfo:
         """Fetch the axes and statistics of one of a run's tables of gains, by default the last."""
         query = f"?product={escape(product)}" if product else ""
-        return GainsInfo(**self._request("GET", f"{_run(run)}/gains{query}", LABORIOUS).json())
+        return GainsInfo(**self._request("GET", f"{_run_path(run)}/gains{query}", LABORIOUS).json())
 
     def gain_tile(self, run: str, index: int, product: str) -> bytes:
-        path = f"{_run(run)}/gains/{index}?product={escape(product)}"
+        path = f"{_run_path(run)}/gains/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
     def predicted(self, run: str) -> list[int]:
         """List the predicted chunks that can be read, even while the run is going."""
-        return self._request("GET", f"{_run(run)}/predicted", LABORIOUS).json()
+        return self._request("GET", f"{_run_path(run)}/predicted", LABORIOUS).json()
 
     def predicted_chunk(self, run: str, index: int) -> "Chunk | None":
         """Fetch a predicted chunk with its coordinates, or None if it is not written yet.
@@ -266,7 +268,7 @@ class Api:
         Its weights are all 1.
         """
         try:
-            return self._chunk(f"{_run(run)}/predicted/{index}")
+            return self._chunk(f"{_run_path(run)}/predicted/{index}")
         except AbsentError:
             return None
 
@@ -292,9 +294,9 @@ def _observation(name: str) -> str:
     return f"/observations/{escape(name)}"
 
 
-def _drain(node: str) -> str:
+def _drain_path(node: str) -> str:
     return f"/nodes/{escape(node)}/drain"
 
 
-def _run(id: str) -> str:
+def _run_path(id: str) -> str:
     return f"/runs/{escape(id)}"

@@ -126,7 +126,7 @@ class Client(Jobs):
         own, share = ingest.SenderShare(*sender), ingest.SenderShare(*shard)
         own.check("senders")
         share.check("shards")
-        recordings = ingest.open_files(_listed(sources), processes=processes)
+        recordings = ingest.open_files(_as_list(sources), processes=processes)
         source, parameters = (
             ingest.Source.from_recordings(recordings, own, share),
             recordings[0].stokes,
@@ -283,7 +283,7 @@ class Client(Jobs):
         chunk_count = require_visibilities(self, run)
         name = self.status(run).observation
         self.require_stokes_i(name)
-        targets = chunks_of_files(self, name, _listed(paths), chunk_count)
+        targets = chunks_of_files(self, name, _as_list(paths), chunk_count)
         indices = chain.from_iterable(targets.values())
         total = sum(map(len, targets.values()))
         chunks = reporting(all_predicted(self, run, indices), total, progress)
@@ -300,7 +300,7 @@ class Client(Jobs):
             )
 
 
-def _listed(given: Any) -> list[Any]:
+def _as_list(given: Any) -> list[Any]:
     is_many = isinstance(given, Sequence) and not isinstance(given, str)
     return list(given) if is_many else [given]
 

@@ -123,10 +123,12 @@ class Connection:
                     url + path,
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
                     json=json,
-                    content=_pieces(parts) if parts else None,  # type: ignore[arg-type]
+                    content=_body_pieces(parts) if parts else None,  # type: ignore[arg-type]
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                 )
-                return _checked(_without_control_characters(response), trusted=url in address.urls)
+                return _checked_response(
+                    _without_control_characters(response), trusted=url in address.urls
+                )
             except _MALFORMED:
                 raise BadInputError(f"Check SKYFACET_URL ({url}) and SKYFACET_TOKEN.") from None
             except httpx.RequestError as error:
@@ -147,7 +149,7 @@ class Connection:
 
         return tenacity.Retrying(
             retry=_worth_retrying,
-            wait=self._pause,
+            wait=self._retry_delay,
             stop=tenacity.stop_after_delay(self.patience * manner.patience),
             reraise=True,
         )(attempt)
@@ -182,7 +184,7 @@ class Connection:
             self._failed[url] = time.monotonic()
             self._address = self.locate()  # the cluster may have moved
 
-    def _pause(self, state: tenacity.RetryCallState) -> float:
+    def _retry_delay(self, state: tenacity.RetryCallState) -> float:
         """Return the seconds to wait before a retry.
 
         That is as long as the service asked, or very little after silence, as the next try is
@@ -220,7 +222,7 @@ def _worth_retrying(state: tenacity.RetryCallState) -> bool:
     return isinstance(error, UnavailableError)
 
 
-def _pieces(parts: list[memoryview]) -> Iterator[memoryview]:
+def _body_pieces(parts: list[memoryview]) -> Iterator[memoryview]:
     """Cut a request's body into small pieces.
 
     The HTTP library copies each piece, and what is left of it after each partial write.
@@ -243,7 +245,7 @@ def _without_control_characters(response: httpx.Response) -> httpx.Response:
     )
 
 
-def _checked(response: httpx.Response, trusted: bool) -> httpx.Response:
+def _checked_response(response: httpx.Response, trusted: bool) -> httpx.Response:
     if response.is_success:
         expected = response.headers.get(CHECKSUM_HEADER)
         if expected is not None and checksum(response.content) != expected:

@@ -45,7 +45,7 @@ def cycles(
     defaults = enumerate(default_cycles(count, done), done + 1)
     chosen = {number: _with_settings(cycle, shared) for number, cycle in defaults}
     for text in texts:
-        number, settings = _parsed(text)
+        number, settings = _parse_cycle_option(text)
         if number not in chosen:
             raise BadInputError(f"The run has no cycle {number} of its own: see --cycles.")
         chosen[number] = _with_settings(chosen[number], settings)
@@ -102,7 +102,7 @@ def cycle_text(number: int, cycle: Mapping[str, Any]) -> str:
     return f"{number}:{','.join(pairs)}"
 
 
-def _parsed(text: str) -> tuple[int, dict[str, str]]:
+def _parse_cycle_option(text: str) -> tuple[int, dict[str, str]]:
     match = re.fullmatch(r"(\d{1,3}):([^=,]+=[^=,]+(?:,[^=,]+=[^=,]+)*)", text.strip())
     if not match:
         raise BadInputError(f"{text!r} is not a cycle: write it like 2:seconds=5min,bands=4.")

@@ -114,10 +114,10 @@ def print_figures(figures: Mapping[str, object]) -> None:
     names = [re.sub("_bytes.*", "", name).replace("_", " ") for name in figures]
     width = max(map(len, names))
     for label, (name, value) in zip(names, figures.items(), strict=True):
-        print(f"{label:<{width}}  {_figure(name, value)}")
+        print(f"{label:<{width}}  {_format_figure(name, value)}")
 
 
-def _figure(name: str, value: object) -> str:
+def _format_figure(name: str, value: object) -> str:
     if not isinstance(value, int | float):
         return str(value)
     if name.endswith("_bytes"):

@@ -87,7 +87,7 @@ class SenderShare(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Numbering:
+class ChunkNumbering:
     """A mapping from a file's own chunk and window numbers to those of the whole observation."""
 
     first_chunk: int = 0
@@ -107,13 +107,13 @@ class Batch:
     read: Callable[[], Iterable[tuple[int, Chunk]]]
     stokes: Stokes = "I"
 
-    def renumbered(self, numbering: Numbering) -> Batch:
+    def renumbered(self, numbering: ChunkNumbering) -> Batch:
         indices = [numbering.first_chunk + index for index in self.indices]
         return Batch(indices, partial(_read_renumbered, self.read, numbering), self.stokes)
 
 
 def _read_renumbered(
-    read: Callable[[], Iterable[tuple[int, Chunk]]], numbering: Numbering
+    read: Callable[[], Iterable[tuple[int, Chunk]]], numbering: ChunkNumbering
 ) -> Iterator[tuple[int, Chunk]]:
     return (numbering.apply(*each) for each in read())
 
@@ -148,11 +148,11 @@ class Source:
         cls, recordings: Sequence[ChunkedFile], sender: SenderShare, shard: SenderShare
     ) -> Source:
         """Put files together, or raise `BadInputError` if they are not of one observation."""
-        whole, numberings = recordings[0].description, [Numbering()]
+        whole, numberings = recordings[0].description, [ChunkNumbering()]
         for recording in recordings[1:]:
             first_chunk = whole.chunks
             whole, windows = whole.merged(recording.description)
-            numberings.append(Numbering(first_chunk, windows))
+            numberings.append(ChunkNumbering(first_chunk, windows))
         ours = shard.take(whole.chunks)
 
         def batches(spread: Spread) -> Iterator[list[Batch]]:
@@ -176,7 +176,9 @@ class Source:
         starts = range(0, len(indices), _CHUNKS_PER_BATCH)
         parts = [indices[start : start + _CHUNKS_PER_BATCH] for start in starts]
         return cls(
-            count, indices, lambda _: ([Batch(p, partial(_generate, recipe, p))] for p in parts)
+            count,
+            indices,
+            lambda _: ([Batch(p, partial(_generate_chunks, recipe, p))] for p in parts),
         )
 
     @property
@@ -192,7 +194,7 @@ class Source:
         return self.sender.of == 1 and len(self.indices) == self.chunk_count
 
 
-def _generate(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, Chunk]]:
+def _generate_chunks(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, Chunk]]:
     simulation = simulation_of(recipe)
     return ((index, simulation.chunk(index)) for index in indices)
 
@@ -283,7 +285,7 @@ class _Destination:
     """
 
     observation: ObservationInfo
-    numbering: Numbering
+    numbering: ChunkNumbering
     received: _ReceivedChunks
 
 
@@ -457,7 +459,7 @@ def _declare_all(
     """
     destinations, windows = [], dict[int, int]()
     for observation in observations:
-        numbering = Numbering()
+        numbering = ChunkNumbering()
         if source.files:
             description = _as_stokes(source.files.description, observation.pointing.stokes)
             description = description.renumbered(windows) if windows else description
@@ -465,7 +467,7 @@ def _declare_all(
             delivery = api.declare(observation, source.sender.number, new)
             given = delivery.window_numbers
             own = {number: given[asked] for number, asked in windows.items()} or given
-            numbering, windows = Numbering(delivery.first_chunk, own), windows or own
+            numbering, windows = ChunkNumbering(delivery.first_chunk, own), windows or own
         received = _ReceivedChunks(api.ingest_progress(observation))
         destinations.append(_Destination(observation, numbering, received))
     return destinations
@@ -495,7 +497,7 @@ def _send_all(
                 yield SendTask(to.observation, batch.renumbered(to.numbering), missing, compared)
 
     if processes == 1:
-        yield from map(partial(_send, api), jobs(source.batches(map)))
+        yield from map(partial(_send_batch, api), jobs(source.batches(map)))
         return
     send = partial(_send_in_subprocess, api.connection.locate, api.connection.patience, nearby)
     with process_pool(processes) as pool:
@@ -506,7 +508,7 @@ def _send_all(
         yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
 
 
-def _send(api: Api, job: SendTask) -> int:
+def _send_batch(api: Api, job: SendTask) -> int:
     observation = job.observation
 
     def deliver(parcel: dict[int, Chunk]) -> int:
@@ -543,7 +545,7 @@ def _send_in_subprocess(
     locate: Locator, patience: float, nearby: tuple[str, ...], job: SendTask
 ) -> int:
     with threadpool_limits(1):
-        return _send(_api_of_this_process(locate, patience, nearby), job)
+        return _send_batch(_api_of_this_process(locate, patience, nearby), job)
 
 
 @lru_cache(maxsize=1)

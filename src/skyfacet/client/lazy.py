@@ -15,11 +15,11 @@ def lazy_dataset(image: RemoteImage) -> xarray.Dataset:
     info = image.info
     dataset = blank_dataset(info.geometry, info.pointing, info.tile, info.dtype, image.label())
     blank = dataset["image"]
-    pixels = indexing.LazilyIndexedArray(_Pixels(image))
+    pixels = indexing.LazilyIndexedArray(_LazyPixels(image))
     return dataset.assign(image=xarray.Variable(blank.dims, pixels, blank.attrs))
 
 
-class _Pixels(BackendArray):
+class _LazyPixels(BackendArray):
     def __init__(self, image: RemoteImage) -> None:
         self._image = image
         self.shape = (image.info.geometry.size,) * 2

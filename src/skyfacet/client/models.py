@@ -81,7 +81,7 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
         api.add_tile(id, tile, model.dtype, [padded.data])
         return checksum(padded.data)
 
-    regions = (_region(model, y, x) for y, x in product(spans, spans))
+    regions = (_read_region(model, y, x) for y, x in product(spans, spans))
     tiles = list(reporting(in_threads(send, regions, _TILES_AT_ONCE), len(spans) ** 2, progress))
     new = NewModel(
         geometry=model.geometry, pointing=pointing, tile=tile, dtype=model.dtype, tiles=tiles
@@ -90,7 +90,7 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
     return id
 
 
-def _region(model: Model, y: slice, x: slice) -> NDArray[np.floating] | None:
+def _read_region(model: Model, y: slice, x: slice) -> NDArray[np.floating] | None:
     pixels = model.read(y, x)
     shape = (y.stop - y.start, x.stop - x.start)
     if pixels is not None and pixels.shape != shape:

@@ -26,28 +26,30 @@ class Users:
 
     def add(self, name: str, settings: UserSettings | None = None) -> UserInfo:
         given = settings.given() if settings else {}
-        return UserInfo(**self._request("PUT", _user(name), json=given).json())
+        return UserInfo(**self._request("PUT", _user_path(name), json=given).json())
 
     def change(self, name: str, settings: UserSettings) -> UserInfo:
-        return UserInfo(**self._request("PATCH", _user(name), json=settings.given()).json())
+        return UserInfo(**self._request("PATCH", _user_path(name), json=settings.given()).json())
 
     def remove(self, name: str) -> None:
-        self._request("DELETE", _user(name))
+        self._request("DELETE", _user_path(name))
 
     def tokens(self, name: str) -> list[TokenInfo]:
-        return [TokenInfo(**each) for each in self._request("GET", f"{_user(name)}/tokens").json()]
+        return [
+            TokenInfo(**each) for each in self._request("GET", f"{_user_path(name)}/tokens").json()
+        ]
 
     def issue(self, name: str, label: str = "") -> IssuedToken:
         """Create a token for a user.
 
         If a response is lost, the retry leaves an unused token behind.
         """
-        answer = self._request("POST", f"{_user(name)}/tokens", json={"label": label})
+        answer = self._request("POST", f"{_user_path(name)}/tokens", json={"label": label})
         return IssuedToken(**answer.json())
 
     def revoke(self, name: str, id: str) -> None:
-        self._request("DELETE", f"{_user(name)}/tokens/{escape(id)}")
+        self._request("DELETE", f"{_user_path(name)}/tokens/{escape(id)}")
 
 
-def _user(name: str) -> str:
+def _user_path(name: str) -> str:
     return f"/users/{escape(name)}"

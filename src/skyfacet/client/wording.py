@@ -49,7 +49,7 @@ def weighting(
         )
     if taper is not None:
         fields["taper"] = quantities.angle(taper)
-    return Weighting(**fields, **_limit("min", min_uv), **_limit("max", max_uv))
+    return Weighting(**fields, **_parse_uv_limit("min", min_uv), **_parse_uv_limit("max", max_uv))
 
 
 def selection(
@@ -66,7 +66,7 @@ def selection(
     ] = None,
 ) -> Selection:
     return Selection(
-        windows=None if spw is None else _windows(spw),
+        windows=None if spw is None else _parse_windows(spw),
         channels=_parse_range(channel_range, index),
         frequencies=_parse_range(freq_range, quantities.frequency),
         dumps=_parse_range(interval, index),
@@ -81,7 +81,7 @@ def date_text(seconds: float) -> str:
     return time.replace(tzinfo=None).isoformat(timespec="milliseconds")
 
 
-def _limit(end: str, written: "Written | None") -> dict[str, Any]:
+def _parse_uv_limit(end: str, written: "Written | None") -> dict[str, Any]:
     if written is None:
         return {}
     in_metres = str(written).rstrip().endswith("m")  # so as not to ask astropy
@@ -97,7 +97,7 @@ def _parse_range(pair: Sequence[Any] | None, read: Callable[[Any], T]) -> tuple[
     return first, last
 
 
-def _windows(spw: str | int | Sequence[int]) -> tuple[int, ...]:
+def _parse_windows(spw: str | int | Sequence[int]) -> tuple[int, ...]:
     """Parse a list of spectral windows, such as `0,2~4`. A range includes its end, as in CASA."""
     parts = spw if isinstance(spw, Iterable) and not isinstance(spw, str) else [spw]
     text = ",".join(map(str, parts))

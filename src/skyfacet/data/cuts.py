@@ -40,12 +40,12 @@ class ChunkSelector:
 
     def touches(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
         """Return a mask of the chunks that hold selected samples, given their summaries."""
-        shares, bands = self._shares(summaries)
+        shares, bands = self._selected_bands(summaries)
         return self._in_time(summaries) & (shares[0] > 0)[bands]
 
     def footprints(self, summaries: NDArray[np.void]) -> NDArray[np.void]:
         """Return the footprints, after selection, of the chunks that hold selected samples."""
-        shares, bands = self._shares(summaries)
+        shares, bands = self._selected_bands(summaries)
         touched = self._in_time(summaries) & (shares[0] > 0)[bands]
         out, bands = summaries["footprint"].compress(touched), bands[touched]
         narrower = shares[0][bands] < out["channels"]
@@ -64,7 +64,7 @@ class ChunkSelector:
         in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows
         if not in_time.all():
             weighted = in_time if weighted is None else in_time & weighted
-        narrowed = _with_channels(sampling, _span_of_true(self._wanted(sampling)))
+        narrowed = _with_channels(sampling, _span_of_true(self._wanted_channels(sampling)))
         return replace(narrowed, weighted_rows=weighted)
 
     def chunk(self, chunk: Chunk) -> Chunk:
@@ -73,7 +73,7 @@ class ChunkSelector:
         Its tally stays that of the whole chunk, since that is what ingest accepted.
         """
         sampling, weights = chunk.sampling, chunk.weights
-        wanted, in_time = self._wanted(sampling), self._rows_in_time(sampling)
+        wanted, in_time = self._wanted_channels(sampling), self._rows_in_time(sampling)
         if wanted.all() and in_time.all():
             return chunk
         kept = _span_of_true(wanted)
@@ -84,7 +84,7 @@ class ChunkSelector:
             weights = weights * in_time[:, None]
         return Chunk(self.sampling(sampling), chunk.visibilities[:, kept], weights, chunk.tally)
 
-    def _wanted(self, sampling: Sampling) -> NDArray[np.bool_]:
+    def _wanted_channels(self, sampling: Sampling) -> NDArray[np.bool_]:
         frequencies = sampling.frequencies.tolist()
         return np.array(
             self._selection.wanted(sampling.window, sampling.first_channel, frequencies)
@@ -98,7 +98,9 @@ class ChunkSelector:
         earliest, latest = summaries["times"].T
         return np.maximum(earliest, self._first) <= np.minimum(latest, self._last)
 
-    def _shares(self, summaries: NDArray[np.void]) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
+    def _selected_bands(
+        self, summaries: NDArray[np.void]
+    ) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
         """Find what the selection keeps of each distinct sub-band.
 
         Returns the figures as [field of `_SelectedBand`, sub-band], and each chunk's sub-band.

@@ -141,11 +141,11 @@ def sample_digest(chunk: Chunk) -> int:
     """
     sampling = chunk.sampling
     numbers = sampling.first_channel + np.arange(sampling.shape[1], dtype=np.uint64)
-    of_channel = _hash_columns([_bits(sampling.frequencies), numbers], sampling.window)
+    of_channel = _hash_columns([_float_bits(sampling.frequencies), numbers], sampling.window)
     for_weights = _hash_columns([of_channel], 0)
-    columns = [*_bits(sampling.uvw).T, sampling.rows.astype(np.uint64)]
+    columns = [*_float_bits(sampling.uvw).T, sampling.rows.astype(np.uint64)]
     if sampling.times is not None and sampling.antennas is not None:
-        columns += [_bits(sampling.times), *sampling.antennas.astype(np.uint64).T]
+        columns += [_float_bits(sampling.times), *sampling.antennas.astype(np.uint64).T]
     if chunk.weights.shape[1] == 1:
         for_weights = for_weights.sum(keepdims=True)
     weights = np.ascontiguousarray(chunk.weights, np.float32).view(np.uint32)
@@ -207,7 +207,7 @@ def _has_one_weight_a_row(run: list[Chunk]) -> bool:
     return first.shape[1] == 1 and all(each.weights.tobytes() == first.tobytes() for each in run)
 
 
-def _bits(array: NDArray[np.float64]) -> NDArray[np.uint64]:
+def _float_bits(array: NDArray[np.float64]) -> NDArray[np.uint64]:
     return np.ascontiguousarray(array, np.float64).view(np.uint64)
 
 

@@ -66,11 +66,11 @@ def label_keywords(label: ImageMetadata) -> dict[str, str | float]:
     return {"BUNIT": label.unit.upper(), **degrees}
 
 
-def _history(name: str, value: Any) -> Iterator[str]:
+def _history_lines(name: str, value: Any) -> Iterator[str]:
     """Yield a FITS HISTORY line for each setting, such as `settings.weighting.robust = 0.5`."""
     if isinstance(value, dict):
         for key, inner in value.items():
-            yield from _history(f"{name}.{key}" if name else key, inner)
+            yield from _history_lines(f"{name}.{key}" if name else key, inner)
     elif value is not None:
         yield f"{json.dumps(name)[1:-1]} = {json.dumps(value)}"  # so that it is all ASCII
 
@@ -81,7 +81,7 @@ def image_header(
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
     header.update(sky_keywords(geometry, pointing), NAXIS1=geometry.size, NAXIS2=geometry.size)
     header.update(label_keywords(label))
-    for line in _history("", label.provenance):
+    for line in _history_lines("", label.provenance):
         header.add_history(line)
     return header
 
@@ -119,10 +119,10 @@ class FitsModel:
     def __init__(self, path: str | Path, role: Role = "model") -> None:
         self.path, self._role = Path(path), role
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
-            size, axes = self._size(hdu.shape), Axes.read(hdu.header)
-            self.geometry = ImageGeometry(size, self._pixel(axes, size))
+            size, axes = self._image_size(hdu.shape), Axes.read(hdu.header)
+            self.geometry = ImageGeometry(size, self._pixel_scale(axes, size))
             self._check_frame(hdu.header)
-            self._janskys = self._unit(hdu.header) if role == "model" else 1.0
+            self._janskys = self._janskys_per_unit(hdu.header) if role == "model" else 1.0
             self.dtype: Literal["float32", "float64"] = (
                 "float32" if hdu.header["BITPIX"] == -32 and self._janskys == 1 else "float64"
             )
@@ -138,8 +138,8 @@ class FitsModel:
         wanted = pointing.direction
         if separation(self._centre, wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
             raise self._refusal(
-                f"is centred on {_degrees(self._centre)}",
-                f"regrid it to the observation's phase centre, {_degrees(wanted)}",
+                f"is centred on {_format_direction(self._centre)}",
+                f"regrid it to the observation's phase centre, {_format_direction(wanted)}",
             )
 
     def read(self, y: slice, x: slice) -> NDArray[np.floating]:
@@ -166,7 +166,7 @@ class FitsModel:
                 "is not a FITS image, or is truncated or damaged", "give a complete FITS file"
             ) from error
 
-    def _size(self, shape: tuple[int, ...]) -> int:
+    def _image_size(self, shape: tuple[int, ...]) -> int:
         if len(shape) < 2:
             raise self._refusal("has no image in its first HDU", "give a plain FITS image")
         *planes, height, width = shape
@@ -178,7 +178,7 @@ class FitsModel:
             raise self._refusal(f"is {width} by {height} pixels", "pad it to a square")
         return width
 
-    def _pixel(self, axes: Axes, size: int) -> float:
+    def _pixel_scale(self, axes: Axes, size: int) -> float:
         if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:
             raise self._refusal(
                 "has a slant projection" if axes.slanted else f"has the axes {axes.types[:2]}",
@@ -199,7 +199,7 @@ class FitsModel:
             )
         return math.radians(north)
 
-    def _unit(self, header: fits.Header) -> float:
+    def _janskys_per_unit(self, header: fits.Header) -> float:
         """Return the janskys that a pixel value of 1 stands for, from the header's BUNIT.
 
         Without BUNIT, it is 1.
@@ -246,6 +246,6 @@ def _stokes_code(pointing: Pointing) -> float:
     return STOKES.index(pointing.stokes) + 1.0
 
 
-def _degrees(direction: Iterable[float]) -> str:
+def _format_direction(direction: Iterable[float]) -> str:
     right_ascension, declination = map(math.degrees, direction)
     return f"RA {right_ascension % 360:.7f}, Dec {declination:.7f} degrees"

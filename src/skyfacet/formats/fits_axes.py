@@ -50,7 +50,7 @@ class Axes:
             types=[str(header.get(f"CTYPE{n}", "")) for n in numbers],
             pixels=each("CRPIX", 0),
             values=values,
-            matrix=_matrix(header, each("CDELT", 1)) * degrees[:, None],
+            matrix=_pixel_to_world_matrix(header, each("CDELT", 1)) * degrees[:, None],
             slanted=moved or any(header[key] for key in header if _SLANT_KEY.fullmatch(key)),
             north_up=pole % 360 == 180 or abs(values[1]) == 90,
         )
@@ -71,7 +71,7 @@ def _in_degrees(unit: str | None) -> float:
     return 1.0 if name.startswith("deg") else float(units.Unit(name).to(units.deg))
 
 
-def _matrix(header: Header, steps: NDArray[np.float64]) -> NDArray[np.float64]:
+def _pixel_to_world_matrix(header: Header, steps: NDArray[np.float64]) -> NDArray[np.float64]:
     """Build the matrix from pixels to world coordinates that a FITS header gives.
 
     It comes from PC and CDELT if there is any PC, or else from CD, or else from CROTA2 and CDELT.

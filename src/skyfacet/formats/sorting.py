@@ -32,7 +32,7 @@ from skyfacet.formats.staging import (
     LoadedRows,
     ScratchFile,
     ScratchRows,
-    Section,
+    ScratchSection,
     load_stretches,
     write_to_scratch,
 )
@@ -93,7 +93,7 @@ class ChunkedFile:
         for setup in archive.setups:
             for span in _block_spans(archive, setup, survey):
                 if len(rows := _rows_within(archive, setup, span)):
-                    heads, lost = _grouped(archive, setup, rows)
+                    heads, lost = _group_file_rows(archive, setup, rows)
                     survey.add(setup, rows, lost)
                     self._add_block(setup, heads)
         self.pointing, self.contents = survey.conclude()
@@ -141,7 +141,7 @@ class ChunkedFile:
         if block is self._blocks[0] and self._first_heads is not None:
             return self._first_heads
         rows = _rows_within(self._archive, block.setup, block.span)
-        heads, _ = _grouped(self._archive, block.setup, rows)
+        heads, _ = _group_file_rows(self._archive, block.setup, rows)
         if _checksum(heads) != block.sorting:
             raise self._archive.modified_error()
         return heads
@@ -187,20 +187,22 @@ class _BlockReader:
         reads = self._archive.scattered_reads(self._block.setup)
         room = _CACHE_SHARE * psutil.virtual_memory().available / blocks_in_cache
         if reads and reads.row_bytes * len(span) <= room:
-            yield self._gathered(groups, prefetch=True)
+            yield self._bundles_read_directly(groups, prefetch=True)
         elif reads and reads.contiguous_bytes >= _EFFICIENT_READ_BYTES:
-            yield self._gathered(groups, prefetch=False)
+            yield self._bundles_read_directly(groups, prefetch=False)
         else:
-            yield from (self._staged(*each) for each in self._passes(groups))
+            yield from (
+                self._bundles_through_scratch(*each) for each in self._scratch_batches(groups)
+            )
 
-    def _gathered(self, groups: range, prefetch: bool) -> Bundles:
+    def _bundles_read_directly(self, groups: range, prefetch: bool) -> Bundles:
         """Make bundles that read their scattered rows straight from the file.
 
         Times and antennas are read here, in order, because their columns are slow to gather from.
         """
         rows, read = (
             self._heads["row"],
-            partial(_labels, self._archive, self._block.setup, prefetch),
+            partial(_read_labels, self._archive, self._block.setup, prefetch),
         )
         parts = np.array_split(rows, math.ceil(len(rows) / _LABELLED_ROWS))
         labels = np.concatenate(list(self._spread(read, parts)))
@@ -212,10 +214,14 @@ class _BlockReader:
             for bands in self._band_runs(len(own)):
                 for stokes, bundles in out.items():
                     what = self._block.setup, *known, stokes, self._channels(bands)
-                    bundles.append(self._bundle(run, bands, partial(_gather, self._archive, *what)))
+                    bundles.append(
+                        self._bundle(
+                            run, bands, partial(_read_scattered_rows, self._archive, *what)
+                        )
+                    )
         return out
 
-    def _passes(self, groups: range) -> Iterator[tuple[range, range]]:
+    def _scratch_batches(self, groups: range) -> Iterator[tuple[range, range]]:
         """Cut the groups of rows and the sub-bands into batches that fit in scratch space.
 
         Whole rows of some groups are best where a row's channels lie together on the disk. Where
@@ -232,7 +238,7 @@ class _BlockReader:
         for run in self._runs(groups, STAGED_SAMPLES // widest):
             yield from ((run, bands) for bands in band_runs)
 
-    def _staged(self, groups: range, bands: range) -> Bundles:
+    def _bundles_through_scratch(self, groups: range, bands: range) -> Bundles:
         archive, setup, channels = self._archive, self._block.setup, self._channels(bands)
         labels, width = self._heads["group"], channels.stop - channels.start
         heads = self._heads[(groups.start <= labels) & (labels < groups.stop)]
@@ -245,7 +251,7 @@ class _BlockReader:
         counts = [np.bincount(own["group"] + 1, minlength=groups.stop + 1) for own, _ in parts]
         starts = np.cumsum(counts, axis=1)
 
-        def bundle(sections: Sequence[Section], run: range) -> ChunkBundle:
+        def bundle(sections: Sequence[ScratchSection], run: range) -> ChunkBundle:
             spans = zip(parts, sections, starts[:, [run.start, run.stop]].tolist(), strict=True)
             stretches = [
                 ScratchRows(scratch, section, start, end - start)
@@ -312,7 +318,9 @@ def _rows_within(archive: VisibilityReader, setup: int, span: range) -> Rows:
     return np.concatenate([archive.rows(setup, range(*piece)) for piece in pieces])
 
 
-def _grouped(archive: VisibilityReader, setup: int, rows: Rows) -> tuple[NDArray[np.void], Rows]:
+def _group_file_rows(
+    archive: VisibilityReader, setup: int, rows: Rows
+) -> tuple[NDArray[np.void], Rows]:
     """Read the rows' uvw and assign each to a group.
 
     Returns `HEAD` records of the rows whose uvw are finite, and the numbers of the other rows.
@@ -331,13 +339,15 @@ def _checksum(heads: NDArray[np.void]) -> str:
     return xxhash.xxh3_64_hexdigest(heads.data)
 
 
-def _labels(archive: VisibilityReader, setup: int, prefetch: bool, rows: Rows) -> NDArray[np.void]:
+def _read_labels(
+    archive: VisibilityReader, setup: int, prefetch: bool, rows: Rows
+) -> NDArray[np.void]:
     if prefetch:
         archive.prefetch(setup, range(rows[0], rows[-1] + 1))
     return archive.labels(setup, rows)
 
 
-def _gather(
+def _read_scattered_rows(
     archive: VisibilityReader,
     setup: int,
     heads: NDArray[np.void],
@@ -351,7 +361,7 @@ def _gather(
 
 def _stage_part(
     archive: VisibilityReader, setup: int, stokes: Sequence[Stokes], channels: slice, part: _Part
-) -> list[Section]:
+) -> list[ScratchSection]:
     heads, scratch = part
     return write_to_scratch(
         scratch, heads, *archive.read(setup, heads["row"].copy(), stokes, channels)

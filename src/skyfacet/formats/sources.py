@@ -31,7 +31,7 @@ def source_table(
     A source is resolved if its components spread over more than the beam.
     """
     sources = sources[np.argsort(-np.abs(sources["flux"]), kind="stable")]
-    ra, dec = _celestial(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
+    ra, dec = _celestial_wcs(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
     width = sources["width"] * geometry.pixel
     columns = {
         "position": SkyCoord(ra, dec, unit="deg", frame="fk5"),
@@ -64,7 +64,11 @@ def write_components(
         pointing: Its centre, frequency and Stokes parameter. For Q, U or V, the column I is 0.
         pieces: Parts of the model in Jy/pixel that cover it once. One is held at a time.
     """
-    wcs, numbers, frequency = _celestial(geometry, pointing), count(), f"{pointing.frequency:.10g}"
+    wcs, numbers, frequency = (
+        _celestial_wcs(geometry, pointing),
+        count(),
+        f"{pointing.frequency:.10g}",
+    )
     fluxes, stokes_i = ("I", "") if pointing.stokes == "I" else (f"I, {pointing.stokes}", "0,")
     with atomic_output(path, replace=True) as draft, draft.open("w") as file:
         print(f"Format = {_COLUMNS.format(fluxes=fluxes, frequency=frequency)}", file=file)
@@ -78,7 +82,7 @@ def write_components(
                     print(f"s0c{next(numbers)},POINT,{place},{spectrum},,,", file=file)
 
 
-def _celestial(geometry: ImageGeometry, pointing: Pointing) -> WCS:
+def _celestial_wcs(geometry: ImageGeometry, pointing: Pointing) -> WCS:
     keywords = sky_keywords(geometry, pointing)
     return WCS({k: v for k, v in keywords.items() if k[-1] in "12" or k == "LONPOLE"})
 

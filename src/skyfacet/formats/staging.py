@@ -61,7 +61,7 @@ def _identity(file: BinaryIO) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
 
-class Section(NamedTuple):
+class ScratchSection(NamedTuple):
     """The part of a scratch file that holds one Stokes parameter of some rows.
 
     It has their heads, labels, visibilities and weights, in turn.
@@ -74,7 +74,7 @@ class Section(NamedTuple):
 
 def write_to_scratch(
     scratch: ScratchFile, heads: NDArray[np.void], labels: NDArray[np.void], samples: list[Samples]
-) -> list[Section]:
+) -> list[ScratchSection]:
     """Write rows to a scratch file in the order of their groups, and return where they are."""
     order, sections = np.argsort(heads["group"], kind="stable"), []
     with scratch.open() as file:
@@ -83,7 +83,7 @@ def write_to_scratch(
                 _collapse_weights(weights),
                 max(1, _PIECE_SAMPLES // visibilities.shape[1]),
             )
-            sections.append(Section(file.tell(), len(heads), narrow.shape[1]))
+            sections.append(ScratchSection(file.tell(), len(heads), narrow.shape[1]))
             for column in (heads, labels, visibilities, narrow):
                 for start in range(0, len(order), step):
                     file.write(column.take(order[start : start + step], axis=0).data)
@@ -94,7 +94,7 @@ class ScratchRows(NamedTuple):
     """A range of consecutive rows within one section of a scratch file."""
 
     scratch: ScratchFile
-    section: Section
+    section: ScratchSection
     start: int
     rows: int
 

@@ -43,7 +43,7 @@ class FileSurvey:
                 f"{lost[0]}: flag them or recompute their coordinates."
             )
         self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
-        self._probe(setup, rows)
+        self._fingerprint_samples(setup, rows)
 
     def add_times(self, times: NDArray[np.float64]) -> None:
         """Note the times of some rows, in seconds since MJD 0."""
@@ -96,7 +96,7 @@ class FileSurvey:
                     return True
         return False
 
-    def _probe(self, setup: int, rows: Rows) -> None:
+    def _fingerprint_samples(self, setup: int, rows: Rows) -> None:
         """Fingerprint all of a small file's samples, or spread runs of a large one's.
 
         The last row is always read, so that a truncated file is noticed before any chunk is sent.

@@ -55,7 +55,7 @@ class Density(Reduce):
         return data.seconds / 4
 
     def grid(self, unit: Unit) -> Gridding:
-        chunks = map(unit.cached(self._correction), unit.chunks)
+        chunks = map(unit.cached(self._gain_correction), unit.chunks)
         sums = DensityUnit(_grid_of(unit.job), self.weighting, chunks)
         return Gridding.empty(sums.tally).with_terms(sums.cut, sums.nbytes, sums.largest_cut_bytes)
 
@@ -72,7 +72,7 @@ class Density(Reduce):
         density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles)
         return Result(gathered.manifest(density=density), {})
 
-    def _correction(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+    def _gain_correction(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
         return gain_correction(self.gains, store)
 
 

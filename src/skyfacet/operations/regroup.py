@@ -55,7 +55,7 @@ class _Regrouping(Rewrite):
         """Seal the regrouped observation, if the samples written are exactly those that were
         accepted.
         """
-        units, accepted = _reports(gathered), gathered.job.observation.accepted
+        units, accepted = _regroup_receipts(gathered), gathered.job.observation.accepted
         written = sum((each.written for each in units), SampleChecksum())
         require_same_samples(accepted, samples_read, written)
         pages = table_pages(gathered.store, [each.index for each in units])
@@ -76,7 +76,7 @@ class SortLoads(_Regrouping):
 
     def result(self, gathered: Gathered) -> Result:
         return self._seal_copy(
-            gathered, sum((each.read for each in _reports(gathered)), SampleChecksum())
+            gathered, sum((each.read for each in _regroup_receipts(gathered)), SampleChecksum())
         )
 
 
@@ -90,7 +90,7 @@ class Scatter(_Regrouping):
         return _receipt(self._regrouper(unit).scatter_load(unit.index))
 
     def result(self, gathered: Gathered) -> Result:
-        loads, store, blocks = _reports(gathered), gathered.store, []
+        loads, store, blocks = _regroup_receipts(gathered), gathered.store, []
         for start, stop in pairwise(self._read_plan(gathered.job, store).block_loads):
             own = loads[start:stop]
             samples = sum((each.read for each in own), SampleChecksum())
@@ -143,5 +143,5 @@ def _receipt(done: RegroupReceipt) -> Receipt:
     return Receipt(tally, report=encode(done).decode())
 
 
-def _reports(gathered: Gathered) -> list[RegroupReceipt]:
+def _regroup_receipts(gathered: Gathered) -> list[RegroupReceipt]:
     return [decode(RegroupReceipt, each.report.encode()) for each in gathered.materials.receipts()]

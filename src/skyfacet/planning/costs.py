@@ -19,7 +19,7 @@ from skyfacet.transform.layout import PADDED_QUANTA, Layout
 from skyfacet.transform.units import LATTICE_SHARE
 
 
-class Work(NamedTuple):
+class WorkAmounts(NamedTuple):
     """The amounts of each kind of work in units, or the seconds that one of each kind takes."""
 
     chunks: Any
@@ -40,7 +40,7 @@ class Work(NamedTuple):
     contributions: Any
 
 
-TRANSFORM_SECONDS = Work(
+TRANSFORM_SECONDS = WorkAmounts(
     chunks=160e-6,
     rows=290e-9,
     visibilities=1.1e-9,
@@ -59,14 +59,14 @@ TRANSFORM_SECONDS = Work(
     contributions=20e-6,
 )
 
-_SERVICE_SECONDS = Work(*[0.0] * len(Work._fields))._replace(
+_SERVICE_SECONDS = WorkAmounts(*[0.0] * len(WorkAmounts._fields))._replace(
     chunks=150e-6,
     visibilities=1.5e-9,  # read from the page cache, and checked
     exchanged_bins=40e-9,  # the wire, and the facet's sum
     contributions=50e-6,
 )
 
-SECONDS_FOR_EACH = Work(*np.add(TRANSFORM_SECONDS, _SERVICE_SECONDS).tolist())
+SECONDS_FOR_EACH = WorkAmounts(*np.add(TRANSFORM_SECONDS, _SERVICE_SECONDS).tolist())
 
 UNIT = 10e-3  # for handing it out, and for the calls that fetch its contributions
 FOLD_POINT = 12e-9  # of a facet along one axis
@@ -107,18 +107,18 @@ class CostModel:
 
     def wanted_bytes(self, units: Boxes) -> Floats:
         """Estimate the memory with which each unit would need only one batch."""
-        points, merged = self._lattices(units, any_lattice_fits=False)
+        points, merged = self._lattice_sizes(units, any_lattice_fits=False)
         waiting = np.minimum(_ray_bytes(units), 4 * STEP_BYTES * points)
         in_lattices = self.lattice_copies * STEP_BYTES * points + waiting
         return np.where(merged, in_lattices, _ray_bytes(units)) + POINT_BYTES * units.points
 
     def batches(self, units: Boxes) -> Floats:
         """Estimate how many batches each unit is gridded in, for want of memory."""
-        return self._batches(units, self._lattices(units, any_lattice_fits=False)[1])
+        return self._batches(units, self._lattice_sizes(units, any_lattice_fits=False)[1])
 
-    def work(self, units: Boxes, any_lattice_fits: bool = False) -> Work:
+    def work(self, units: Boxes, any_lattice_fits: bool = False) -> WorkAmounts:
         layout = self.layout
-        lattice_points, merged = self._lattices(units, any_lattice_fits)
+        lattice_points, merged = self._lattice_sizes(units, any_lattice_fits)
         towers = shapes.towers(layout, units, merged)
         orders = towers.orders + 0.5
         lengths, image_sides = orders * layout.period, orders * layout.covered_quanta
@@ -140,7 +140,7 @@ class CostModel:
         )
         fft_points = towers.cells[0] * lengths[1] + image_sides[1] * lengths[0]
         contributions = towers.count * layout.facet_count
-        return Work(
+        return WorkAmounts(
             chunks=units.chunks,
             rows=units.rows,
             visibilities=units.visibilities,
@@ -159,7 +159,9 @@ class CostModel:
             contributions=contributions,
         )
 
-    def _lattices(self, units: Boxes, any_lattice_fits: bool) -> tuple[Floats, NDArray[np.bool_]]:
+    def _lattice_sizes(
+        self, units: Boxes, any_lattice_fits: bool
+    ) -> tuple[Floats, NDArray[np.bool_]]:
         """Return the size of each unit's lattices of rays, and whether gridding will use them."""
         points = shapes.lattice_points(self.layout, units)
         room = math.inf if any_lattice_fits else LATTICE_SHARE * self.sample_bytes

@@ -53,7 +53,7 @@ def with_support(faceting: Faceting, support: int, accuracy: float) -> Faceting:
     """Return the same facets with a wider kernel, which costs more for a sample and less for a
     layer.
     """
-    period = _period(faceting.facets_per_axis, support, accuracy)
+    period = _grid_period(faceting.facets_per_axis, support, accuracy)
     # Its taper is steeper, which magnifies what the window leaks at the image's edge.
     window_bins = faceting.window_bins + (support - faceting.support) // 2
     return replace(faceting, support=support, period=period, window_bins=window_bins)
@@ -61,7 +61,7 @@ def with_support(faceting: Faceting, support: int, accuracy: float) -> Faceting:
 
 def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Faceting:
     side = math.isqrt(max(facets, 1))
-    faceting = _faceting(image, side, accuracy) if side**2 == facets else None
+    faceting = _cut_into_facets(image, side, accuracy) if side**2 == facets else None
     if faceting is None:
         counts = ", ".join(
             str(other.facet_count) for other in _usable_facetings(image, accuracy)[:6]
@@ -75,7 +75,7 @@ def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Fac
 
 def _usable_facetings(image: ImageGeometry, accuracy: float) -> list[Faceting]:
     sides = range(2, MAX_FACETS_PER_AXIS + 1)
-    usable = [found for side in sides if (found := _faceting(image, side, accuracy))]
+    usable = [found for side in sides if (found := _cut_into_facets(image, side, accuracy))]
     if not usable:
         raise field_too_wide(image.size)
     return usable
@@ -96,7 +96,7 @@ def _has_enough_facets(faceting: Faceting, resources: Resources) -> bool:
     return shared_out and faceting.facet_size <= LARGEST_FACET and gentle
 
 
-def _faceting(image: ImageGeometry, side: int, accuracy: float) -> Faceting | None:
+def _cut_into_facets(image: ImageGeometry, side: int, accuracy: float) -> Faceting | None:
     """Cut the image into `side` by `side` facets at this accuracy, or return None if it
     cannot be.
     """
@@ -107,7 +107,7 @@ def _faceting(image: ImageGeometry, side: int, accuracy: float) -> Faceting | No
             image,
             side,
             quantum,
-            period=_period(side, SUPPORTS[0], accuracy),
+            period=_grid_period(side, SUPPORTS[0], accuracy),
             support=SUPPORTS[0],
             w_oversampling=_oversampling(GROUP, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
@@ -122,7 +122,7 @@ def _error_budget(accuracy: float) -> float:
     return accuracy / _MARGIN - _OUTPUT_ROUNDING
 
 
-def _period(side: int, support: int, accuracy: float) -> int:
+def _grid_period(side: int, support: int, accuracy: float) -> int:
     oversampling = _oversampling(support, _KERNEL_SHARE * _error_budget(accuracy))
     return int(fast_size(oversampling * FACET_QUANTA * side))
 

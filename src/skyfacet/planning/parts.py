@@ -38,7 +38,7 @@ MAX_PARTS = 1_000_000
 # What `too_large` allows for, as shares of a gridder's room.
 _IMAGE_SHARE = 0.2
 _SAMPLE_SHARE = 0.35
-_LEAST_ROOM = 64 * MIB
+_MIN_ROOM = 64 * MIB
 _TRIAL_LAYOUTS = ((16, 33), (32, 65))  # tiles across a subgrid, and slabs in a plane
 
 # Generous figures, with which nearly all chunks are passed at a glance.
@@ -112,7 +112,7 @@ def too_large(
 
     This comes before the choice of a layout, so it asks whether either of two modest ones would do.
     """
-    room = max(SLACK * resources.gridder_memory - PROCESS_BYTES - IO_BYTES, _LEAST_ROOM)
+    room = max(SLACK * resources.gridder_memory - PROCESS_BYTES - IO_BYTES, _MIN_ROOM)
     out, deep = np.empty((2, len(found)), bool)
     max_slabs = _max_slabs(image, resources)
     for first in range(0, len(found), _JUDGED_AT_ONCE):

@@ -209,10 +209,10 @@ class _LayoutSearch:
 
     def guess(self) -> Layout:
         """Choose the layout that would be best if every chunk were a unit."""
-        return self._best(self._chunks.thinned(_TRIAL_CHUNKS), refolding=False)[1]
+        return self._best_layout(self._chunks.thinned(_TRIAL_CHUNKS), refolding=False)[1]
 
     def cut(self, layout: Layout) -> Partition:
-        budget, gridders = self._budget(layout), self._resources.gridders
+        budget, gridders = self._unit_memory_budget(layout), self._resources.gridders
         return Cutter(
             budget.costs,
             self._chunks,
@@ -224,7 +224,7 @@ class _LayoutSearch:
         ).cut(Partition.whole(len(self._chunks)))
 
     def best(self, units: Partition) -> tuple[tuple[float, ...], Layout]:
-        return self._best(units.boxes(self._chunks))
+        return self._best_layout(units.boxes(self._chunks))
 
     def plan(self, layout: Layout, units: Partition) -> Plan:
         boxes = units.boxes(self._chunks)
@@ -303,7 +303,9 @@ class _LayoutSearch:
                     subgrid_tiles=tiles,
                 )
 
-    def _best(self, units: Boxes, refolding: bool = True) -> tuple[tuple[float, ...], Layout]:
+    def _best_layout(
+        self, units: Boxes, refolding: bool = True
+    ) -> tuple[tuple[float, ...], Layout]:
         """Find the cheapest layout for these units, with its rank, which ends in its core-seconds.
 
         Only those that fit in memory are considered, or failing that, those that come nearest.
@@ -314,7 +316,7 @@ class _LayoutSearch:
         )
 
         def rank(layout: Layout) -> tuple[float, float, float]:
-            budget = self._budget(layout)
+            budget = self._unit_memory_budget(layout)
             seconds = budget.costs.seconds(trial).mean() * len(units)
             folds = self._slots_and_folds(layout, units)[1] if refolding else layout.plane_count
             seconds += folds * costs.fold_seconds(layout)
@@ -325,7 +327,7 @@ class _LayoutSearch:
 
         return min(((rank(layout), layout) for layout in self._layouts()), key=itemgetter(0))
 
-    def _budget(self, layout: Layout) -> _UnitMemoryBudget:
+    def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
         # Units must leave room for the largest chunk, which cannot be divided.
         lone_chunk = memory.image_bytes(layout, self._widest).max()

@@ -34,7 +34,7 @@ def trim_outlier_rows(
     Give `chunk` for an invert, which leaves flagged rows out too. A predict fills them.
     """
     edge = 0.5 / image.pixel
-    breadth, depth = _reach(footprints, edge)
+    breadth, depth = _largest_coordinates(footprints, edge)
     typical = depth[:: len(depth) // _TYPICAL_CHUNKS + 1]
     needed = min(edge, float(np.quantile(typical, 0.75, method="lower")))
     suspects = np.flatnonzero((depth > FAR * needed) | (breadth > FAR * edge))
@@ -47,13 +47,15 @@ def trim_outlier_rows(
             where = sampling(index)
             wanted = _on_grid(where, image)
             own[:] = _footprint(where, wanted)
-            if chunk and _reach(own, edge)[1][0] > FAR * needed:
+            if chunk and _largest_coordinates(own, edge)[1][0] > FAR * needed:
                 own[:] = _footprint(where, wanted & chunk(index).weights.any(axis=1))
-            needed = max(needed, float(_reach(own, edge)[1][0]))
+            needed = max(needed, float(_largest_coordinates(own, edge)[1][0]))
     return trimmed
 
 
-def _reach(footprints: NDArray[np.void], edge: float) -> tuple[NDArray[np.float32], ...]:
+def _largest_coordinates(
+    footprints: NDArray[np.void], edge: float
+) -> tuple[NDArray[np.float32], ...]:
     """Return each footprint's largest |u| or |v|, and its largest |w|.
 
     Both are 0 if it is off the grid.

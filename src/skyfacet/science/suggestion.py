@@ -61,14 +61,14 @@ def suggest(
             f"put {PIXELS_PER_FRINGE} across it."
         )
     if size is None:
-        field, reason = _field(extents, reach)
+        field, reason = _useful_field_width(extents, reach)
         size = _round_size(field / pixel, min(SIZES[1], WIDEST_FIELD / pixel))
         reasons.append(reason)
         reasons.append(f"So {size} pixels, which are {_format_angle(size * pixel)} across.")
     return ImageSuggestion(ImageGeometry(size, pixel), tuple(reasons))
 
 
-def _field(extents: Sequence[ImagingLimits], reach: float) -> tuple[float, str]:
+def _useful_field_width(extents: Sequence[ImagingLimits], reach: float) -> tuple[float, str]:
     """Return the widest field that is worth imaging, in radians, and a sentence that says why."""
     if all(each.dish for each in extents):
         widest = max(extents, key=lambda each: each.wavelength / each.dish)

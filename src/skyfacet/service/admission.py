@@ -45,7 +45,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     with suppress(NotFoundError):
         return _require_same_request(context.runs.get(id), new)
     require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
-    submission = context.killable(partial(_submission, context, id, new))
+    submission = context.killable(partial(_build_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     context.holdings.require_room(caller, Usage(run.stored_bytes, records))
@@ -70,7 +70,7 @@ def _submit_regrouping(
         raise
 
 
-def _submission(context: Context, id: str, new: NewRun) -> Submission:
+def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
     def planner(*arguments: Any) -> tuple[Plan, Resources]:
         plan, resources = _plan(context, new.options, *arguments)
         if len(plan.parts) > _MANY_PARTS and _CUT_CHUNKS not in builder.warnings:

@@ -38,7 +38,11 @@ class ChildProcessPool:
         """Run `work` in a child process, which is killed at the deadline or if the client
         disconnects.
         """
-        child, began, disconnected = self._child(), time.monotonic(), REQUESTER.get().disconnected
+        child, began, disconnected = (
+            self._take_child(),
+            time.monotonic(),
+            REQUESTER.get().disconnected,
+        )
         seconds = self._limits.plan_seconds if deadline else math.inf
         try:
             return child.call(work, seconds, lambda: not disconnected.is_set())
@@ -55,7 +59,7 @@ class ChildProcessPool:
             else:
                 child.close()
 
-    def _child(self) -> Child:
+    def _take_child(self) -> Child:
         with suppress(IndexError):
             while not (child := self._idle.pop()).usable:
                 child.close()

@@ -112,9 +112,9 @@ class Server(uvicorn.Server):
             task = asyncio.create_task(self._serve_connection(peer, connection))
             self._open[task] = connection
             task.add_done_callback(partial(self._forget, peer))
-        self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._backlog() else 1
+        self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._has_backlog() else 1
 
-    def _backlog(self) -> bool:
+    def _has_backlog(self) -> bool:
         """Return whether more connections wait to be accepted than a few clients would open at
         once. Linux only.
         """

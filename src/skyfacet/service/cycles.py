@@ -13,10 +13,10 @@ def cycle_infos(run: Run) -> list[CycleInfo]:
     """
     steps = (step for step in run.all_steps if run.cleans and step.kind != "restored")
     series = groupby(steps, lambda step: step.series)
-    return [_info(run, name or "dirty", list(own)) for name, own in series]
+    return [_cycle_info(run, name or "dirty", list(own)) for name, own in series]
 
 
-def _info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
+def _cycle_info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
     done = [step for step in steps if isinstance(step, Step) and step.manifest]
     kept = [step for step in done if step.name not in run.agenda.discarded]
     residuals = [step for step in kept if step.kind == "image"]

@@ -36,7 +36,7 @@ class InvertInputs:
         else:
             self._sources = [whole_source(context.store, each) for each in self._members]
         self._require_one_centre()
-        self.stokes = self._parameters()
+        self.stokes = self._stokes_parameters()
         self._require_windows()
         self.whole = self.portion(None, request.selection)
         if not self.whole.observation.accepted.weight_sum:
@@ -81,7 +81,7 @@ class InvertInputs:
                     "image them apart, or shift one to the other's centre and ingest it again."
                 )
 
-    def _parameters(self) -> list[Stokes]:
+    def _stokes_parameters(self) -> list[Stokes]:
         held = {each.pointing.stokes: each.name for each in self._members}
         wanted = set(self._request.stokes or [self._members[0].pointing.stokes])
         if wanted != held.keys():

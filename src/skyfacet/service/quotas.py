@@ -60,7 +60,7 @@ class Usage:
 
 
 @dataclass
-class _Account:
+class _CachedUsage:
     """One user's last counted usage of storage, plus what this process has admitted since."""
 
     usage: Usage = Usage()
@@ -79,7 +79,7 @@ class StorageUsage:
         self._models = Models(catalog, store)
         self._runs = Runs(catalog, store)
         self._catalog_share = catalog_share
-        self._accounts: dict[str, _Account] = {}
+        self._accounts: dict[str, _CachedUsage] = {}
 
     def count(self, only: str | None = None, stored: bool = True) -> dict[str, Usage]:
         """Count the storage used by each owner, or by `only` one.
@@ -113,7 +113,7 @@ class StorageUsage:
         has_quota = user.max_bytes is not None
         if not has_quota and (user.admin or not wanted.catalog):
             return
-        account = self._accounts.setdefault(user.name, _Account())
+        account = self._accounts.setdefault(user.name, _CachedUsage())
         with account.lock:  # so that a user's many requests cause one count at a time
             began = time.monotonic()
             stale = began > account.expires or (afresh and has_quota)

@@ -19,7 +19,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 log = logging.getLogger(__name__)
 
-_LEAST_FREE_BYTES = 2**20
+_MIN_FREE_BYTES = 2**20
 _SHARED_FOLDER = "PROMETHEUS_MULTIPROC_DIR"
 _BUCKETS = (0.005, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0, 10.0, 60.0)
 _INGEST_ROUTES = "/observations/{name}/chunks"
@@ -46,7 +46,7 @@ def _can_count() -> bool:
     """
     try:
         folder = os.environ.get(_SHARED_FOLDER)
-        return not folder or shutil.disk_usage(folder).free >= _LEAST_FREE_BYTES
+        return not folder or shutil.disk_usage(folder).free >= _MIN_FREE_BYTES
     except OSError:
         return False
 

@@ -17,7 +17,11 @@ from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.science.calibration import Calibration, GainSolveSetup, common_antennas, safeguards
 from skyfacet.science.calibration.gain_table import solution_dtype
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
-from skyfacet.science.calibration.thinning import LEAST_PER_PIXEL, LEAST_THINNING, MAX_THINNING
+from skyfacet.science.calibration.thinning import (
+    MAX_THINNING,
+    MIN_THINNING,
+    MIN_VISIBILITIES_PER_PIXEL,
+)
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.context import Context
@@ -68,31 +72,33 @@ class WorkflowBuilder:
 
     def build(self, new: NewInvert | NewPredict | NewSolve | NewSelfcal) -> Workflow:
         if isinstance(new, NewPredict):
-            return self._prediction(new)
+            return self._predict_workflow(new)
         if isinstance(new, NewSolve):
-            return self._calibration(new)
+            return self._solve_workflow(new)
         inputs = InvertInputs(self._context, new)
         self.observation = inputs.whole.observation
         if isinstance(new, NewSelfcal):
-            return self._selfcal(new, inputs)
-        model = self._model(new.subtract, new.image) if new.subtract else None
-        gains = self._gains(new.gains)
+            return self._selfcal_workflow(new, inputs)
+        model = self._find_model(new.subtract, new.image) if new.subtract else None
+        gains = self._find_gains(new.gains)
         if new.cleaning:
-            return self._clean(new, inputs, duties_of(new), [new.cleaning], model, gains)[0]
+            return self._clean_workflow(new, inputs, duties_of(new), [new.cleaning], model, gains)[
+                0
+            ]
         return self._image(new, inputs, self._refer_to(model), gains)
 
-    def _prediction(self, new: NewPredict) -> Prediction:
+    def _predict_workflow(self, new: NewPredict) -> Prediction:
         self.observation = observation = self._context.observations.get(new.observation)
         model, whole = (
-            self._model(new.model),
+            self._find_model(new.model),
             ImageData(observation, self._context.source(observation)),
         )
         data = self._dataset(whole, model.geometry, None)
         return Prediction(data=data, model=self.documents.image("model", model))
 
-    def _calibration(self, new: NewSolve) -> Calibrate:
+    def _solve_workflow(self, new: NewSolve) -> Calibrate:
         self.observation = self._context.observations.get(new.observation)
-        model = self._model(new.model)
+        model = self._find_model(new.model)
         request = PlanRequest(
             observation=new.observation, image=model.geometry, selection=new.selection
         )
@@ -102,7 +108,7 @@ class WorkflowBuilder:
             raise BadInputError(
                 "A solve applies earlier gains only to its residual: ask for that too."
             )
-        solving, gains = self._solving(new.calibration), self._gains(new.gains)
+        solving, gains = self._solve_setup(new.calibration), self._find_gains(new.gains)
         duties = Duties(
             subtracting=True,
             correcting=bool(gains),
@@ -159,7 +165,7 @@ class WorkflowBuilder:
             gains=gains,
         )
 
-    def _clean(
+    def _clean_workflow(
         self,
         new: NewInvert | NewSelfcal,
         inputs: InvertInputs,
@@ -189,8 +195,8 @@ class WorkflowBuilder:
         )
         return workflow, plan
 
-    def _selfcal(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
-        solvings = [self._solving(each.calibration) for each in new.cycles]
+    def _selfcal_workflow(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
+        solvings = [self._solve_setup(each.calibration) for each in new.cycles]
         solvings = [
             replace(solving, centred=cycle.centres(len(solving.intervals.antennas)))
             for cycle, solving in zip(new.cycles, solvings, strict=True)
@@ -202,7 +208,7 @@ class WorkflowBuilder:
             duties = replace(duties, solving=replace(finest, bands=bands))
         parent = self._context.runs.get(new.parent.run) if new.parent else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
-        clean, plan = self._clean(new, inputs, duties, cleanings)
+        clean, plan = self._clean_workflow(new, inputs, duties, cleanings)
         thinned, comparison, first = None, None, new.parent.cycle + 1 if new.parent else 1
         if sample := _thinned_data(new, inputs, solvings):
             duties = replace(duties, subtracting=True)
@@ -226,10 +232,12 @@ class WorkflowBuilder:
             thinned=thinned,
             comparison=comparison,
             branch=str(first - 1) if parent else None,
-            copies=self._copies(new, parent, str(first - 1), clean.data) if parent else {},
+            copies=self._steps_copied_from_parent(new, parent, str(first - 1), clean.data)
+            if parent
+            else {},
         )
 
-    def _copies(
+    def _steps_copied_from_parent(
         self, new: NewSelfcal, parent: Run, series: str, data: Dataset
     ) -> dict[str, tuple[Copy, Dataset]]:
         """Return the steps that copy a parent run's results, up to the end of one cycle, into a
@@ -288,7 +296,7 @@ class WorkflowBuilder:
     def _refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
         return self.documents.image(name, image) if image else None
 
-    def _model(self, id: str, geometry: ImageGeometry | None = None) -> StoredImage:
+    def _find_model(self, id: str, geometry: ImageGeometry | None = None) -> StoredImage:
         """Find the model image with this id, and record its fingerprint.
 
         A run's dirty image may serve as a model, since predict is the adjoint of invert.
@@ -331,7 +339,7 @@ class WorkflowBuilder:
             geometry.require_pixels_of(model.geometry)
         return model
 
-    def _gains(self, id: str | None) -> Input | None:
+    def _find_gains(self, id: str | None) -> Input | None:
         """Return the final gains of the run `id`, or raise if they do not suit the observation."""
         if id is None:
             return None
@@ -355,7 +363,7 @@ class WorkflowBuilder:
         self.fingerprints["gains"] = manifest.checksum
         return self.documents.result(manifest)
 
-    def _solving(self, calibration: Calibration) -> GainSolveSetup:
+    def _solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""
         return GainSolveSetup.of(calibration, self._contents(), self.observation.selection)
 
@@ -377,12 +385,12 @@ def _thinned_data(
     """
     chosen = [pair for pair in zip(new.cycles, solvings, strict=True) if pair[0].thin]
     visibilities = inputs.whole.observation.accepted.visibilities
-    factor = min(MAX_THINNING, visibilities // (LEAST_PER_PIXEL * new.image.size**2))
+    factor = min(MAX_THINNING, visibilities // (MIN_VISIBILITIES_PER_PIXEL * new.image.size**2))
     major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
-    if factor < LEAST_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
+    if factor < MIN_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
         return None
     bands = {band for _, solving in chosen for band in solving.intervals.bands}
     sample = inputs.thinned(bands, factor)
     kept = sample.observation.accepted
-    worthwhile = kept.weight_sum and round(visibilities / kept.visibilities) >= LEAST_THINNING
+    worthwhile = kept.weight_sum and round(visibilities / kept.visibilities) >= MIN_THINNING
     return sample if worthwhile else None

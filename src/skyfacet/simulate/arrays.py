@@ -154,7 +154,7 @@ class Tracks:
         A projection keeps this order, so a range of directions in uv is a range of this list.
         """
         parts = np.array_split(self._all_ground, 1 + self.baselines // 2**14, axis=1)
-        directions = np.concatenate([_direction(*part).astype(np.float32) for part in parts])
+        directions = np.concatenate([_ground_direction(*part).astype(np.float32) for part in parts])
         words = directions.view(np.uint32).astype(np.int64) << 32 | np.arange(self.baselines)
         order = np.sort(words).astype(np.int32)  # the low halves; ties go by baseline
         return order, directions[order], self._all_ground.astype(np.float32).take(order, axis=1)
@@ -165,11 +165,11 @@ class Tracks:
         """
         u, v = min(1, max(-1, 2 - direction)), min(1, direction, 4 - direction)
         (east_u, east_v), (north_u, north_v) = self.projections[dump, :, :2]
-        on_ground = _direction(u * north_v - v * north_u, v * east_u - u * east_v)
+        on_ground = _ground_direction(u * north_v - v * north_u, v * east_u - u * east_v)
         return int(self._by_direction[1].searchsorted(np.float32((on_ground + shift) % 4)))
 
 
-def _direction(east: NDArray[np.float64], north: NDArray[np.float64]) -> NDArray[np.float64]:
+def _ground_direction(east: NDArray[np.float64], north: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return a baseline's direction on the ground, from 0 to 4, the same as for its opposite."""
     return polar_coordinates(east, north, north)[1] % 4
 
@@ -188,7 +188,7 @@ def design(
     """Design an array and an image that have a preset's figures, for dumps `seconds`
     after transit.
     """
-    shape = _concentrated_array(preset, frequencies, _projections(preset, seconds), rng)
+    shape = _concentrated_array(preset, frequencies, _ground_to_uvw_matrices(preset, seconds), rng)
     longest, deepest = shape.extent
     if preset.directions < 1:
         shape = replace(shape, antennas=shape.antennas.round(9)).wedge(preset.directions)
@@ -241,7 +241,7 @@ def _concentrated_array(
     return tracks
 
 
-def _projections(preset: Preset, seconds: NDArray[np.float64]) -> NDArray[np.float64]:
+def _ground_to_uvw_matrices(preset: Preset, seconds: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the matrix from (east, north) on the ground to (u, v, w), at each time
     after transit.
     """

@@ -22,7 +22,7 @@ _SPECTRA = 256
 _FLAGGED_BANDS = 2  # where weights have a period
 
 
-class Receivers:
+class ReceiverEffects:
     """The simulated weights, flags and noise of an observation.
 
     A sample's weight is its row's factor times the value of its row's spectrum in its channel.

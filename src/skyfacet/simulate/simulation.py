@@ -12,14 +12,14 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import SUMMARY, Chunk, Sampling, Tally, group_extents, spread_over_bands
 from skyfacet.data.contents import Contents, Window
-from skyfacet.data.ordering import RowGroups, channel_blocks, max_group_rows
+from skyfacet.data.ordering import RowGroups, channel_blocks
 from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
 from skyfacet.simulate.blocks import Blocks
 from skyfacet.simulate.gains import GainErrors
 from skyfacet.simulate.presets import configure
-from skyfacet.simulate.receivers import Receivers
+from skyfacet.simulate.receivers import ReceiverEffects
 from skyfacet.simulate.skies import Sky
 
 # The field crosses the meridian at the middle of the observation, 2000-03-21 00:00 UT.
@@ -74,7 +74,7 @@ class Simulation:
         self.sky = Sky(self.image, scenes.make_sources(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
         self._bands = channel_blocks(self.frequencies)
-        self.receivers = Receivers(figures, self.tracks, self._bands, receiver_rng)
+        self.receivers = ReceiverEffects(figures, self.tracks, self._bands, receiver_rng)
         self._gains = GainErrors(figures, _TRANSIT, gain_rng)
         self._blocks = Blocks(self.tracks, self.frequencies)
 
@@ -98,14 +98,6 @@ class Simulation:
     def block_count(self) -> int:
         """The number of blocks of dumps whose rows are sorted together."""
         return len(self._blocks)
-
-    @property
-    def largest_chunk_bytes(self) -> int:
-        """An upper bound on the bytes of any one chunk of this simulation."""
-        each = 8 if self.receivers.unit_weights else 12
-        channels = max(band.stop - band.start for band in self._bands)
-        rows = max_group_rows(len(self._blocks.span(0)), self.frequencies)
-        return rows * (48 + each * channels)
 
     def sampling(self, index: int) -> Sampling:
         if not 0 <= index < self.chunk_count:

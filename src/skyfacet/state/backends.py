@@ -40,7 +40,7 @@ def open_store(
         parts = urlsplit(url)
         options = dict(parse_qsl(parts.query))
         endpoints = options.pop("endpoint").split(",") if "endpoint" in options else []
-        ca = _readable(options.pop("ca")) if "ca" in options else None
+        ca = _require_readable(options.pop("ca")) if "ca" in options else None
         usable = all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints)
         if parts.netloc and usable and not options:
             store = S3Store(parts.netloc, parts.path.strip("/"), endpoints, ca=ca)
@@ -62,7 +62,7 @@ def _open_ceph(url: str, local_writes: bool) -> Store:
         raise BadInputError(
             f"Give a Ceph store as ceph://host:port,host:port/pool?keyring=FILE, not {url!r}."
         )
-    keyring = _readable(options["keyring"])
+    keyring = _require_readable(options["keyring"])
     store = CephStore(monitors, pool, prefix.strip("/"), options["user"], keyring, local_writes)
     return HedgedStore(store, store.alternative())
 
@@ -101,7 +101,7 @@ def _tls(query: str) -> ssl.SSLContext | None:
     """Build the TLS settings that the query of a catalog's URL asks for, or None if it has none."""
     if not query:
         return None
-    files = {name: _readable(path) for name, path in parse_qsl(query)}
+    files = {name: _require_readable(path) for name, path in parse_qsl(query)}
     if files.keys() not in ({"ca"}, {"ca", "cert", "key"}):
         raise BadInputError(f"End the catalog's URL with ?ca=PEM&cert=PEM&key=PEM, not ?{query}.")
     try:
@@ -115,7 +115,7 @@ def _tls(query: str) -> ssl.SSLContext | None:
     return context
 
 
-def _readable(path: str) -> Path:
+def _require_readable(path: str) -> Path:
     if not (Path(path).is_file() and os.access(path, os.R_OK)):
         raise BadInputError(f"Cannot read {path}: copy the site's keys to this machine.")
     return Path(path)

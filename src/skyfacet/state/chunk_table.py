@@ -101,13 +101,13 @@ def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
 
 def read_location(store: Store, page: Ref, index: int) -> np.void:
     """Read where chunk `index` is stored, from the page of the chunk table that lists it."""
-    return _checked(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
+    return _checked_location(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
 
 
 def locations_in_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
     """Read and check where every chunk in page `number` of a chunk table is stored."""
     rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
-    return np.array([_checked(row, page, index) for index, row in rows])
+    return np.array([_checked_location(row, page, index) for index, row in rows])
 
 
 def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
@@ -143,7 +143,7 @@ class ChunkTable:
         number, row = divmod(int(index), PAGE_ROWS)
         page, within = self._pages[number], row % _BLOCK_ROWS
         try:
-            return _checked(self._block(page, row - within)[within], page, int(index))
+            return _checked_location(self._block(page, row - within)[within], page, int(index))
         except DamagedError:
             self._block.cache_clear()  # the page may yet be restored
             raise
@@ -165,7 +165,7 @@ def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[n
     return np.frombuffer(data, _CHECKED_LOCATION)
 
 
-def _checked(row: np.void, page: Ref, index: int) -> np.void:
+def _checked_location(row: np.void, page: Ref, index: int) -> np.void:
     if int(row["checksum"]) != _location_checksum(index, row["location"]):
         raise DamagedError(f"The store has damaged {page.key}: restore it or make it again.")
     return row["location"]

@@ -166,7 +166,10 @@ class FencedRun:
         found = decode(Manifest, read(self.store, manifest))
         self._off_grid, planes = found.counted[0].off_grid, found.image.planes if found.image else 1
         return replace(
-            self.run.step, manifest=manifest, planes=planes, statistics=_finite(statistics)
+            self.run.step,
+            manifest=manifest,
+            planes=planes,
+            statistics=_clamp_infinities(statistics),
         )
 
     def complete(self, agenda: Agenda) -> list[Ref]:
@@ -250,7 +253,7 @@ def _with_warnings(run: Run, warnings: Iterable[str]) -> Run:
     return replace(run, warnings=tuple(dict.fromkeys((*run.warnings, *warnings)))[-MAX_WARNINGS:])
 
 
-def _finite(statistics: dict[str, float]) -> dict[str, float]:
+def _clamp_infinities(statistics: dict[str, float]) -> dict[str, float]:
     """Replace infinities, which JSON lacks, by the largest numbers, which compare alike."""
     for name, value in statistics.items():
         if math.isnan(value):

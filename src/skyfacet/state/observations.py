@@ -238,7 +238,7 @@ class Observations:
         summaries = self._summaries(observation, chunks)
         new = self._not_yet_accepted(observation.id, indices) if observation.state == "open" else []
         if not new:
-            return self._confirm(observation, chunks)
+            return self._confirm_same_chunks(observation, chunks)
 
         rows = np.empty(len(new), ROW)
         rows["summary"] = [summaries[index] for index in new]
@@ -251,7 +251,9 @@ class Observations:
         for page in {index // chunk_table.PAGE_ROWS for index in named}:
             with suppress(UnavailableError, _NoLongerOpenError):  # sealing stores what is left
                 self._store_page_if_full(observation, version, page)
-        return self._confirm(observation, {i: chunks[i] for i in indices if i not in named})
+        return self._confirm_same_chunks(
+            observation, {i: chunks[i] for i in indices if i not in named}
+        )
 
     def chunk_checksum(self, name: str, index: int, observation_id: str | None = None) -> str:
         stored = self._accepted(self.versioned(name, observation_id)[0], index)
@@ -273,7 +275,7 @@ class Observations:
         if observation.state == "sealed":
             return [range(observation.accepted.chunks)]
         try:
-            return _joined(page.indices for page in self._pages(observation, version))
+            return _join_into_ranges(page.indices for page in self._pages(observation, version))
         except _NoLongerOpenError:
             return self.received_ranges(name)
 
@@ -512,7 +514,7 @@ class Observations:
             location = self._tables(observation.table).location(index)
         return StoredChunk.at(observation.id, location)
 
-    def _confirm(self, observation: Observation, chunks: Mapping[int, Bytes]) -> None:
+    def _confirm_same_chunks(self, observation: Observation, chunks: Mapping[int, Bytes]) -> None:
         """Raise, unless the observation holds exactly these chunks. Mend any that are damaged."""
         for index, data in chunks.items():
             stored = self._accepted(observation, index)
@@ -639,7 +641,7 @@ def _full_page(number: int, entry: Entry) -> _Page:
     )
 
 
-def _joined(pages: Iterable[Sequence[int]]) -> list[range]:
+def _join_into_ranges(pages: Iterable[Sequence[int]]) -> list[range]:
     """Join ascending chunk indices into ranges. A full page is one run already."""
     runs = list[range]()
     for page in pages:

@@ -67,7 +67,7 @@ class PredictedChunks:
 
     def units(self, index: int) -> list[int]:
         """List the work units that write some part of one predicted chunk."""
-        return sorted({self._unit_at(place) for place, _ in self._members(index)})
+        return sorted({self._unit_at(place) for place, _ in self._places_in_plan(index)})
 
     def read(
         self,
@@ -88,7 +88,7 @@ class PredictedChunks:
             number, start, size, checksum = indices[unit].ranges[place - self._edges[unit]]
             return read(store, Ref(indices[unit].refs[number].key, size, checksum), start)
 
-        members = self._members(index)
+        members = self._places_in_plan(index)
         if members[0][1] is None:
             return values_at(members[0][0])
         whole = sampling()
@@ -99,7 +99,7 @@ class PredictedChunks:
             out[rows, channels] = np.frombuffer(values_at(place), "<c8").reshape(len(rows), -1)
         return out.data.cast("B")
 
-    def _members(self, index: int) -> list[tuple[int, ChunkPart | None]]:
+    def _places_in_plan(self, index: int) -> list[tuple[int, ChunkPart | None]]:
         """List a chunk's places in the plan, each with the part that is there, or None if it is
         whole.
         """

@@ -56,12 +56,12 @@ class NotReadyError(Exception):
 
 
 @dataclass(frozen=True)
-class _Band:
+class _StoredRowBand:
     ref: Ref  # with the size and checksum of the band alone
     start: int
 
 
-_Index = dict[int, dict[int, _Band]]  # by level, then by the row of viewer's tiles
+_Index = dict[int, dict[int, _StoredRowBand]]  # by level, then by the row of viewer's tiles
 
 
 @dataclass(frozen=True)
@@ -152,11 +152,11 @@ class Pyramids:
                 found = self._cells(part, source, y, x)
             except (DamagedError, NotFoundError):
                 return False
-            target = cells[_within(y, rows), _within(x, columns)]
+            target = cells[_relative_slice(y, rows), _relative_slice(x, columns)]
             np.fmax(target, found, out=target)
             return True
 
-        parts = _parts(image, source, rows, columns, keep)
+        parts = _stored_tiles_under(image, source, rows, columns, keep)
         if left := self._make([part for part in parts if not add(part)], add, seconds):
             raise NotReadyError(1 - left / len(parts))
         for _ in range(level - source):
@@ -178,7 +178,7 @@ class Pyramids:
             try:
                 part = missing.pop()
                 if not add(part):  # another may have been first
-                    _build(self._store, part)
+                    _build_zoom_levels(self._store, part)
                     if not add(part):
                         raise UnavailableError("The store spoils what is written: repair it.")
             finally:
@@ -189,12 +189,16 @@ class Pyramids:
         if part.ref == _ZEROS:
             return np.zeros((len(y), len(x)), np.float32)
         bands, columns, pieces = self._index(part)[level], part.place.columns(level), []
-        for rows in _bands(y):
+        for rows in _row_bands(y):
             data = self._band(bands[rows.start // SIDE])
             if level:
-                piece = np.frombuffer(data, "<f4").reshape(-1, len(columns))[:, _within(x, columns)]
+                piece = np.frombuffer(data, "<f4").reshape(-1, len(columns))[
+                    :, _relative_slice(x, columns)
+                ]
             else:
-                piece = part.pixels(data)[: len(rows), _within(x, columns)] * _SIGNS[part.keep]
+                piece = (
+                    part.pixels(data)[: len(rows), _relative_slice(x, columns)] * _SIGNS[part.keep]
+                )
             pieces.append(piece)
         return np.concatenate(pieces, dtype=np.float32)
 
@@ -205,7 +209,7 @@ class Pyramids:
         return decode(_Index, data[_CHECKSUM_BYTES:])
 
 
-def _parts(
+def _stored_tiles_under(
     image: StoredImage, level: int, rows: range, columns: range, keep: Keep
 ) -> list[_TilePyramid]:
     """List the stored tiles that lie under these cells of a zoom level."""
@@ -226,7 +230,7 @@ def _parts(
     ]
 
 
-def _build(store: Store, part: _TilePyramid) -> None:
+def _build_zoom_levels(store: Store, part: _TilePyramid) -> None:
     place = part.place
     index: _Index = {0: {}}
     cells = _first_stored_level(store, part, index[0])
@@ -234,10 +238,10 @@ def _build(store: Store, part: _TilePyramid) -> None:
     start = 0
     for level in range(FIRST_STORED, coarsest_level(place.image_size) + 1):
         rows, index[level] = place.rows(level), {}
-        for band in _bands(rows):
-            data = np.ascontiguousarray(cells[_within(band, rows)], "<f4").data.cast("B")
+        for band in _row_bands(rows):
+            data = np.ascontiguousarray(cells[_relative_slice(band, rows)], "<f4").data.cast("B")
             ref = Ref(part.key, len(data), checksum(data))
-            index[level][band.start // SIDE] = _Band(ref, start)
+            index[level][band.start // SIDE] = _StoredRowBand(ref, start)
             body.append(data)
             start += len(data)
         cells = _downsample_by_two(cells, rows.start, place.columns(level).start)
@@ -246,14 +250,16 @@ def _build(store: Store, part: _TilePyramid) -> None:
     store.put(part.index_key, checksum(listing).encode(), listing)
 
 
-def _first_stored_level(store: Store, part: _TilePyramid, listed: dict[int, _Band]) -> Cells:
+def _first_stored_level(
+    store: Store, part: _TilePyramid, listed: dict[int, _StoredRowBand]
+) -> Cells:
     """Reduce a stored tile to the finest zoom level that is kept, in one checked read.
 
     The checksums of its bands of rows are added to `listed` on the way.
     """
     place = part.place
     row_bytes = part.ref.size // place.side
-    bands = list(_bands(range(place.top, place.top + place.side)))
+    bands = list(_row_bands(range(place.top, place.top + place.side)))
     rows = place.rows(FIRST_STORED)
     reduced = np.empty((len(rows), len(place.columns(FIRST_STORED))), np.float32)
     parts = read_in_parts(store, part.ref, [len(band) * row_bytes for band in bands])
@@ -261,7 +267,7 @@ def _first_stored_level(store: Store, part: _TilePyramid, listed: dict[int, _Ban
         if band.start >= place.image_size:
             continue
         ref = Ref(part.ref.key, len(data), checksum(data))
-        listed[band.start // SIDE] = _Band(ref, (band.start - place.top) * row_bytes)
+        listed[band.start // SIDE] = _StoredRowBand(ref, (band.start - place.top) * row_bytes)
         cells = part.pixels(data)[: place.image_size - band.start]
         cells = cells if part.keep == "peaks" else -cells
         for level in range(FIRST_STORED):
@@ -285,7 +291,7 @@ def _downsample_by_two(cells: NDArray[np.floating], top: int, left: int) -> Cell
     return np.fmax(cells[:, ::2], cells[:, 1::2], dtype=np.float32)
 
 
-def _bands(rows: range) -> Iterator[range]:
+def _row_bands(rows: range) -> Iterator[range]:
     """Cut a range of rows wherever the viewer's tiles meet."""
     cuts = range((rows.start // SIDE + 1) * SIDE, rows.stop, SIDE)
     return (range(*ends) for ends in pairwise([rows.start, *cuts, rows.stop]))
@@ -295,5 +301,5 @@ def _intersection(one: range, other: range) -> range:
     return range(max(one.start, other.start), min(one.stop, other.stop))
 
 
-def _within(inner: range, outer: range) -> slice:
+def _relative_slice(inner: range, outer: range) -> slice:
     return slice(inner.start - outer.start, inner.stop - outer.start)

@@ -165,25 +165,25 @@ def _no_result(run: Run) -> ConflictError:
     return ConflictError(f"Run {run.id} has no result: its state is {state}.")
 
 
-def _ticket(entry: Entry) -> Ticket:
+def _decode_ticket(entry: Entry) -> Ticket:
     ticket = _decode_or(Ticket(), entry)
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
 
 
-def _existing(id: str, entry: Entry | None) -> Entry:
+def _require_run_entry(id: str, entry: Entry | None) -> Entry:
     if entry is None:
         raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
     return entry
 
 
-def _live(entry: Entry | None) -> Live | None:
+def _decode_live_progress(entry: Entry | None) -> Live | None:
     """Decode a run's live progress, or return None if it is absent or unreadable."""
     with suppress(UnreadableError):
         return decode(Live, entry.value) if entry else None
     return None
 
 
-def _standing(entry: Entry | None) -> Standing:
+def _decode_queue_state(entry: Entry | None) -> Standing:
     return _decode_or(Standing(), entry)
 
 
@@ -195,13 +195,13 @@ def _decode_or(default: T, entry: Entry | None) -> T:
 
 
 @dataclass(frozen=True)
-class _Owned:
+class _RunOwner:
     owner: str
 
 
-def _placeholder(id: str, entry: Entry, ticket: Entry | None) -> Run:
+def _placeholder_run(id: str, entry: Entry, ticket: Entry | None) -> Run:
     """Build a stand-in for a run's unreadable record, with just enough to cancel or delete it."""
-    owner = _decode_or(_Owned(_decode_or(Ticket(), ticket).owner), entry).owner
+    owner = _decode_or(_RunOwner(_decode_or(Ticket(), ticket).owner), entry).owner
     observation = Observation("unknown", "unknown", owner, Pointing(0.0, 0.0, 1.0, 1.0), "")
     unknown = Ref(f"{folder(id)}unknown", 0, "")
     agenda = Agenda((Step("image", "image", observation, unknown, {}),))
@@ -282,7 +282,7 @@ class Runs:
             if run.state not in ACTIVE:
                 raise ConflictError(f"Run {id} can no longer be changed: it is {run.state}.")
             if entry := self.catalog.get(f"queue/{id}"):
-                run, ticket = replace(run, **wishes), replace(_ticket(entry), **wishes)
+                run, ticket = replace(run, **wishes), replace(_decode_ticket(entry), **wishes)
                 put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
@@ -313,7 +313,7 @@ class Runs:
         return run
 
     def versioned(self, id: str) -> tuple[Run, int]:
-        entry = _existing(id, self.catalog.get(f"runs/{id}"))
+        entry = _require_run_entry(id, self.catalog.get(f"runs/{id}"))
         return self.decode(entry.value), entry.version
 
     def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
@@ -337,11 +337,11 @@ class Runs:
         Only for ending a run.
         """
         found = self.catalog.get_many([f"runs/{id}", f"queue/{id}"])
-        entry = _existing(id, found.get(f"runs/{id}"))
+        entry = _require_run_entry(id, found.get(f"runs/{id}"))
         try:
             return self.decode(entry.value), entry.version
         except UnreadableError:
-            return _placeholder(id, entry, found.get(f"queue/{id}")), entry.version
+            return _placeholder_run(id, entry, found.get(f"queue/{id}")), entry.version
 
     def glance(self, id: str) -> tuple[Run, Live | None, Standing]:
         """Return a run, its live progress and the state of the queue, in one read of
@@ -349,7 +349,11 @@ class Runs:
         """
         keys = f"runs/{id}", f"live/{id}", "standing"
         run, live, standing = map(self.catalog.get_many(keys).get, keys)
-        return self.decode(_existing(id, run).value), _live(live), _standing(standing)
+        return (
+            self.decode(_require_run_entry(id, run).value),
+            _decode_live_progress(live),
+            _decode_queue_state(standing),
+        )
 
     def all(self) -> list[Run]:
         """List every run, oldest first."""
@@ -364,7 +368,7 @@ class Runs:
     def tickets(self) -> dict[str, Ticket]:
         """Return the queue entries of queued and running runs, by id, in order of acceptance."""
         entries = self.catalog.scan("queue/").items()
-        tickets = [(key.removeprefix("queue/"), _ticket(entry)) for key, entry in entries]
+        tickets = [(key.removeprefix("queue/"), _decode_ticket(entry)) for key, entry in entries]
         return dict(sorted(tickets, key=lambda each: each[1].accepted))
 
     def recent(self) -> list[Run]:
@@ -396,10 +400,10 @@ class Runs:
         delete_all(self.catalog, self._recently_ended_keys()[: -2 * RECENT])
 
     def standing(self) -> Standing:
-        return _standing(self.catalog.get("standing"))
+        return _decode_queue_state(self.catalog.get("standing"))
 
     def live(self, id: str) -> Live | None:
-        return _live(self.catalog.get(f"live/{id}"))
+        return _decode_live_progress(self.catalog.get(f"live/{id}"))
 
     def plan(self, run: Run, step: Step | None = None) -> Plan:
         """Read the plan of a step, by default the one under way."""

@@ -47,7 +47,7 @@ def scrub(
             name objects are read, and each object is merely asked for.
         report: Called with a sentence for each problem.
     """
-    checks = _Checks(catalog, store, read_all).all()
+    checks = _ScrubChecks(catalog, store, read_all).all()
     damaged = 0
     for name, check in checks.items():
         # A second look clears a thing that was being deleted, sealed or mended during the first.
@@ -72,7 +72,7 @@ def _problems(check: Callable[[], Iterator[str]]) -> list[str]:
     return list(dict.fromkeys(found))
 
 
-class _Checks:
+class _ScrubChecks:
     """The checks of a scrub, each of which reads its record afresh and yields any problems."""
 
     def __init__(self, catalog: Catalog, store: Store, read_all: bool) -> None:
@@ -85,36 +85,36 @@ class _Checks:
         runs = [run.id for run in self._runs.all() if run.state == "complete"]
         return {
             **{f"Observation {name}": partial(self._observation, name) for name in names},
-            **{f"Model {id}": partial(self._model, id) for id in self._models.all()},
-            **{f"Run {id}": partial(self._run, id) for id in runs},
+            **{f"Model {id}": partial(self._check_model, id) for id in self._models.all()},
+            **{f"Run {id}": partial(self._check_run, id) for id in runs},
         }
 
     def _observation(self, name: str) -> Iterator[str]:
         observation = self._observations.get(name)
-        yield from self._objects([observation.contents] if observation.contents else [])
+        yield from self._check_objects([observation.contents] if observation.contents else [])
         for chunks in self._observations.stored_chunks(name):
             if not self._read_all:  # a chunk whose object is lost may have been sent again
                 missing = set(find_missing(self._store, (chunk.key for chunk in chunks)))
                 chunks = [chunk for chunk in chunks if chunk.key in missing]
             with ThreadPoolExecutor(_READERS, "scrub") as threads:
-                yield from filter(None, threads.map(self._chunk, chunks))
+                yield from filter(None, threads.map(self._check_chunk, chunks))
 
-    def _chunk(self, chunk: StoredChunk) -> str:
+    def _check_chunk(self, chunk: StoredChunk) -> str:
         try:
             chunk.read(self._store, Section.COORDINATES, Section.VISIBILITIES)
         except DamagedError as error:
             return str(error)
         return ""
 
-    def _model(self, id: str) -> Iterator[str]:
+    def _check_model(self, id: str) -> Iterator[str]:
         if image := self._models.find(id):
-            yield from self._objects(list(filter(None, image.tiles)))
+            yield from self._check_objects(list(filter(None, image.tiles)))
 
-    def _run(self, id: str) -> Iterator[str]:
+    def _check_run(self, id: str) -> Iterator[str]:
         run = self._runs.get(id)
-        yield from self._objects(self._runs.reachable(run))
+        yield from self._check_objects(self._runs.reachable(run))
 
-    def _objects(self, refs: list[Ref]) -> Iterator[str]:
+    def _check_objects(self, refs: list[Ref]) -> Iterator[str]:
         if self._read_all:
             return find_damage(self._store, refs)
         missing = find_missing(self._store, (ref.key for ref in refs))

@@ -73,7 +73,7 @@ class DeclaredFiles:
         return DeclaredFiles((*self.each, delivery), whole, self.chunks + description.chunks)
 
 
-class _Log:
+class _DeclarationLog:
     """This process's cached copy of one observation's log of declarations by senders."""
 
     def __init__(self) -> None:
@@ -90,7 +90,7 @@ class Senders:
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = catalog
         self._store = store
-        self._log = lru_cache(_CACHED_LOGS)(lambda observation_id: _Log())
+        self._log = lru_cache(_CACHED_LOGS)(lambda observation_id: _DeclarationLog())
 
     def deliveries(self, observation: Observation, up_to_chunk: int = MAX_CHUNKS) -> DeclaredFiles:
         """Read the senders' declarations, at least as far as the one that includes

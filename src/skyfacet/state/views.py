@@ -75,13 +75,13 @@ class View(ChunkSource):
                 picks.append(np.ones(member.accepted.chunks, bool))
                 accepted += member.accepted
             if accepted != before:
-                pointings.append(_narrowed(member.pointing, source, selection))
+                pointings.append(_selected_pointing(member.pointing, source, selection))
         identity = checksum(encode(([member.id for member in members], selection)))
         observation = Observation(
             name=", ".join(member.name for member in members),
             id=identity,
             owner=members[0].owner,
-            pointing=_joined(pointings) if pointings else members[0].pointing,
+            pointing=_combined_pointing(pointings) if pointings else members[0].pointing,
             fingerprint=f"view-{identity}",
             state="sealed",
             accepted=accepted,
@@ -89,13 +89,13 @@ class View(ChunkSource):
             members=tuple(members),
             selection=selection,
         )
-        bits = _packed(np.concatenate(picks))
+        bits = _compress_mask(np.concatenate(picks))
         return cls(observation, sources, lambda: bits)
 
     def thinned(self, bands: Collection[Span], most: int) -> "View":
         """Return a view of as little as 1 / `most` of the chunks, with every row in every band."""
         blocks = [list[NDArray[np.float64]]() for _ in self._sources]
-        for member, summaries in self._pages():
+        for member, summaries in self._selected_summaries():
             blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
         antennas = len(self._sources[0].contents.antennas)
         kept = [
@@ -103,11 +103,13 @@ class View(ChunkSource):
             for each in blocks
             if each
         ]
-        picks = self._unpacked()
+        picks = self._selection_mask()
         picks[picks.copy()] = np.concatenate(kept)
-        bits = _packed(picks)
+        bits = _compress_mask(picks)
         view = View(self.observation, self._sources, lambda: bits)
-        accepted = sum((tally_of(summaries) for _, summaries in view._pages()), Tally())
+        accepted = sum(
+            (tally_of(summaries) for _, summaries in view._selected_summaries()), Tally()
+        )
         identity = checksum(self.observation.id.encode(), bits)
         view.observation = replace(
             self.observation, id=identity, fingerprint=f"view-{identity}", accepted=accepted
@@ -122,7 +124,7 @@ class View(ChunkSource):
         return self._read_picks()
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
-        for member, summaries in self._pages():
+        for member, summaries in self._selected_summaries():
             cut = self._cuts[member]
             yield cut.footprints(summaries) if cut else summaries["footprint"]
 
@@ -131,25 +133,25 @@ class View(ChunkSource):
         whole = source.open(own)
         return _OpenCutChunk(whole, cut, cut.sampling(whole.sampling)) if cut else whole
 
-    def _pages(self) -> Iterator[tuple[int, NDArray[np.void]]]:
+    def _selected_summaries(self) -> Iterator[tuple[int, NDArray[np.void]]]:
         """Yield the selected chunks' summaries in batches, each with its observation's number."""
-        picks, start = self._unpacked(), 0
+        picks, start = self._selection_mask(), 0
         for member, source in enumerate(self._sources):
             for summaries in source.summaries():
                 own = picks[start : (start := start + len(summaries))]
                 if own.any():
                     yield member, summaries if own.all() else summaries.compress(own)
 
-    def _unpacked(self) -> NDArray[np.bool_]:
+    def _selection_mask(self) -> NDArray[np.bool_]:
         return np.unpackbits(np.frombuffer(zlib.decompress(self.picks), np.uint8)).view(bool)
 
     def _locate(self, index: int) -> tuple[WholeSource, ChunkSelector | None, int]:
-        place = self._places[index]
+        place = self._selected_positions[index]
         member = bisect_right(self._starts, place) - 1
         return self._sources[member], self._cuts[member], place - self._starts[member]
 
     @cached_property
-    def _places(self) -> "_SetBitIndex":
+    def _selected_positions(self) -> "_SetBitIndex":
         return _SetBitIndex(zlib.decompress(self.picks))
 
     @cached_property
@@ -196,7 +198,7 @@ class _SetBitIndex:
         return block * _BLOCK_BITS + int(places[index - self._before[block]])
 
 
-def _packed(picks: NDArray[np.bool_]) -> bytes:
+def _compress_mask(picks: NDArray[np.bool_]) -> bytes:
     return zlib.compress(np.packbits(picks).tobytes())
 
 
@@ -208,7 +210,7 @@ def _first_frequencies(summaries: NDArray[np.void], contents: Contents) -> NDArr
     return out
 
 
-def _narrowed(pointing: Pointing, source: WholeSource, selection: Selection) -> Pointing:
+def _selected_pointing(pointing: Pointing, source: WholeSource, selection: Selection) -> Pointing:
     """Return the pointing with its band and start time narrowed to the selection."""
     if not selection:
         return pointing
@@ -219,7 +221,7 @@ def _narrowed(pointing: Pointing, source: WholeSource, selection: Selection) -> 
     return replace(pointing, frequency=frequency, bandwidth=bandwidth, start=start)
 
 
-def _joined(pointings: list[Pointing]) -> Pointing:
+def _combined_pointing(pointings: list[Pointing]) -> Pointing:
     frequency, bandwidth = band((each.frequency, each.bandwidth) for each in pointings)
     start = min(each.start for each in pointings)
     return replace(pointings[0], frequency=frequency, bandwidth=bandwidth, start=start)

@@ -81,11 +81,11 @@ class _Facet:
         blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))
         list(self._spread(step, blocks))
 
-    def _screen(self, plane: int, columns: slice) -> _native.Screen:
+    def _w_screen(self, plane: int, columns: slice) -> _native.Screen:
         height = self._layout.plane_height(plane)
         return self._layout.screen(self._y.pixels, self._x.pixels[columns], height)
 
-    def _correct(
+    def _apply_grid_correction(
         self, pixels: NDArray[np.floating], out: NDArray[np.floating], gain: float
     ) -> None:
         """Divide a facet's pixels by the gridding kernel's taper, and scale them by `gain`."""
@@ -142,7 +142,7 @@ class FacetAccumulator(_Facet):
         the weight.
         """
         out = np.empty(self.shape, np.float32)
-        self._correct(self.fold(), out, 1 / gridded_weight)
+        self._apply_grid_correction(self.fold(), out, 1 / gridded_weight)
         return out
 
     def _zeros(self, shape: tuple[int, int], dtype: type) -> NDArray[Any]:
@@ -173,7 +173,7 @@ class FacetAccumulator(_Facet):
             self._x.transform.to_image(whole[rows], half[rows])
 
         def along_y(columns: slice) -> None:
-            screen = self._screen(plane, columns)
+            screen = self._w_screen(plane, columns)
             self._y.transform.fold(half.T[columns], screen, self._pixels.T[columns])
 
         self._in_blocks(len(spectrum), along_x)
@@ -196,7 +196,7 @@ class FacetModel(_Facet):
     ) -> None:
         super().__init__(layout, facet, slots, spread)
         self._pixels = np.empty(self.shape)
-        self._correct(self._checked(pixels), self._pixels, 1.0)
+        self._apply_grid_correction(self._checked(pixels), self._pixels, 1.0)
 
     def extract(
         self, subgrids: Sequence[Subgrid], out: Sequence[Array] | None = None
@@ -214,16 +214,16 @@ class FacetModel(_Facet):
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 del self._spectra[next(iter(self._spectra))]
-            spectrum = self._unfold(plane)
+            spectrum = self._pixels_to_spectrum(plane)
         self._spectra[plane] = spectrum
         return spectrum
 
-    def _unfold(self, plane: int) -> Array:
+    def _pixels_to_spectrum(self, plane: int) -> Array:
         spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
         whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
 
         def along_y(columns: slice) -> None:
-            screen = self._screen(plane, columns)
+            screen = self._w_screen(plane, columns)
             self._y.transform.unfold(self._pixels.T[columns], screen, half.T[columns])
 
         def along_x(rows: slice) -> None:

@@ -37,7 +37,7 @@ class GriddingMethods:
 def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> GriddingMethods:
     """Choose for each row the quicker way to grid it: channel by channel, or along its ray."""
     candidates = [np.flatnonzero(each.counts >= MIN_RAY_CHANNELS) for each in sets]
-    rays, swapped, chosen = _trace(layout, sets, candidates)
+    rays, swapped, chosen = _trace_candidate_rays(layout, sets, candidates)
     edges = chosen.searchsorted(np.cumsum([0, *map(len, candidates)]))
     if len(chosen) < len(rays):
         rays, swapped = rays.take(chosen), swapped[chosen]
@@ -54,7 +54,7 @@ def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> GriddingMethods:
     return GriddingMethods(points, rays, swapped, edges)
 
 
-def _trace(
+def _trace_candidate_rays(
     layout: Layout, sets: Sequence[RowSet], candidates: Sequence[NDArray[np.intp]]
 ) -> tuple[NDArray[np.void], NDArray[np.bool_], NDArray[np.intp]]:
     """Return the candidates' rays, whether each runs along v, and which are worth using."""

@@ -135,7 +135,7 @@ def row_sets(
     bands: list[SubBand] = []
     for sampling in samplings:
         band = SubBand(sampling.frequencies)
-        if first is not None and not _continues(first, bands, sampling, band, max_samples):
+        if first is not None and not _continues_row_set(first, bands, sampling, band, max_samples):
             yield RowSet(layout, first, bands, skip)
             first = None
         if first is None:
@@ -145,7 +145,7 @@ def row_sets(
         yield RowSet(layout, first, bands, skip)
 
 
-def _continues(
+def _continues_row_set(
     first: Sampling, bands: list[SubBand], sampling: Sampling, band: SubBand, max_samples: int
 ) -> bool:
     """Return whether a chunk has the rows of `first`, and channels just beyond those of `bands`."""

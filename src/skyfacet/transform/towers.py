@@ -89,13 +89,13 @@ class Workspace:
     def scratch(self, size: int) -> NDArray[np.uint8]:
         """Return the reusable buffer for w-towers, uninitialised and of at least `size` bytes."""
         if len(self._scratch) < size:
-            self._scratch = _aligned(size)
+            self._scratch = _aligned_bytes(size)
         return self._scratch
 
     def store(self, size: int) -> NDArray[np.uint8]:
         """Return the reusable buffer for samples, uninitialised and of at least `size` bytes."""
         if len(self._store) < size:
-            self._store = _aligned(size)
+            self._store = _aligned_bytes(size)
         return self._store
 
 
@@ -164,7 +164,7 @@ class SortedBatch:
         self._towers, self._store = towers, store
         self._scratch = workspace.scratch(towers.scratch_bytes)
         layout, rays = towers.layout, contents.rays
-        kernels = _terms(layout.kernel), _terms(layout.w_kernel)
+        kernels = _kernel_terms(layout.kernel), _kernel_terms(layout.w_kernel)
         track_count = sum(rows.track_count for rows in contents.points)
         self._tracks = _native.Tracks(*kernels, layout.turns_per_cell, track_count)
         for rows in contents.points:
@@ -255,11 +255,11 @@ def _image_points(layout: Layout, band: Band) -> NDArray[np.float64]:
 
 
 @lru_cache(maxsize=16)
-def _terms(kernel: Kernel) -> NDArray[np.float64]:
+def _kernel_terms(kernel: Kernel) -> NDArray[np.float64]:
     return kernel.terms
 
 
-def _aligned(size: int) -> NDArray[np.uint8]:
+def _aligned_bytes(size: int) -> NDArray[np.uint8]:
     """Allocate bytes that start on a cache line, as whole vectors must."""
     array = np.empty(size + 64, np.uint8)
     return array[-array.ctypes.data % 64 :][:size]

@@ -120,7 +120,7 @@ class Unit:
         self._lay_out_store(copies * lattice_size, memory // 8)
 
         everything = range(len(self._sets))
-        sides = {swapped: self._contents(swapped, everything, 0) for swapped in (False, True)}
+        sides = {swapped: self._tower_samples(swapped, everything, 0) for swapped in (False, True)}
         self._towers = [
             Towers(layout, contents, planes, swapped)
             for swapped, contents in sides.items()
@@ -141,7 +141,7 @@ class Unit:
         tower_ends = {batch[-1]: batch for batch in self._tower_batches}
         arriving = iter(chunks)
         for index in range(len(self._sets)):
-            tally += self._load(index, arriving)
+            tally += self._load_samples(index, arriving)
             if index in merge_ends:
                 for values, merging in zip(lattices, self._mergings, strict=True):
                     values.add(self._members(merging, merge_ends[index]), self._store)
@@ -149,7 +149,9 @@ class Unit:
                 is_last = index == len(self._sets) - 1
                 for values in lattices if is_last else ():
                     values.filter()
-                for place, batch, tower in self._sort(tower_ends[index], 0 if is_last else None):
+                for place, batch, tower in self._sort_into_towers(
+                    tower_ends[index], 0 if is_last else None
+                ):
                     self._check()
                     if place in images:
                         images[place] += batch.grid(tower)
@@ -181,7 +183,7 @@ class Unit:
         for index, rows in enumerate(self._sets):
             if index in tower_starts:
                 offset = self._model_offset if index == 0 else None
-                for place, batch, tower in self._sort(tower_starts[index], offset):
+                for place, batch, tower in self._sort_into_towers(tower_starts[index], offset):
                     self._check()
                     batch.degrid(tower, kept[place] if kept else next(arriving))
                 for values in lattices if index == 0 else ():
@@ -190,7 +192,7 @@ class Unit:
                 for values, merging in zip(lattices, self._mergings, strict=True):
                     values.take(self._members(merging, merge_starts[index]), self._store)
             for band in rows.sub_bands:
-                yield self._unload(index, band, allocate((rows.shape[0], len(band.waves))))
+                yield self._unload_samples(index, band, allocate((rows.shape[0], len(band.waves))))
 
     def _lay_out_store(self, lattice_size: int, max_size: int) -> None:
         """Cut the unit's rows into batches that fit in memory, and place every sample in its
@@ -244,7 +246,9 @@ class Unit:
     def _cleared_lattices(self, offset: int) -> list[_native.LatticeValues]:
         return [each.lattice.cleared(self._store, offset + each.offset) for each in self._mergings]
 
-    def _contents(self, swapped: bool, sets: range, lattice_offset: int | None) -> TowerSamples:
+    def _tower_samples(
+        self, swapped: bool, sets: range, lattice_offset: int | None
+    ) -> TowerSamples:
         """Collect the samples that these sets of rows put into the w-towers along u, or along v.
 
         The lattices are included if there is an offset to say which copy of them is meant.
@@ -259,7 +263,7 @@ class Unit:
                 rays.append(each.lattice.rays(lattice_offset + each.offset))
         return TowerSamples(points, np.concatenate(rays) if len(rays) > 1 else rays[0])
 
-    def _sort(
+    def _sort_into_towers(
         self, sets: range, lattice_offset: int | None
     ) -> list[tuple[int, SortedBatch, Tower]]:
         """List a batch's towers, each with the index of its subgrid and the sorted samples.
@@ -271,7 +275,7 @@ class Unit:
             self._sorted = None, []  # so that two batches are never held at once
             found, first = [], 0
             for towers in self._towers:
-                contents = self._contents(towers.swapped, sets, lattice_offset)
+                contents = self._tower_samples(towers.swapped, sets, lattice_offset)
                 batch = SortedBatch(towers, contents, self._store, self._workspace)
                 own = towers.whole if len(self._tower_batches) == 1 else towers.around(contents)
                 found += [(first + tower.index, batch, tower) for tower in own]
@@ -279,7 +283,7 @@ class Unit:
             self._sorted = key, found
         return self._sorted[1]
 
-    def _load(self, index: int, arriving: Iterator[Chunk]) -> Tally:
+    def _load_samples(self, index: int, arriving: Iterator[Chunk]) -> Tally:
         """Copy one set of rows' weighted samples into the buffer, and return their
         chunks' tally.
         """
@@ -303,10 +307,10 @@ class Unit:
             self._resampler.to_rays(ascending, rows.waves, rays, self._store)
         return tally
 
-    def _unload(
+    def _unload_samples(
         self, index: int, band: SubBand, out: NDArray[np.complex64]
     ) -> NDArray[np.complex64]:
-        """Fill `out` with one chunk's degridded samples: the adjoint of `_load`."""
+        """Fill `out` with one chunk's degridded samples: the adjoint of `_load_samples`."""
         rows = self._sets[index]
         visibilities = band.room_in_ascending_order(out)
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):

@@ -140,7 +140,7 @@ class SelfCalibrator(Cleaner):
                 last = last or self._has_converged(round, stage)
             if not self.model:  # every round has been discarded
                 continue
-            solve = self._solve(stage, label, cycle.fused, chance)
+            solve = self._add_solve_step(stage, label, cycle.fused, chance)
             if solve.finished and not self._accept_solve(solve, stage, last):
                 return
             if not cycle.fused:
@@ -155,7 +155,7 @@ class SelfCalibrator(Cleaner):
         self.major_cycles(UNCALIBRATED, SELDOM)
         if self.without_gains:
             return
-        solve = self._solve(stage, UNCALIBRATED, False, SELDOM)
+        solve = self._add_solve_step(stage, UNCALIBRATED, False, SELDOM)
         if not solve.finished:
             return
         found, usable = solve.statistics, is_usable(solve.statistics)
@@ -168,7 +168,7 @@ class SelfCalibrator(Cleaner):
             self._end_without_gains(describe_flagging(found))
         else:
             if usable:
-                self._apply(solve)
+                self._apply_gains(solve)
             if not (usable and safeguards.errors_are_large(found)):  # so the deep model will do
                 self.stages = [each for each in self.stages if not each.cycle.cleaning.afresh]
 
@@ -238,8 +238,8 @@ class SelfCalibrator(Cleaner):
         residual, rounds = self.residual, self.rounds
         if not (rounds and residual.finished and gains_of(residual)) or residual.data.thin:
             return None
-        applied = {each.series for each in self._solves if each is not residual}
-        wanted = [series] if solves else [each.series for each in self._solves[-1:]]
+        applied = {each.series for each in self._finished_solves if each is not residual}
+        wanted = [series] if solves else [each.series for each in self._finished_solves[-1:]]
         before, earlier = rounds[-1], cleaning_of(rounds[-1])
         as_deep = earlier == replace(cleaning, nmiter=earlier.nmiter, mgain=earlier.mgain)
         if before.data.thin or not as_deep or not applied.issuperset(wanted):
@@ -252,14 +252,18 @@ class SelfCalibrator(Cleaner):
 
     # Solving
 
-    def _solve(self, stage: SelfcalStage, label: str, fused: bool, chance: float) -> StepOutcome:
+    def _add_solve_step(
+        self, stage: SelfcalStage, label: str, fused: bool, chance: float
+    ) -> StepOutcome:
         deep = takewhile(lambda each: cleaning_of(each).negative, reversed(self.rounds))
         fluxes = [each.statistics["model_flux"] for each in deep][::-1]
         solver = replace(
             stage.solver,
             pooling=self.pooling if stage.cycle.adaptive else 1,
             model_complete=stage.series == UNCALIBRATED or safeguards.model_is_complete(fluxes),
-            amplitudes_in_use=any(s.statistics["amplitudes_applied"] for s in self._solves[-1:]),
+            amplitudes_in_use=any(
+                s.statistics["amplitudes_applied"] for s in self._finished_solves[-1:]
+            ),
         )
         data = self._data_for(stage)
         if fused:
@@ -279,7 +283,7 @@ class SelfCalibrator(Cleaner):
             return self._leave_out_first_cycle()
         self.comparison = None
         if usable:
-            self._apply(solve)
+            self._apply_gains(solve)
         if solve.data.thin and (found["snr"] < WANTED_SNR or not usable):
             self.thinned = None
             return True
@@ -291,7 +295,7 @@ class SelfCalibrator(Cleaner):
             model or solve, describe_flagging(found), "longer intervals or fewer bands"
         )
 
-    def _apply(self, solve: StepOutcome) -> None:
+    def _apply_gains(self, solve: StepOutcome) -> None:
         self.gains = solve.result if safeguards.worth_applying(solve.statistics) else None
 
     def _lengthen_intervals(self, solve: StepOutcome, stage: SelfcalStage) -> bool:
@@ -406,7 +410,7 @@ class SelfCalibrator(Cleaner):
         return self.thinned if self.thinned and stage.cycle.thin else self.settings.data
 
     @property
-    def _solves(self) -> list[StepOutcome]:
+    def _finished_solves(self) -> list[StepOutcome]:
         return [e for e in self.history.sound if isinstance(e.operation, Solve | ResidualAndSolve)]
 
     def _lowest_noise_round(self) -> StepOutcome:

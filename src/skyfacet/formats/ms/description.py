@@ -56,10 +56,12 @@ def read_field(main: Table, number: int) -> Field:
         right_ascension, declination = fields.getcell("PHASE_DIR", number).ravel()[:2].tolist()
         name, frame = fields.getcell("NAME", number), _direction_frame(fields, number)
     direction = right_ascension, declination
-    return Field(name, direction, frame, _telescope(main), _antennas(main), _diameters(main))
+    return Field(
+        name, direction, frame, _telescope(main), _antenna_names(main), _dish_diameters(main)
+    )
 
 
-def _diameters(main: Table) -> tuple[float, ...]:
+def _dish_diameters(main: Table) -> tuple[float, ...]:
     if "ANTENNA" not in main.keywordnames():
         return ()
     with open_subtable(main, "ANTENNA") as antennas:
@@ -67,7 +69,7 @@ def _diameters(main: Table) -> tuple[float, ...]:
         return tuple(antennas.getcol("DISH_DIAMETER").tolist()) if given else ()
 
 
-def _antennas(main: Table) -> tuple[str, ...]:
+def _antenna_names(main: Table) -> tuple[str, ...]:
     """Return the antennas' names, or their numbers if the Measurement Set does not name them."""
     if "ANTENNA" in main.keywordnames():
         with open_subtable(main, "ANTENNA") as antennas:

@@ -108,7 +108,7 @@ class _RowSorter:
             self._waiting[start].append((part, visibilities[inside]))
         self._samples += visibilities.size + _ROW_SAMPLES * len(starts)
         if self._samples > SLAB_SAMPLES:
-            self._write()
+            self._flush_to_scratch()
 
     def take(self, span: range) -> Iterator[Predicted]:
         path = self._folder / str(span.start)
@@ -119,7 +119,7 @@ class _RowSorter:
         path.unlink()
         yield from self._waiting.pop(span.start, ())
 
-    def _write(self) -> None:
+    def _flush_to_scratch(self) -> None:
         for start, parts in self._waiting.items():
             with (self._folder / str(start)).open("ab") as file:
                 for part in parts:
@@ -148,25 +148,25 @@ class _TargetMeasurementSet:
 
     def check(self, sampling: Sampling) -> None:
         self.check_numbers(sampling.rows)
-        self._compare(sampling, _RowMetadata.read(self._main, sampling.rows))
+        self._check_rows_match(sampling, _RowMetadata.read(self._main, sampling.rows))
 
     def check_numbers(self, rows: Rows) -> None:
         if rows.min() < 0 or rows.max() >= self._rows:
-            raise self._mismatch("has fewer rows than")
+            raise self._mismatch_error("has fewer rows than")
 
-    def _compare(self, sampling: Sampling, places: _RowMetadata) -> None:
+    def _check_rows_match(self, sampling: Sampling, places: _RowMetadata) -> None:
         if self.field is None:
             self.field = int(places.fields[0])
         if (places.fields != self.field).any() or not np.array_equal(places.uvw, sampling.uvw):
-            raise self._mismatch("has other rows or uvw coordinates than")
+            raise self._mismatch_error("has other rows or uvw coordinates than")
         channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
         for key in set(places.descriptions.tolist()):
             if not np.array_equal(self._frequencies[key][channels], sampling.frequencies):
-                raise self._mismatch("has other frequencies than")
+                raise self._mismatch_error("has other frequencies than")
 
     def add_column(self, name: str) -> None:
         if self.field is None:
-            raise self._mismatch("has more samples than were predicted for")
+            raise self._mismatch_error("has more samples than were predicted for")
         shapes = {setup.cell_shape for setup in self._setups.values()}
         fixed = list(max(shapes)) if len(shapes) == 1 else []
         column = makearrcoldesc(name, 0j, ndim=2, shape=fixed, valuetype="complex")
@@ -178,14 +178,14 @@ class _TargetMeasurementSet:
         given = np.zeros(values.shape, bool)
         for sampling, visibilities in parts:
             rows, first = sampling.rows - span.start, sampling.first_channel
-            self._compare(sampling, _RowMetadata._make(column[rows] for column in places))
+            self._check_rows_match(sampling, _RowMetadata._make(column[rows] for column in places))
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
         ours, located = places.fields == self.field, np.isfinite(places.uvw).all(axis=1)
-        for setup, rows in self._pieces(places.descriptions):
+        for setup, rows in self._same_shape_batches(places.descriptions):
             channels = setup.cell_shape[0]
             if not given[rows[(ours & located)[rows]], :channels].all():
-                raise self._mismatch("has more samples than were predicted for")
+                raise self._mismatch_error("has more samples than were predicted for")
             cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
             if ours[rows].any():
                 first, second, *_ = setup.hands("I")
@@ -196,7 +196,9 @@ class _TargetMeasurementSet:
                 cells[kept] = select(view, kept).getcol(_COLUMN)
             view.putcol(draft, cells)
 
-    def _pieces(self, descriptions: NDArray[np.int32]) -> Iterator[tuple[SpectralSetup, Rows]]:
+    def _same_shape_batches(
+        self, descriptions: NDArray[np.int32]
+    ) -> Iterator[tuple[SpectralSetup, Rows]]:
         """Yield batches of rows that have one shape, nearly in the file's order.
 
         Casacore is slow to shape cells out of order.
@@ -207,7 +209,7 @@ class _TargetMeasurementSet:
             for key in np.unique(near).tolist():
                 yield self._setups[key], np.flatnonzero(near == key) + start
 
-    def _mismatch(self, difference: str) -> BadInputError:
+    def _mismatch_error(self, difference: str) -> BadInputError:
         return BadInputError(
             f"{self._main.name()} {difference} the observation: "
             "give the Measurement Set that it was ingested from."

@@ -52,7 +52,7 @@ def write_simulation(
     rows = len(range(simulation.tracks.dumps)[dumps]) * simulation.tracks.rows_per_dump
     with (
         atomic_output(path, replace=False) as draft,
-        closing(_create(draft, (width, len(correlations)), tiled)) as main,
+        closing(_create_main_table(draft, (width, len(correlations)), tiled)) as main,
     ):
         needed = rows * width * len(correlations) * _BYTES_PER_CORRELATION
         free = shutil.disk_usage(draft).free
@@ -63,7 +63,7 @@ def write_simulation(
             )
         for dump in simulation.dumps(dumps):
             start = main.nrows()
-            _append(
+            _append_rows(
                 main,
                 TIME=dump.time,
                 TIME_CENTROID=dump.time,
@@ -78,10 +78,10 @@ def write_simulation(
             _put_samples(
                 main, start, dump.visibilities[:, channels], weights[:, channels], len(correlations)
             )
-        _describe(main, simulation, channels, correlations)
+        _fill_subtables(main, simulation, channels, correlations)
 
 
-def _create(path: Path, shape: tuple[int, int], tiled: bool) -> Table:
+def _create_main_table(path: Path, shape: tuple[int, int], tiled: bool) -> Table:
     columns = [
         makearrcoldesc(name, 0, shape=shape, valuetype=kind) for name, kind in _CELL_COLUMNS.items()
     ]
@@ -96,7 +96,7 @@ def _create(path: Path, shape: tuple[int, int], tiled: bool) -> Table:
     return default_ms(str(path), maketabdesc(columns), managers if tiled else {})
 
 
-def _append(table: Table, **columns: object) -> None:
+def _append_rows(table: Table, **columns: object) -> None:
     start, count = table.nrows(), len(next(iter(columns.values())))  # type: ignore[arg-type]
     table.addrows(count)
     for name, values in columns.items():
@@ -123,7 +123,7 @@ def _put_samples(
             main.putcol(name, values, start + first, len(values))
 
 
-def _describe(
+def _fill_subtables(
     main: Table, simulation: Simulation, channels: slice, correlations: dict[int, tuple[int, int]]
 ) -> None:
     """Fill a new Measurement Set's subtables with the simulation's antennas, field and channels."""
@@ -178,4 +178,4 @@ def _describe(
     }
     for name, columns in subtables.items():
         with open_subtable(main, name, write=True) as subtable:
-            _append(subtable, **columns)
+            _append_rows(subtable, **columns)

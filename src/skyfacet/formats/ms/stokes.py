@@ -66,7 +66,7 @@ def read_stokes(
     all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
     has_spectrum = cells.filled("WEIGHT_SPECTRUM")
-    for piece in _pieces(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
+    for piece in _uniform_slices(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
         data = cells.read(column, piece, np.complex64)
         if has_spectrum[piece.start]:
             given = cells.read("WEIGHT_SPECTRUM", piece, np.float32)
@@ -87,7 +87,7 @@ def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
     return labels
 
 
-def _pieces(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
+def _uniform_slices(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
     """Yield slices of at most `most_rows` rows, within each of which `kinds` is constant."""
     start = 0
     for stop in [*(np.flatnonzero(np.diff(kinds)) + 1).tolist(), len(kinds)]:

@@ -65,10 +65,10 @@ def _tidy(main: Table) -> None:
         shutil.rmtree(Path(main.name(), name), ignore_errors=True)
     for name in main.colnames():
         if name.startswith(_TEMPORARY):
-            _remove(main, name)
+            _remove_column(main, name)
 
 
-def _remove(main: Table, column: str) -> None:
+def _remove_column(main: Table, column: str) -> None:
     """Remove a column from a table, in a way that can be undone after a crash.
 
     Casacore deletes a column's files before it stops naming them, and in between the table cannot

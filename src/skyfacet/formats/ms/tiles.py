@@ -134,7 +134,7 @@ def find_tiled_columns(main: Table, names: Iterable[str]) -> dict[str, TiledColu
     found = {}
     for manager in main.getdminfo().values():
         name, *sharing = manager["COLUMNS"] or [None]
-        if name in names and not sharing and (column := _describe(main, name, manager)):
+        if name in names and not sharing and (column := _tiled_layout(main, name, manager)):
             rows = np.unique([0, main.nrows() // 2, main.nrows() - 1])
             theirs = np.stack([main.getcell(name, row) for row in rows.tolist()])
             if column.read(rows, range(column.cell_shape[0])).tobytes() == theirs.tobytes():
@@ -148,7 +148,7 @@ def is_empty(main: Table, name: str) -> bool:
     return manager["TYPE"] == "TiledShapeStMan" and not manager["SPEC"]["HYPERCUBES"]
 
 
-def _describe(main: Table, name: str, manager: dict[str, Any]) -> TiledColumn | None:
+def _tiled_layout(main: Table, name: str, manager: dict[str, Any]) -> TiledColumn | None:
     # TiledShapeStMan's index has one entry for each run of rows that are in order in the file.
     in_order = manager["TYPE"] == "TiledColumnStMan" or (
         manager["TYPE"] == "TiledShapeStMan" and manager["SPEC"].get("IndexSize") == 1

@@ -93,7 +93,7 @@ class ProcessingSet(VisibilityReader):
         rows = np.arange(span.start, span.stop)
         with translating_zarr_errors(self.path):
             ours = self._partitions[setup].values("field_name") == self._field
-        rows = rows[ours[self._places(setup, rows)[0]]]
+        rows = rows[ours[self._dumps_and_baselines(setup, rows)[0]]]
         return rows[~np.isnan(self.uvw(setup, rows)).all(axis=1)] if len(rows) else rows
 
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
@@ -102,7 +102,7 @@ class ProcessingSet(VisibilityReader):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with translating_zarr_errors(self.path):
-            return self._partitions[setup].times()[self._places(setup, rows)[0]]
+            return self._partitions[setup].times()[self._dumps_and_baselines(setup, rows)[0]]
 
     def samples(
         self,
@@ -154,18 +154,21 @@ class ProcessingSet(VisibilityReader):
             )
         return setups
 
-    def _places(self, setup: int, rows: Rows) -> tuple[Rows, Rows]:
+    def _dumps_and_baselines(self, setup: int, rows: Rows) -> tuple[Rows, Rows]:
         """Return the index of each row's dump, and of its baseline."""
         return np.divmod(rows - self._grids[setup].first_row, self._grids[setup].baselines)
 
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
-        partition, (dumps, baselines) = self._partitions[setup], self._places(setup, rows)
+        partition, (dumps, baselines) = (
+            self._partitions[setup],
+            self._dumps_and_baselines(setup, rows),
+        )
         labels = np.empty(len(rows), LABEL)
         with translating_zarr_errors(self.path):
             labels["time"] = partition.times()[dumps]
             ends = (partition.values(f"baseline_antenna{end}_name")[baselines] for end in (1, 2))
             for end, names in enumerate(ends):
-                labels["antennas"][:, end] = _numbers(names, self._antennas)
+                labels["antennas"][:, end] = _antenna_numbers(names, self._antennas)
         labels["excluded"] = np.equal(*labels["antennas"].T)
         return labels
 
@@ -174,7 +177,7 @@ class ProcessingSet(VisibilityReader):
         in it.
         """
         (dumps, at_dump), (baselines, at_baseline) = map(
-            _covering_selection, self._places(setup, rows)
+            _covering_selection, self._dumps_and_baselines(setup, rows)
         )
         with translating_zarr_errors(self.path):
             array = self._partitions[setup].array(role)
@@ -196,7 +199,7 @@ class ProcessingSet(VisibilityReader):
         return digest.hexdigest()
 
 
-def _numbers(names: NDArray[np.str_], antennas: tuple[str, ...]) -> Rows:
+def _antenna_numbers(names: NDArray[np.str_], antennas: tuple[str, ...]) -> Rows:
     distinct, places = np.unique(names, return_inverse=True)
     numbers = {name: number for number, name in enumerate(antennas)}
     return np.array([numbers[name] for name in distinct.tolist()])[places]

@@ -97,7 +97,7 @@ class SolutionIntervals:
         first, last = selection.times_of(contents)
         times = (time for time in contents.dumps or contents.times if first <= time <= last)
         channels = (middle for middle, _ in selection.channels_of(contents))
-        return _within(times, self.times) and _within(channels, self.bands)
+        return _all_within_spans(times, self.times) and _all_within_spans(channels, self.bands)
 
     def dealt(self, shards: int) -> list[range]:
         """Divide the solution intervals into one consecutive range for each shard.
@@ -132,7 +132,7 @@ class GainSolveSetup:
         parts = selection.split(contents, calibration.bands)
         bands = tuple(part.frequencies for part in parts if part.frequencies)
         intervals = SolutionIntervals(
-            _times(calibration.seconds, contents, selection), bands, antennas
+            _time_intervals(calibration.seconds, contents, selection), bands, antennas
         )
         if len(intervals) > MAX_INTERVALS:
             raise _too_many_intervals_error()
@@ -184,12 +184,14 @@ def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:
     return contents[0].antennas
 
 
-def _within(values: Iterable[float], spans: Sequence[Span]) -> bool:
+def _all_within_spans(values: Iterable[float], spans: Sequence[Span]) -> bool:
     after = ((value, bisect_right(spans, (value, math.inf))) for value in values)
     return all(place and value <= spans[place - 1][1] for value, place in after)
 
 
-def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:
+def _time_intervals(
+    seconds: float, contents: Sequence[Contents], selection: Selection
+) -> tuple[Span, ...]:
     """Return the solution intervals in time, each at most `seconds` long.
 
     An interval begins at a dump, so gaps between scans and nights cost nothing.
@@ -201,13 +203,13 @@ def _times(seconds: float, contents: Sequence[Contents], selection: Selection) -
         first, last = selection.times_of(each)
         times.update(time for time in each.dumps if first <= time <= last)
     spans: list[Span] = []
-    for start, end in _dumps(sorted(times)):
+    for start, end in _cluster_into_dumps(sorted(times)):
         joins = spans and end - spans[-1][0] < seconds * (1 - _JITTER)
         spans.append((spans.pop()[0] if joins else start, end))
     return tuple(spans)
 
 
-def _dumps(times: Sequence[float]) -> list[Span]:
+def _cluster_into_dumps(times: Sequence[float]) -> list[Span]:
     """Group sorted times into dumps, and return the first and last time of each.
 
     The baselines of one dump may differ a little in time, so a tight cluster counts as one. Dumps

@@ -19,7 +19,7 @@ from scipy import linalg
 
 from skyfacet.science.calibration.gain_sums import BaselineSums
 
-LEAST_EXPLAINED = 0.5
+MIN_EXPLAINED = 0.5
 """The fraction of the phase slopes' power that a shift of the sky must explain to be believed."""
 
 FARTHEST = 1.0
@@ -52,7 +52,7 @@ class PhaseSlopeSums(NamedTuple):
         pull = np.array([self.ut, self.vt])
         turns = np.linalg.lstsq([[self.uu, self.uv], [self.uv, self.vv]], pull, rcond=1e-6)[0]
         explained = turns @ pull
-        if not LEAST_EXPLAINED * self.tt < explained < FARTHEST**2 * self.weight:
+        if not MIN_EXPLAINED * self.tt < explained < FARTHEST**2 * self.weight:
             return 0.0, 0.0
         return float(turns[0] / math.tau), float(turns[1] / math.tau)
 

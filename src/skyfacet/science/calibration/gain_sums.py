@@ -41,11 +41,11 @@ class BaselineSums(NamedTuple):
         """Return these sums with each baseline multiplied by its factor."""
         moments = self.moments
         if moments is not None:
-            moments = (_numbers(moments) * factors[:, None]).view(MOMENTS)[:, 0]
+            moments = (_as_floats(moments) * factors[:, None]).view(MOMENTS)[:, 0]
         return BaselineSums(self.cross * factors, self.power * factors, moments)
 
 
-def _numbers(moments: NDArray[np.void]) -> NDArray[np.float64]:
+def _as_floats(moments: NDArray[np.void]) -> NDArray[np.float64]:
     """View an array of `MOMENTS` records as floats, [baseline, number], without copying."""
     return moments[:, None].view(np.float64)
 
@@ -73,18 +73,18 @@ class IntervalLocator:
 
     def times(self, sampling: Sampling) -> NDArray[np.intp]:
         assert sampling.times is not None, "admission refuses data that have no times"
-        return _find(self._times, sampling.times)
+        return _find_spans(self._times, sampling.times)
 
     def bands(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
         """Yield each solution band that a chunk has channels in, with the slice of
         those channels.
         """
-        bands = _find(self._bands, sampling.frequencies)
+        bands = _find_spans(self._bands, sampling.frequencies)
         for start, stop in pairwise([0, *np.flatnonzero(np.diff(bands)) + 1, len(bands)]):
             yield int(bands[start]), slice(start, stop)
 
 
-def _find(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np.intp]:
+def _find_spans(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np.intp]:
     found = spans[0].searchsorted(values, side="right") - 1
     return np.where(values <= spans[1].take(found), found, -1)
 
@@ -117,11 +117,11 @@ class UnitGainSums:
         for band, channels in self._locator.bands(sampling):
             if band >= 0:
                 terms = by_band.setdefault(band, np.zeros(len(times), self._type))
-                self._sum(terms, chunk, model, channels, band)
+                self._sum_rows(terms, chunk, model, channels, band)
         for band, terms in by_band.items():
             np.conjugate(terms["cross"], out=terms["cross"], where=first > second)
             if self._solving.centred:
-                moments, middle = terms["moments"], self._middle(band)
+                moments, middle = terms["moments"], self._band_centre(band)
                 np.conjugate(moments["tilt"], out=moments["tilt"], where=first > second)
                 factors = np.where(first > second, -middle, middle) * terms["power"]
                 moments["place"] = sampling.uvw[:, :2] * factors[:, None]
@@ -129,11 +129,11 @@ class UnitGainSums:
             terms["baseline"] = baselines
             self._sort_terms_by_shard(terms[wanted & (terms["power"] > 0)])
 
-    def _middle(self, band: int) -> float:
+    def _band_centre(self, band: int) -> float:
         """Return the central frequency of a solution band, in wavelengths per metre."""
         return sum(self._solving.intervals.bands[band]) / 2 / SPEED_OF_LIGHT
 
-    def _sum(
+    def _sum_rows(
         self, terms: Terms, chunk: Chunk, model: NDArray[np.complex64], channels: slice, band: int
     ) -> None:
         """Sum the data times the model over some channels of each row, into `terms`.
@@ -143,7 +143,7 @@ class UnitGainSums:
         sampling, least = chunk.sampling, self._solving.calibration.min_uv
         all_weights = chunk.weights[:, channels] if chunk.weights.shape[1] > 1 else chunk.weights
         waves = sampling.frequencies[channels] / SPEED_OF_LIGHT
-        offsets = (waves / self._middle(band) - 1).astype(np.float32)
+        offsets = (waves / self._band_centre(band) - 1).astype(np.float32)
         step = max(1, BLOCK_SAMPLES // len(waves))
         for rows in (slice(start, start + step) for start in range(0, len(terms), step)):
             weights, data = all_weights[rows], chunk.visibilities[rows, channels]
@@ -173,13 +173,13 @@ def _sum_over_channels(data: NDArray, model: NDArray, weights: NDArray) -> tuple
     Single precision is enough, unless it overflows or a flagged sample is NaN.
     """
     with np.errstate(all="ignore"):
-        cross, power = _products(data, model, weights)
+        cross, power = _weighted_products(data, model, weights)
     if np.isfinite(cross).all() and np.isfinite(power).all():
         return cross, power
-    return _products(np.where(weights > 0, data, 0), model.astype(np.complex128), weights)
+    return _weighted_products(np.where(weights > 0, data, 0), model.astype(np.complex128), weights)
 
 
-def _products(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
+def _weighted_products(data: NDArray, model: NDArray, weights: NDArray) -> tuple[NDArray, NDArray]:
     if weights.shape[1] == 1:
         return np.vecdot(model, data) * weights[:, 0], np.vecdot(model, model).real * weights[:, 0]
     weighted = model * weights
@@ -210,7 +210,9 @@ class GainShard:
             np.add.at(self._cross, places, block["cross"])
             np.add.at(self._power, places, block["power"])
             if self._moments is not None:
-                columns = zip(_numbers(self._moments).T, _numbers(block["moments"]).T, strict=True)
+                columns = zip(
+                    _as_floats(self._moments).T, _as_floats(block["moments"]).T, strict=True
+                )
                 for totals, values in columns:
                     np.add.at(totals, places, values)
 

@@ -52,7 +52,7 @@ class GainTable:
         assert sampling.antennas is not None
         times = self._locator.times(sampling)
         runs = [
-            (channels, self._factors(band, times, sampling.antennas))
+            (channels, self._row_corrections(band, times, sampling.antennas))
             for band, channels in self._locator.bands(sampling)
         ]
         if len(runs) == 1:
@@ -66,7 +66,7 @@ class GainTable:
             each *= chunk.visibilities
         return replace(chunk, visibilities=each, weights=weights, whole=chunk.tally)
 
-    def _factors(
+    def _row_corrections(
         self, band: int, times: NDArray[np.intp], pairs: NDArray[np.integer]
     ) -> NDArray[np.complex64]:
         """Return 1 / (g_p conj(g_q)) for each row in one band, or 0 if either has no good gain."""

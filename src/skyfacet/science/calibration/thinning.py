@@ -14,12 +14,12 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.selfcal import MAX_CENTRED
 
-LEAST_THINNING = 3
+MIN_THINNING = 3
 """The least factor of thinning that pays for its own PSF and an extra cycle on all the data."""
 
 MAX_THINNING = 64
 
-LEAST_PER_PIXEL = 8
+MIN_VISIBILITIES_PER_PIXEL = 8
 """The fewest visibilities per pixel to thin to. With fewer, a pass is mostly FFTs, and saves
 little."""
 

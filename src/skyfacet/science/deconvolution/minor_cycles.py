@@ -143,10 +143,10 @@ class BoxImages:
         if self.survey(cleaning.negative).cleanable_peak(orders.mask_level) <= orders.threshold:
             orders = replace(orders, iterations=0)
         if change is None:
-            return self._cleaned(psf, cleaning, orders)
+            return self._run_minor_cycles(psf, cleaning, orders)
         model, residual = self.model + change, self.residual - _convolve_with_psf(change, psf)
         scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
-        found, iterations, reached = scene._cleaned(psf, cleaning, orders)
+        found, iterations, reached = scene._run_minor_cycles(psf, cleaning, orders)
         return found + own, max(iterations, int(own.any())), reached
 
     def _subpixel_correction(self, psf: Pixels, orders: MinorCycleLimits) -> Pixels | None:
@@ -164,7 +164,7 @@ class BoxImages:
             change[patch] = point - self.model[patch]
         return change
 
-    def _cleaned(
+    def _run_minor_cycles(
         self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
     ) -> tuple[Pixels, int, bool]:
         inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
@@ -249,7 +249,7 @@ def _deconvolve(
     settings.allow_negative_components = cleaning.negative
     if cleaning.multiscale:
         settings.algorithm_type = radler.AlgorithmType.multiscale
-        settings.multiscale.scale_list = _scales(beam, len(psf))
+        settings.multiscale.scale_list = _multiscale_sizes(beam, len(psf))
         settings.multiscale.convolution_padding = _PADDING
     with TemporaryDirectory() as scratch:
         if not allowed.all():  # it takes a mask only as a file
@@ -262,7 +262,7 @@ def _deconvolve(
     return found[: residual.shape[0], : residual.shape[1]], cleaner.iteration_number
 
 
-def _scales(beam: float, side: int) -> list[float]:
+def _multiscale_sizes(beam: float, side: int) -> list[float]:
     """Choose the scales of multiscale CLEAN, in pixels.
 
     They are a point, then four beams and its doublings, for as long as a margin can hold them.

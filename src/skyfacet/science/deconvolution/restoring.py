@@ -33,7 +33,7 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     """
     restored, kernel = scene.residual.copy(), beam_pixels(beam, pixel)
     reach = len(kernel) // 2
-    for patch in _patches(scene.model, reach):
+    for patch in _regions_with_components(scene.model, reach):
         height, width = scene.model[patch].shape
         shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
         spectrum = fft.rfft2(scene.model[patch].astype(np.float64), shape)
@@ -42,7 +42,7 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     return restored
 
 
-def _patches(model: Pixels, reach: int) -> Iterator[Region]:
+def _regions_with_components(model: Pixels, reach: int) -> Iterator[Region]:
     """Yield disjoint regions that hold every pixel within `reach` of a model's components.
 
     Most of a model is empty.
@@ -75,7 +75,7 @@ def find_sources(scene: BoxImages, restored: Pixels, noise: float) -> NDArray[np
         )
         flux = components.sum() + scene.residual[tuple(places[top])]
         if ours and min(abs(heights[top]), abs(flux)) > FAINTEST_SOURCE * noise:
-            weights = _weights(components * np.sign(heights[top]), noise)
+            weights = _centroid_weights(components * np.sign(heights[top]), noise)
             weights[top] += 1e-30
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
@@ -84,7 +84,7 @@ def find_sources(scene: BoxImages, restored: Pixels, noise: float) -> NDArray[np
     return np.array(found, SOURCE)
 
 
-def _weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:
+def _centroid_weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:
     """Return the weights with which a source's components set its position.
 
     Negative components are mostly noise, and count only for a bright point between pixels.

@@ -48,11 +48,11 @@ def _bright_patches(model: Floats, level: float) -> Iterator[Patch]:
     inside = model[_REACH:-_REACH, _REACH:-_REACH]
     for y, row in enumerate(inside, _REACH):
         for x in (np.flatnonzero(row > level) + _REACH).tolist():
-            if model[y, x] == model[_around(y, x, 2 * _REACH)].max():
-                yield _around(y, x, _REACH)
+            if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
+                yield _square_around(y, x, _REACH)
 
 
-def _around(y: int, x: int, reach: int) -> Patch:
+def _square_around(y: int, x: int, reach: int) -> Patch:
     return slice(max(0, y - reach), y + reach + 1), slice(max(0, x - reach), x + reach + 1)
 
 
@@ -65,15 +65,15 @@ def _better_point(components: Floats, residual: Floats, response: Floats) -> Flo
     alone = (residual + np.tensordot(response, components)) / unit
 
     def left(guess: Floats) -> Floats:
-        return (alone - np.tensordot(response, _point(*guess))).ravel()
+        return (alone - np.tensordot(response, _draw_point(*guess))).ravel()
 
     start = [components.sum() / unit, 0, 0]
     fit = optimize.least_squares(left, start, method="lm", max_nfev=_MAX_TRIALS)
     better = np.linalg.norm(fit.fun) * unit < np.linalg.norm(residual)
-    return unit * _point(*fit.x) if better and _NEAREST < np.abs(fit.x[1:]).max() < 1 else None
+    return unit * _draw_point(*fit.x) if better and _NEAREST < np.abs(fit.x[1:]).max() < 1 else None
 
 
-def _point(flux: float, y: float, x: float) -> Floats:
+def _draw_point(flux: float, y: float, x: float) -> Floats:
     """Draw a point source at the offset (y, x) from a patch's middle, with Lanczos's kernel."""
     offsets = np.arange(-_REACH, _REACH + 1) - np.array([[y], [x]])
     sides = np.sinc(offsets) * np.sinc(offsets / _TAPS) * (np.abs(offsets) < _TAPS)

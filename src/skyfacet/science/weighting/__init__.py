@@ -43,14 +43,14 @@ class Weighting:
 
     @property
     def uv_range(self) -> tuple[float, float]:
-        return _range(self.min_uv, self.max_uv)
+        return _range_or_unbounded(self.min_uv, self.max_uv)
 
     @property
     def uvw_range(self) -> tuple[float, float]:
-        return _range(self.min_uvw_metres, self.max_uvw_metres)
+        return _range_or_unbounded(self.min_uvw_metres, self.max_uvw_metres)
 
 
-def _range(least: float | None, most: float | None) -> tuple[float, float]:
+def _range_or_unbounded(least: float | None, most: float | None) -> tuple[float, float]:
     return least or 0.0, math.inf if most is None else most
 
 

@@ -11,7 +11,7 @@ from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.weight_grid import PATCH, WeightGrid, selected_weights
 
 
-class Patches(NamedTuple):
+class DensityPatches(NamedTuple):
     """The patches of summed weights that one work unit sends to one shard of the density."""
 
     places: NDArray[np.intp]  # in the shard, all different
@@ -52,9 +52,11 @@ class DensityUnit:
     def largest_cut_bytes(self) -> int:
         return int(np.diff(self._edges).max()) * PATCH**2 * self._sums.itemsize
 
-    def cut(self, shard: int) -> Patches:
+    def cut(self, shard: int) -> DensityPatches:
         own = slice(*self._edges[shard : shard + 2])
-        return Patches(self._patches[own] % self._grid.shard_patches, self._sums[self._rows[own]])
+        return DensityPatches(
+            self._patches[own] % self._grid.shard_patches, self._sums[self._rows[own]]
+        )
 
 
 class DensityShard:
@@ -66,7 +68,7 @@ class DensityShard:
     def __init__(self, grid: WeightGrid, sums: NDArray[np.float64] | None = None) -> None:
         self._sums = np.zeros(grid.shard_shape) if sums is None else sums.copy()
 
-    def add(self, _: object, contributions: Sequence[Patches]) -> None:
+    def add(self, _: object, contributions: Sequence[DensityPatches]) -> None:
         for places, sums in contributions:
             self._sums.reshape(-1, PATCH**2)[places] += sums
 

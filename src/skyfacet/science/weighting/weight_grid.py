@@ -44,40 +44,40 @@ class WeightGrid:
 
     @property
     def tile_count(self) -> int:
-        return math.prod(self._digits[:4])
+        return math.prod(self._cell_number_radixes[:4])
 
     @property
     def tile_cells(self) -> int:
-        return math.prod(self._digits[4:])
+        return math.prod(self._cell_number_radixes[4:])
 
     @property
     def shard_shape(self) -> tuple[int, int]:
         """The shape of one shard's array, as (tiles, cells in a tile)."""
-        return math.prod(self._digits[2:4]), self.tile_cells
+        return math.prod(self._cell_number_radixes[2:4]), self.tile_cells
 
     @property
     def shard_patches(self) -> int:
-        return math.prod(self._digits[2:6])
+        return math.prod(self._cell_number_radixes[2:6])
 
     @property
     def tile_side(self) -> int:
-        return self._digits[4] * PATCH
+        return self._cell_number_radixes[4] * PATCH
 
     def paged(self, side: int) -> PagedGrid:
         """Make the native view of the grid, whose pages are patches or tiles of this side."""
         terms = []
         for axis, length in enumerate((self.cells // 2, self.cells)):
-            shards, tiles, patches, places = self._digits[axis::2]
+            shards, tiles, patches, places = self._cell_number_radixes[axis::2]
             corners = range(0, length, side)
             tile, shard, *rest = np.unravel_index(corners, (tiles, shards, patches, places))
             digits = [np.zeros(len(corners), np.intp)] * 8
             digits[axis::2] = shard, tile, *rest
-            terms.append(np.ravel_multi_index(digits, self._digits) // side**2)
+            terms.append(np.ravel_multi_index(digits, self._cell_number_radixes) // side**2)
         return PagedGrid(terms[0], terms[1], side, self.cells)
 
     def in_rows(self, tile: NDArray[np.floating]) -> NDArray[np.floating]:
         """Rearrange a tile's values from patch after patch to row after row."""
-        return tile.reshape(self._digits[4:]).swapaxes(1, 2).ravel()
+        return tile.reshape(self._cell_number_radixes[4:]).swapaxes(1, 2).ravel()
 
     def scaled(self, sampling: Sampling) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return each row's uvw in metres, and each channel's scale in grid cells per metre."""
@@ -85,15 +85,15 @@ class WeightGrid:
 
     def squared_distances(self, tile: int) -> NDArray[np.float64]:
         """Return u^2 + v^2, in wavelengths squared, at the corner of each cell of a tile."""
-        shard_y, shard_x, y, x = np.unravel_index(tile, self._digits[:4])
-        places = np.arange(self._digits[4] * PATCH).reshape(-1, PATCH)
+        shard_y, shard_x, y, x = np.unravel_index(tile, self._cell_number_radixes[:4])
+        places = np.arange(self._cell_number_radixes[4] * PATCH).reshape(-1, PATCH)
         v = (y * self.shards_per_axis + shard_y) * places.size + places
         u = (x * self.shards_per_axis + shard_x) * places.size + places - self.cells // 2
         squares = v[:, None, :, None] ** 2 + u[None, :, None, :] ** 2
         return squares.ravel() / (self.cells * self.image.pixel) ** 2
 
     @property
-    def _digits(self) -> tuple[int, ...]:
+    def _cell_number_radixes(self) -> tuple[int, ...]:
         """The radixes of a cell's number: shards, tiles, patches and places, each along y and x."""
         shards = self.shards_per_axis
         tiles = math.ceil(self.cells / 2 / shards / LARGEST_TILE)

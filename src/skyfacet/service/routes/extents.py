@@ -46,7 +46,7 @@ def _longest_baseline(source: WholeSource) -> float:
 
     A footprint includes flagged rows, whose uvw may be wild, so the farthest chunks are read.
     """
-    bounds = np.concatenate(list(map(_bounds, source.summaries())))
+    bounds = np.concatenate(list(map(_baseline_bounds, source.summaries())))
     found = 0.0
     for reads, index in enumerate(np.argsort(-bounds)[: MAX_READS + 1].tolist()):
         if bounds[index] <= 1.01 * found:
@@ -57,7 +57,7 @@ def _longest_baseline(source: WholeSource) -> float:
     return found
 
 
-def _bounds(summaries: np.ndarray) -> np.ndarray:
+def _baseline_bounds(summaries: np.ndarray) -> np.ndarray:
     boxes = summaries["footprint"]
     farthest = np.maximum(-boxes["low"], boxes["high"])[:, :2].max(axis=1)
     return farthest * (summaries["weight_sum"] > 0)

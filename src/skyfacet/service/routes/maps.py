@@ -6,7 +6,7 @@ import numpy as np
 from fastapi import APIRouter
 from pydantic import Field
 
-from skyfacet.api.schemas import Answer, Identifier
+from skyfacet.api.schemas import Identifier, ResponseBody
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.views import open_source
@@ -14,7 +14,7 @@ from skyfacet.state.views import open_source
 router = APIRouter(prefix="/runs/{id}", tags=["runs"])
 
 
-class Outline(Answer):
+class PassOutline(ResponseBody):
     step: str = Field(description="The one under way, or the last.")
     image: ImageGeometry
     facets_per_axis: int
@@ -24,7 +24,7 @@ class Outline(Answer):
     )
 
 
-class Activity(Answer):
+class PassActivity(ResponseBody):
     """The progress of a running pass on each facet, and on a sample of its chunks.
 
     Facets are numbered row by row. Those of a predict only serve, so they have no shares.
@@ -38,7 +38,7 @@ class Activity(Answer):
 
 
 @router.get("/outline")
-async def get_outline(context: Shared, id: Identifier) -> Outline:
+async def get_outline(context: Shared, id: Identifier) -> PassOutline:
     """Get the facets and the uv coverage of a run's current pass, for drawing its progress.
 
     This reads the whole chunk table, so ask only once.
@@ -47,7 +47,7 @@ async def get_outline(context: Shared, id: Identifier) -> Outline:
 
 
 @router.get("/activity")
-def get_activity(context: Shared, id: Identifier) -> Activity:
+def get_activity(context: Shared, id: Identifier) -> PassActivity:
     """Get how far a running pass has got on each facet and across the uv plane.
 
     Answered from the catalog alone.
@@ -55,7 +55,7 @@ def get_activity(context: Shared, id: Identifier) -> Activity:
     run, live = context.runs.get(id), context.runs.live(id)
     placement = live.placement if live else {}
     bits = np.unpackbits(np.frombuffer(live.sample_streamed if live else b"", np.uint8))
-    return Activity(
+    return PassActivity(
         step=run.step.name,
         nodes={facet: node for node, facets in placement.items() for facet in facets},
         streamed=list(live.facets_streamed) if live else [],
@@ -64,14 +64,14 @@ def get_activity(context: Shared, id: Identifier) -> Activity:
     )
 
 
-def _outline(context: Context, id: str) -> Outline:
+def _outline(context: Context, id: str) -> PassOutline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
     chunks = plan.sample()[0][: 0 if run.kind == "regroup" else None]  # its units are not chunks
     sample = open_source(context.store, run.step.observation).footprints(chunks)
     corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)
     sizes = sample["rows"].astype(int) * sample["channels"]
-    return Outline(
+    return PassOutline(
         step=run.step.name,
         image=plan.layout.image,
         facets_per_axis=plan.layout.facets_per_axis,

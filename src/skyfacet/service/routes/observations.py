@@ -124,7 +124,7 @@ def _remember_writer(context: Context, caller: User, name: str) -> None:
     context.writers.add((caller.name, name))
 
 
-def _authorisation(context: Context, caller: User, name: str) -> Callable[[int], None] | None:
+def _upload_check(context: Context, caller: User, name: str) -> Callable[[int], None] | None:
     """Return the check of ownership and quota to make before an upload, or None if none is needed.
 
     Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
@@ -190,7 +190,7 @@ async def put_chunk(
     def keep(body: memoryview) -> None:
         context.observations.accept(name, index, body, id, caller)
 
-    await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
+    await upload(request, context.uploads, checksum, _upload_check(context, caller, name), keep)
 
 
 @router.put("/{name}/chunks", status_code=204, openapi_extra=BINARY_REQUEST)
@@ -211,7 +211,7 @@ async def put_chunks(
     def keep(body: memoryview) -> None:
         context.observations.accept_several(name, index, body, id, caller)
 
-    await upload(request, context.uploads, checksum, _authorisation(context, caller, name), keep)
+    await upload(request, context.uploads, checksum, _upload_check(context, caller, name), keep)
 
 
 @router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)

@@ -11,7 +11,7 @@ from typing import Annotated
 import numpy as np
 from fastapi import APIRouter, Query, Response
 
-from skyfacet.api.schemas import AbsentError, Identifier, Index, ManifestInfo, Verdict
+from skyfacet.api.schemas import AbsentError, Identifier, Index, ManifestInfo, VerificationResult
 from skyfacet.data.chunks import Chunk
 from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.service.context import Context, Shared
@@ -62,10 +62,10 @@ def get_manifest(context: Shared, id: Identifier, product: Product = "image") ->
 
 
 @router.post("/verify")
-async def verify_run(context: Shared, id: Identifier) -> Verdict:
+async def verify_run(context: Shared, id: Identifier) -> VerificationResult:
     """Read every result of a complete run back, and check its checksums and counts."""
     verify = partial(context.killable, partial(_verify, context, id), deadline=False)
-    return Verdict(problems=await context.verifying.run(verify))
+    return VerificationResult(problems=await context.verifying.run(verify))
 
 
 def _verify(context: Context, id: str) -> list[str]:

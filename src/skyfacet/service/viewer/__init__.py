@@ -6,7 +6,7 @@ from fastapi import APIRouter, Path, Response
 from fastapi.responses import JSONResponse
 from pydantic import Field
 
-from skyfacet.api.schemas import CHECKSUM_HEADER, Answer, Identifier, Index
+from skyfacet.api.schemas import CHECKSUM_HEADER, Identifier, Index, ResponseBody
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
@@ -23,7 +23,7 @@ BUILDING_SECONDS = 0.5
 router = APIRouter(prefix="/runs/{id}/pyramid", tags=["results"])
 
 
-class PyramidInfo(Answer):
+class PyramidInfo(ResponseBody):
     product: str = Field(description="The step's own name. Read its tiles under this name.")
     geometry: ImageGeometry
     pointing: Pointing
@@ -33,7 +33,7 @@ class PyramidInfo(Answer):
     coarsest: int = Field(description="The last level, which is one tile.")
 
 
-class Unfinished(Answer):
+class TileNotReady(ResponseBody):
     """The response while a viewer's tile is still being built. Each request builds more of it."""
 
     share: float
@@ -50,7 +50,7 @@ def get_pyramid(context: Shared, id: Identifier, product: Product = "image") -> 
 @router.get(
     "/{level}/{row}/{column}",
     response_class=Response,
-    responses=BINARY_RESPONSE | {202: {"model": Unfinished}},
+    responses=BINARY_RESPONSE | {202: {"model": TileNotReady}},
 )
 async def get_pyramid_tile(
     context: Shared,
@@ -73,7 +73,7 @@ async def get_pyramid_tile(
             with reading(context, id, product):
                 cells = context.pyramids.tile(image, level, row, column, keep, BUILDING_SECONDS)
         except NotReadyError as error:
-            return JSONResponse(Unfinished(share=error.share).model_dump(), 202)
+            return JSONResponse(TileNotReady(share=error.share).model_dump(), 202)
         finally:
             context.deletion.empty_if_deleted(folder(id))
         body = cells.astype("<f4").tobytes()
