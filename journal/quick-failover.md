@@ -132,3 +132,39 @@ minutes no worker was retired and no leader deposed.
 
 In the simulation, 40,000 faults with all these mechanisms broke no promise. The planted bug `no-fence` was no longer caught,
 because a deposed coordinator is now stopped before it can commit. That bug now removes the other checks of the fence too.
+
+### On separate machines
+
+Nine independent sites ran at once, one for each job and each moment of the fault, with `--timetable`. Each had eight machines
+of 4 cores: three for etcd and Ceph with three copies, four more nodes, and a client. One of the first three was also a node,
+and led at first. The data were `standin` at 4,096 pixels: 64 generated dumps for the invert, and 8 for the others. Traffic
+passed through tunnels that use the machines' cores, and processors differ between machines. Each fault lasted 22 to 26 s.
+Every answer was right.
+
+| fault | invert, 9 to 10 s | predict, 13 to 17 s | ingest, 22 to 24 s |
+|---|---|---|---|
+| the machine that leads Skyfacet and etcd is silent | 11.6, 13.5, 10.9 | none | none, 8.6, 3.4 |
+| a worker is silent | 5.0, 3.6, 10.8 | 1.0, 2.3, 7.7 | 5.1, 11.9, 0.3 |
+| it loses power | 2.1, 3.0, 8.9 | 0.0, 4.1, 3.8 | 2.6, 0.7, 8.7 |
+| its link is slow | 17.8, 18.4, 19.5 | 3.8, 6.1, -0.1 | 17.1, 18.0, 14.0 |
+| the leader is frozen | 9.9, 9.3, 13.3 | 9.3, 9.7, 11.0 | 4.9, 8.7, 0.9 |
+| its clock jumps forward | 2.4, 0.2, -0.3 | none, 0.0, -1.7 | 0.0, -2.5, -0.7 |
+| a storage machine is silent | 1.4, 3.2, 5.8 | 13.4, 10.4, 10.7 | 6.6, 7.2, 11.9 |
+| its disk is slow | 6.7, 12.5, 8.6 | 31.3, 9.7, 7.6 | 13.8, 11.7, 8.7 |
+
+"None" is a trial that could not start in time. At three sites (predict at 15% and 50%, ingest at 15%) the first fault
+struck during the undisturbed runs. Their figures are therefore taken from the quickest run seen at that site.
+
+What this showed, and what remains:
+
+- **A slow link takes 10 to 20 s to find in an invert**, against 2 s on one machine. The likely cause is the guard against false
+  alarms, since exchanges with busy peers do not count. Senders of an ingest do not avoid a slow node at all.
+- **The link rule still raised one false alarm**, on a machine that also served Ceph, while another node was cut off.
+  It has not been tried again on the 32 saturated machines where it first failed.
+- **The log saved little.** After a late loss, 0 to 5 units came from logs and 67 to 80 were gridded again. The limit of 2% is the
+  likely cause, as on the first row of the table above. Writing with `O_DIRECT` from a reused buffer is the next thing to try.
+- A frozen leader cost twice what it does on one machine. Where those seconds go has not been measured.
+- A coordinator or a head that hangs while its node is well is still replaced only after 15 or 12 s. A leader that is cut off
+  from the other nodes, but not from the catalog, gives way after about 30 s.
+- Not measured: a full disk, a clock that is set back, a facet at 65,536 pixels, 48 nodes, a worker lost every minute, half an hour
+  at full load, and the cost to an undisturbed pass.
