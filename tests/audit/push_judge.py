@@ -17,7 +17,7 @@ class PushJudge(TeamJudge):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         for plan in self._got("POST", "/plans"):
-            self.evidence["pushed chunks cut into parts"] += plan["answer"].get("cut_chunks", 0)
+            self.evidence["pushed chunks cut into parts"] += int(plan["answer"]["cut_chunks"])
         for method, path in list(self._routes):
             named = re.fullmatch(r"/observations/p(\d+)/seal", path)
             if named and self._got(method, path):

@@ -76,14 +76,20 @@ class Team(Load):
                 self.insist("GET", f"{path}/gains/{index}?product={table}")
 
     def enrol(self, name: str, settings: Line) -> str:
+        return self._enrol(name, settings)["token"]
+
+    def _enrol(self, name: str, settings: Line) -> Line:
+        """Return a token and its id. An unanswered request may make another, even later."""
         self.insist("PUT", f"/users/{name}", settings)
-        return self.insist("POST", f"/users/{name}/tokens", {})["answer"]["token"]
+        return self.insist("POST", f"/users/{name}/tokens", {})["answer"]
 
     def _revoke(self, number: int) -> None:
         """Every API process that will answer has just seen the token."""
         path = f"/users/guest{number}"
-        token = self.enrol(f"guest{number}", {})
-        id = self.insist("GET", f"{path}/tokens")["answer"][-1]["id"]
+        issued = self._enrol(f"guest{number}", {})
+        token, id = issued["token"], issued["id"]
+        listed = [each["id"] for each in self.insist("GET", f"{path}/tokens")["answer"]]
+        self.record.note("waited", promise="issued tokens are listed", kept=id in listed)
         for url in self.urls * 2:
             self.ask("GET", "/whoami", url, token=token)
         self.insist("DELETE", f"{path}/tokens/{id}" if number % 2 else path)

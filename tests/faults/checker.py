@@ -11,6 +11,7 @@ from skyfacet import reference
 from skyfacet.state.chunk_format import decode_chunk
 from tests.faults.history import (
     Blackout,
+    Damage,
     Exchange,
     Fault,
     History,
@@ -241,6 +242,7 @@ def runs_end_as_they_should(record: Record) -> Problems:
         damage = record.damaged_chunks(request["observation"])
         flipped = [each for each in damage if each.how == "flipped"]
         lasting = [each for each in damage if each.how != "withheld"]
+        uncached = [each for each in lasting if not _read_from_cache(record, run, each)]
         submitted = record.attempts(f"PUT /runs/{run}")[0].start
         reads = record.attempts(f"GET /observations/{request['observation']}/chunks/#")
         unmended = any(each.status == 500 for each in reads)
@@ -253,7 +255,7 @@ def runs_end_as_they_should(record: Record) -> Problems:
             yield f"{run} was cancelled, though nobody asked."
         elif state == "failed" and not any(each.key in error for each in flipped):
             yield f"{run} failed: {error}"
-        elif state == "complete" and unmended and any(each.end < submitted for each in lasting):
+        elif state == "complete" and unmended and any(each.end < submitted for each in uncached):
             yield f"{run} completed, though one of its chunks was damaged before it began."
 
 
@@ -296,6 +298,17 @@ def _after(exchanges: list[Exchange]) -> Iterator[tuple[Exchange, list[Exchange]
         while by_end and by_end[0].end < exchange.start:
             earlier.append(by_end.popleft())
         yield exchange, earlier
+
+
+def _read_from_cache(record: Record, run: str, damage: Damage) -> bool:
+    """Whether the run used a cache, which an earlier run could have filled before the damage.
+
+    Its result is held to the bytes that were acknowledged all the same.
+    """
+    observation = record.runs[run]["observation"]
+    readers = (each for each, sent in record.runs.items() if sent["observation"] == observation)
+    filled = any(record.attempts(f"PUT /runs/{each}")[0].start < damage.end for each in readers)
+    return filled and record.outcome(run)["statistics"].get("cache_read_bytes", 0) > 0
 
 
 def _active_after(record: Record, run: str, moment: float) -> bool:
