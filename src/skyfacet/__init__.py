@@ -14,8 +14,6 @@ def connect(
 ) -> "Cluster":
     """Connect to a running cluster from a notebook or script, by default the one the command uses.
 
-    By default, the one that the command finds.
-
     `url` may list several nodes, with commas. `home` is the folder of a local cluster.
     """
     from skyfacet.client import Client  # here, since every process imports this module

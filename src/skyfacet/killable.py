@@ -164,8 +164,7 @@ def _serve_forks(control: socket.socket) -> None:
     """Run the fork server's loop: fork a child for each socket received, and kill it when that
     closes.
 
-    The server has one thread, which is what makes forking safe. It has one thread, which is what
-    makes forking safe.
+    The server has one thread, which is what makes forking safe.
     """
     poller = select.poll()
     poller.register(control, select.POLLIN)

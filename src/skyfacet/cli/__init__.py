@@ -36,8 +36,7 @@ from skyfacet.errors import BadInputError, SkyfacetError
 class _Command(TyperCommand):
     """A command whose help is plain text.
 
-    A table would cut examples short, and take brackets for markup. A table cuts examples short, and
-    takes brackets for markup.
+    A table would cut examples short, and take brackets for markup.
     """
 
     def __init__(self, *arguments: Any, **settings: Any) -> None:

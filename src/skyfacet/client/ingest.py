@@ -131,8 +131,7 @@ class SendTask(NamedTuple):
 class Source:
     """The chunks that one ingest sends, from files or from a simulation.
 
-    `batches` prepares them a few at a time, using the `map` function that it is given. `batches`
-    prepares them in lots, using the `map` it is given.
+    `batches` prepares them a few at a time, using the `map` function that it is given.
 
     Its chunks are numbered from 0. If it is of files, the service says where they belong.
     """

@@ -59,8 +59,7 @@ class OptionGroup:
 def _cleaning_if_asked(niter: int | None, **method: Any) -> Cleaning | None:
     """Build the settings of cleaning, or return None if `niter` does not ask for any.
 
-    Other options of cleaning are refused without `niter`, unless it is an explicit 0. Only an
-    explicit 0 sets the other options aside.
+    Other options of cleaning are refused without `niter`, unless it is an explicit 0.
     """
     if Cleaning(**method) != Cleaning() and niter is None:
         raise BadInputError("The options of cleaning do nothing by themselves: give --niter too.")

@@ -145,9 +145,8 @@ def fetch_sources(api: Api, run: str) -> "QTable":
 
 
 def require_visibilities(api: Api, run: str) -> int:
-    """Return the number of chunks of a complete predict run, or raise if it is another kind of run.
-
-    Returns the number of its chunks.
+    """Return the number of chunks of a complete predict run, or raise if it is another
+    kind of run.
     """
     manifest = api.manifest(run)
     if manifest.image:

@@ -164,7 +164,7 @@ class Fleet:
     def adopting(self) -> bool:
         """Whether some inherited workers have yet to report what they hold.
 
-        Once false, it stays so. This ends for good.
+        Once false, it stays so.
         """
         return self._unheard != set() and self._clock.now() < self._adoption_ends
 

@@ -213,8 +213,7 @@ def choose_standbys(
 def should_give_way(leader: Node, epoch: int, live: Sequence[Node], failing: bool) -> bool:
     """Return whether the leader should stand down, because another node would lead better.
 
-    `failing` says that the coordinator keeps dying on the leader. `failing`: the coordinator keeps
-    dying here.
+    `failing` says that the coordinator keeps dying on the leader.
     """
     rivals = [n for n in live if n.name != leader.name and n.may_lead and n.reaches_store]
     joined = sum(node.epoch == epoch for node in live)

@@ -1,7 +1,6 @@
 """Health checks of a node's processes.
 
-A check never blocks, and says whether it has seen a sign of life since it was last asked. A pulse
-never blocks, and says whether it has seen one since it was last asked.
+A check never blocks, and says whether it has seen a sign of life since it was last asked.
 """
 
 import socket

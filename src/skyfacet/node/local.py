@@ -190,7 +190,7 @@ class _Supervisors:
 def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bool:
     """Wait for every node's API and raylet, and a little longer for the workers.
 
-    Returns False if the cluster is stopped meanwhile. False if stopped.
+    Returns False if the cluster is stopped meanwhile.
     """
     silent = [Reply(node.host, node.api_port or 0, node.greeting) for node in cluster.nodes]
     give_up = time.monotonic() + _START_SECONDS
@@ -221,8 +221,7 @@ def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bo
 def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catalog, str]:
     """Open a local cluster's catalog, and return it with the URL at which the nodes reach it.
 
-    SQLite is served over a socket, because a paused node must not hold its lock. A paused node must
-    not hold SQLite's lock.
+    SQLite is served over a socket, because a paused node must not hold its lock.
     """
     url = url or f"sqlite://{home / 'catalog.sqlite'}"
     catalog = open_catalog(url)

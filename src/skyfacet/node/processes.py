@@ -92,7 +92,7 @@ class ManagedProcess:
         """Start, restart or stop the process so that it matches `launch`, where None means no
         process.
 
-        Call this often, always from one long-lived thread. None means no process.
+        Call this often, always from one long-lived thread.
         """
         if launch != self._launch:
             self.stop()
@@ -174,7 +174,7 @@ def children_of(pid: int) -> list[int]:
 def kill_strays(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
     """Kill and reap each child of this process that is not managed.
 
-    Return True if there was any. True if there was any.
+    Return True if there was any.
     """
     strays = set(children_of(os.getpid())) - {managed.pid for managed in managed_processes}
     for pid in strays:

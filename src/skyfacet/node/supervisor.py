@@ -317,7 +317,7 @@ def _supervise(
 def _scratch(scratch: Path) -> Iterator[engine.Folders]:
     """Lock and empty the node's scratch folder, and yield its subfolders.
 
-    Earlier logs are kept. Its logs are kept for people.
+    Earlier logs are kept.
     """
     scratch = scratch.absolute()
     with sole_use(scratch, f"Another node is using {scratch}: give this one its own folder."):

@@ -65,9 +65,8 @@ class Dataset:
 
 @dataclass(frozen=True)
 class Job:
-    """The description of a pass that goes with every call to a worker, so none has to come first.
-
-    Every call carries it, so none has to come first.
+    """The description of a pass that goes with every call to a worker, so none has to
+    come first.
     """
 
     id: str  # new each time that the run is admitted, but kept by a coordinator that adopts it
@@ -220,9 +219,8 @@ class SubgridImages:
 
 @dataclass(frozen=True)
 class Gridding:
-    """The result of gridding one work unit, which the gridder keeps until every facet has its part.
-
-    It waits in the outbox until every facet has its part.
+    """The result of gridding one work unit, which the gridder keeps until every facet
+    has its part.
     """
 
     cut: Callable[[Sequence[int], int], Piece]

@@ -295,7 +295,7 @@ class _ChunkPiece:
     def halves(self) -> list[Self]:
         """Split this piece of a chunk in two along its longest side, by rows or by channels.
 
-        A single sample gives no halves. One sample has none.
+        A single sample gives no halves.
         """
         points = mirror_to_positive_v(self.sampling.uvw[self.rows])
         scales = np.array([1, 1, _W_COST])

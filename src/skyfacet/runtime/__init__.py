@@ -157,7 +157,7 @@ def _given_up(name: str) -> TransportError:
 
 def name_this_process(name: str) -> None:
     """Publish a worker's name to its supervisor, as a file in memory that needs no room on any
-    disk. An open file in memory needs no room on any disk.
+    disk.
     """
     os.memfd_create(f"{_NAME_TAG}{name}")
 

@@ -46,7 +46,9 @@ class ChunkHolders:
         self._holders[rows, 2] = np.where(second == number, third, second)
 
     def homes(self, plan: Plan, nodes: Collection[str]) -> dict[int, str]:
-        """Give each unit the one of `nodes` that has had the most of its chunks, if any has."""
+        """Assign each unit to the one of `nodes` that has read the most of its chunks,
+        if any has.
+        """
         numbers = dict(self._numbers)
         names = {number: name for name, number in numbers.items() if name in nodes}
         if not names:
@@ -60,12 +62,15 @@ class ChunkHolders:
         return {pair >> 16: names[pair & 0xFFFF] for pair in best_last.tolist()}
 
     def _is_sampled(self, chunks: NDArray[np.uint32]) -> NDArray[np.bool_]:
-        """Choose by a hash, since an even stride could fall in step with the sub-bands."""
+        """Return which chunks are tracked.
+
+        A hash chooses them, as a stride could follow the sub-bands.
+        """
         return chunks * np.uint32(2654435761) <= np.uint32((2**32 - 1) // self._stride)
 
 
 class Locality:
-    """The holders of the observations that have been read most lately."""
+    """The record of which nodes have cached the chunks of the most recently read observations."""
 
     def __init__(self) -> None:
         self._known = OrderedDict[str, ChunkHolders]()
@@ -79,10 +84,13 @@ class Locality:
 
 
 class HomeQueues:
-    """The units of one pass by their homes, each queue in the order of the units' turns."""
+    """The units of one pass, in a queue for each node that has their chunks in its cache."""
 
     def __init__(self, homes: dict[int, str], turns: Sequence[float], is_strict: bool) -> None:
-        """If `is_strict`, units go plane by plane, and may be taken only a little out of turn."""
+        """Queue the units.
+
+        If `is_strict`, they go plane by plane, and only a little out of order.
+        """
         self._homes, self._turns, self._is_strict = homes, turns, is_strict
         self._queues = defaultdict[str | None, list[tuple[float, int]]](list)
         self._begun = 0

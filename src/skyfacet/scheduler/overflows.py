@@ -23,7 +23,7 @@ class Overflows:
         """Record that a facet worker passed its memory limit, and return a run that must fail, if
         any.
 
-        `tenants` gives the progress of each run that the worker served. Returns one that must fail.
+        `tenants` gives the progress of each run that the worker served.
         """
         for run, progress in tenants.items():
             before = self._strikes[run][1] if self.is_suspect(run, progress) else 0

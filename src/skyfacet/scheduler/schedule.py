@@ -303,7 +303,7 @@ class Schedule(ABC):
     def _succeeded(self, attempt: Attempt, spent: Spent, now: float) -> bool:
         """Record a successful attempt, and return whether its result is the one that counts.
 
-        If so, other attempts at the same unit are called off. If so, its rivals are called off.
+        If so, other attempts at the same unit are called off.
         """
         if not self._end(attempt):
             return False

@@ -33,8 +33,7 @@ _MAX_ACCEPTED_AT_ONCE = 64
 class _Connection(HttpToolsProtocol):
     """One HTTP connection, which tells its requests when the client has disconnected.
 
-    Each request finds `state["disconnected"]`, a `threading.Event`. Each request finds
-    `state["disconnected"]`, a `threading.Event`.
+    Each request finds `state["disconnected"]`, a `threading.Event`.
     """
 
     def __init__(self, server: uvicorn.Server) -> None:
@@ -140,7 +139,7 @@ class Server(uvicorn.Server):
     def _close_excess_connections(self) -> None:
         """Close a tenth of the connections, always the oldest of the user who has the most.
 
-        All unauthenticated clients count as one user. Strangers count as one.
+        All unauthenticated clients count as one user.
         """
         by_user = defaultdict[str | None, list[asyncio.Task[None]]](list)
         for task, connection in reversed(self._open.items()):

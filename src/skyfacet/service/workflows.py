@@ -55,10 +55,7 @@ def duties_of(new: PlanRequest) -> Duties:
 
 
 class WorkflowBuilder:
-    """A builder that turns a user's request into a run's workflow, and stores nothing.
-
-    It stores nothing.
-    """
+    """A builder that turns a user's request into a run's workflow, and stores nothing."""
 
     observation: Observation
     """The observation, or the view of several, that the run reads. It is set by `build`."""

@@ -20,10 +20,7 @@ _MIN_SINE_OF_ELEVATION = 0.05  # any lower, and a patch of the uv plane is not o
 
 @dataclass(frozen=True)
 class _KeyRanges:
-    """The range of sort keys that defines each group of rows in a block, as arrays of [group].
-
-    All arrays are [group].
-    """
+    """The range of sort keys that defines each group of rows in a block, as arrays of [group]."""
 
     first: NDArray[np.uint32]  # the least and greatest sort key of its rows
     last: NDArray[np.uint32]

@@ -108,7 +108,7 @@ def _gaussian_components(
 def _place_shape(shape: Shape, centre: complex, scale: complex, size: int) -> Sources:
     """Rotate and scale a shape, and put it at `centre`.
 
-    Both are fractions of the image's width. Both are shares of the image's width.
+    Both are fractions of the image's width.
     """
     position, axis, ratio, peak = shape.T
     position, axis = (centre + scale * position) * size, scale * axis * size

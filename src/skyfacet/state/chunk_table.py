@@ -76,8 +76,7 @@ def rows_of(encoded: Iterable[bytes]) -> NDArray[np.void]:
 def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.void]) -> Ref:
     """Store one page of a chunk table, and return its reference.
 
-    The reference's size and checksum cover only the page's summaries. The result's size and
-    checksum are of its summaries.
+    The reference's size and checksum cover only the page's summaries.
     """
     summaries = rows["summary"].tobytes()
     checked = np.empty(len(rows), _CHECKED_LOCATION)

@@ -35,8 +35,7 @@ def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
 def advance_drain(catalog: Catalog, node: str, drain: Drain, version: int, fence: int) -> bool:
     """Record the progress of a node's drain, as the coordinator.
 
-    Returns False if the drain was ended meanwhile, or another coordinator has been elected. It
-    fails if the drain was ended meanwhile, or the caller deposed.
+    Returns False if the drain was ended meanwhile, or another coordinator has been elected.
     """
     key = DRAINS + node
     return catalog.commit({key: version, LEADER: fence}, {key: encode(drain)}) is not None

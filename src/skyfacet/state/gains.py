@@ -45,8 +45,7 @@ def _row_bytes(solving: GainSolveSetup) -> int:
 def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:
     """Read one tile of a stored table of gains, as [interval, antenna].
 
-    Gains are normalised and centred here, because that takes the fit of every shard. Normalising
-    and centring wait until now: they take every shard's fit.
+    Gains are normalised and centred here, because that takes the fit of every shard.
     """
     solved = np.frombuffer(read(store, stored.tiles[index]), solution_dtype(stored.solving.centred))
     solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)

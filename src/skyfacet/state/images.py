@@ -60,7 +60,6 @@ def assemble(
     """Assemble a region of an image from its tiles.
 
     `piece` is given a tile's index, its reference and a region of it, and returns those pixels.
-    `piece` is given a tile's index and name, and a part of it to get.
     """
     size, tile = image.geometry.size, image.tile
     rows, columns = (range(size)[side] for side in wanted)

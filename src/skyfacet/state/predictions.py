@@ -42,8 +42,7 @@ def indexed_objects(store: Store, indices: Iterable[Ref], skip_damaged: bool) ->
 class PredictedChunks:
     """An index of which work units hold each predicted chunk.
 
-    A chunk that is cut into parts is absent until all are written. One that is cut into parts is
-    absent until all are written.
+    A chunk that is cut into parts is absent until all are written.
     """
 
     def __init__(self, plan: Plan) -> None:

@@ -280,8 +280,7 @@ def _first_stored_level(
 def _downsample_by_two(cells: NDArray[np.floating], top: int, left: int) -> Cells:
     """Compute the next zoom level, as the maximum of each 2 by 2 cells.
 
-    The cells begin at [top, left] of their level, and one with no partner stands alone. A cell with
-    no partner stands alone.
+    The cells begin at [top, left] of their level, and one with no partner stands alone.
     """
     height, width = cells.shape
     margins = (top % 2, (top + height) % 2), (left % 2, (left + width) % 2)

@@ -83,7 +83,7 @@ class SampleChecksum:
 class RegroupReceipt:
     """The receipt of one unit of regrouping: what it read and wrote.
 
-    All of that is durable. All that it names is durable.
+    All of that is durable.
     """
 
     index: Ref  # a `_RANGE` for each bucket after scattering; otherwise rows of the chunk table

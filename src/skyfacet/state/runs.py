@@ -518,8 +518,7 @@ class Runs:
     def sweep(self, id: str) -> None:
         """Delete the objects of an ended run that its record does not refer to.
 
-        The record can no longer change, so any process may do this. That can no longer change, so
-        anyone may.
+        The record can no longer change, so any process may do this.
         """
         run = self.get(id)
         if run.state in ACTIVE:

@@ -179,8 +179,7 @@ def read_unchecked(store: Store, key: str, start: int, size: int) -> memoryview:
 def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memoryview]:
     """Read a large object in pieces.
 
-    Its checksum is verified only at the end, so trust none before. Trust none until the iteration
-    has ended without error.
+    Its checksum is verified only at the end, so trust none before.
     """
     digest, start = xxhash.xxh3_128(), 0
     for size in sizes:

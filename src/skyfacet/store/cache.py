@@ -60,7 +60,10 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 class Disk(Protocol):
-    """Where entries are kept. A call may take any time, raise `OSError` or give wrong bytes."""
+    """The storage behind a node's cache of chunks.
+
+    A call may take any time, raise `OSError` or give wrong bytes.
+    """
 
     def read(self, group: str, name: str, size: int) -> memoryview | None:
         """Return up to `size` bytes of an entry, or None if there is no such entry."""
@@ -78,7 +81,7 @@ def node_disk() -> Disk | None:
 
 
 class ChunkCache:
-    """One process's way to the cache, for up to `threads` readers at once."""
+    """One process's client of its node's cache of chunks, for up to `threads` readers at once."""
 
     def __init__(self, disk: Disk, threads: int) -> None:
         self._disk = disk
@@ -94,7 +97,10 @@ class ChunkCache:
         return self._reads.run(read, size)
 
     def add(self, key: str, start: int, data: memoryview, expected: str) -> None:
-        """Keep a range. The caller waits, so that the data stay within its budget of memory."""
+        """Add a range of an object to the cache.
+
+        The caller waits, so that the data stay within its budget of memory.
+        """
         self._writes.run(partial(self._disk.write, *_entry(key, start, expected), data), len(data))
 
 
@@ -135,7 +141,10 @@ class CountingReader:
 
 
 def _entry(key: str, start: int, expected: str) -> tuple[str, str]:
-    """Give a range's group and name. The key is in the name because a checksum can be forged."""
+    """Return the group and the name under which a range of an object is cached.
+
+    The key is in the name because a checksum can be forged.
+    """
     name = hashlib.blake2b(f"{key} {start} {expected}".encode(), digest_size=20).hexdigest()
     return "-".join(key.split("/")[:2]), name
 

@@ -39,8 +39,7 @@ class Table(msgspec.Struct, frozen=True):
 class Placement:
     """A chooser of object names that Ceph will place well for this machine.
 
-    Without a table of placement groups, it takes every name that it is offered. Without one, it
-    takes every name that it is offered.
+    Without a table of placement groups, it takes every name that it is offered.
     """
 
     def __init__(self, table: Table, local_writes: bool) -> None:

@@ -136,9 +136,8 @@ class HedgedStore:
 
 
 class _Race(Generic[T]):
-    """Concurrent attempts at one request, which are settled by the first answer, or when all fail.
-
-    It is settled by an answer, or when all fail.
+    """Concurrent attempts at one request, which are settled by the first answer, or
+    when all fail.
     """
 
     def __init__(self, request: Callable[[Store], T]) -> None:

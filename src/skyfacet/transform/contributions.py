@@ -22,8 +22,7 @@ def cut_contributions(
 ) -> Array:
     """Cut a subgrid's [y, x] image into its contributions to some facets, as [facet, y bin, x bin].
 
-    Facets that are next to each other in the list and in one row share half the work. Neighbours in
-    the list that share a row share half the work.
+    Facets that are next to each other in the list and in one row share half the work.
     """
     along_y, along_x = (
         _windowed_transform(faceting, subgrid.y),

@@ -74,8 +74,7 @@ class _Facet:
     def _in_blocks(self, lines: int, step: Callable[[slice], None], coarser: int = 4) -> None:
         """Apply `step` to all the lines of an array, in blocks that are shared among threads.
 
-        A step that needs no scratch memory can take blocks that are `coarser`. One that needs no
-        scratch can take more at a time.
+        A step that needs no scratch memory can take blocks that are `coarser`.
         """
         size = max(1, coarser * BLOCK_POINTS // self._layout.facet_size // 8) * 8  # whole vectors
         blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))

@@ -64,7 +64,7 @@ class PointRows:
         store: NDArray[np.float64],
     ) -> None:
         """Copy these rows' weighted visibilities from a whole chunk's arrays into the unit's
-        buffer. Both arrays are of a whole chunk.
+        buffer.
         """
         for channels, values in self._blocks(band, store):
             own = weights[:, channels] if weights.shape[1] > 1 else weights

@@ -156,8 +156,6 @@ class FacetWorker(Actor[_State]):
         """Drop the cached tiles of all facets that are not, or are not about to be, on this worker.
 
         `facets` are those that `run` is to have here. Memory is promised only to resident facets.
-        Memory is promised only to resident facets, so tiles that are kept for any others, of
-        whichever run, must go.
         """
         staying = {(run, facet) for facet in facets}
         for state in list(self._jobs.values()):
@@ -253,7 +251,7 @@ class FacetWorker(Actor[_State]):
     ) -> Ready | None:
         """Start measuring a facet for an operation.
 
-        `hosts` tell which workers hold its neighbours. `hosts` tell where its neighbours are.
+        `hosts` tell which workers hold its neighbours.
         """
         state, operation = self._open(job), job.operation
         assert isinstance(operation, PerFacet)

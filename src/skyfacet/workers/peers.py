@@ -78,10 +78,7 @@ class PeerCall(Generic[T]):
         return self._times[-1] - self._times[0]
 
     def result(self) -> T:
-        """Wait for the reply, or the peer's exception, for as long as the peer answers pings.
-
-        We wait only while the peer answers pings.
-        """
+        """Wait for the reply, or the peer's exception, for as long as the peer answers pings."""
         for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
             if _arrives(self._reply, QUIET_SECONDS):
                 error = self._reply.exception()

@@ -46,8 +46,7 @@ class ReadAhead:
     ) -> Iterator[Iterator[Future[T]]]:
         """Start prefetching a unit's chunks, and yield an iterator of the reads.
 
-        Asking for the next read says that the last is no longer in use. Asking for the next read
-        says that the last is no longer in use.
+        Asking for the next read says that the last is no longer in use.
         """
         unit = _Unit(read, is_in_memory, deque(sizes))
         try:

@@ -50,10 +50,7 @@ MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
 
 
 class Segment:
-    """An append-only file of a gridder's log, which is deleted once nothing refers to it.
-
-    It is deleted once nothing refers to it.
-    """
+    """An append-only file of a gridder's log, which is deleted once nothing refers to it."""
 
     def __init__(self, folder: str) -> None:
         file = tempfile.TemporaryFile(buffering=0, dir=folder)  # noqa: SIM115
@@ -146,10 +143,7 @@ class UnitLog:
             entry.unwritten = []
 
     def cut(self, attempt: int, facets: list[int], start: int) -> Piece:
-        """Cut a message of contributions from a logged unit, holding only one image at a time.
-
-        Only one image is in memory at a time.
-        """
+        """Cut a message of contributions from a logged unit, holding only one image at a time."""
         entry = self._entries.get(attempt)
         if entry is None or not entry.is_whole:
             raise GoneError

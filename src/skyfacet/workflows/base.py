@@ -80,8 +80,7 @@ class History:
     ) -> StepOutcome:
         """Add a step to the run, and return its outcome, which has results if it has finished.
 
-        Its name must be unique, and is how users ask for its result. Its name must be its own, and
-        is how users ask for its result.
+        Its name must be unique, and is how users ask for its result.
         """
         place = len(self.outcomes)
         record = self._records[place] if place < len(self._records) else None
@@ -214,7 +213,7 @@ class RunDocuments:
     ) -> Dataset:
         """Register an observation and its plan as a step's input.
 
-        For a view, `picks` are its chunks. If the observation is a view, `picks` are its chunks.
+        For a view, `picks` are its chunks.
         """
         if picks:
             observation = replace(observation, table=self.add("picks", picks))

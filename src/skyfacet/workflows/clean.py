@@ -102,7 +102,6 @@ class Cleaner:
         """Add the step that restores the image.
 
         That step measures the last major cycle, and if that diverged, the one before is restored.
-        That measures the last major cycle: if it diverged, restore the one before.
         """
         self.update_psf(None)
         restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning)

@@ -198,10 +198,7 @@ class SelfCalibrator(Cleaner):
     # After a round of minor cycles
 
     def _accept_round(self, round: StepOutcome) -> bool:
-        """Check a round of minor cycles for divergence, and return whether its cycle goes on.
-
-        Return whether the cycle goes on.
-        """
+        """Check a round of minor cycles for divergence, and return whether its cycle goes on."""
         found = round.statistics
         if found.get("nothing_to_gain"):
             return False

@@ -151,8 +151,7 @@ class Pass(ABC, Generic[S, O]):
     async def run(self) -> None:
         """Carry out the pass, and commit its result.
 
-        The workers then free it, unless a later coordinator may adopt it. The workers free it,
-        unless a successor may adopt it.
+        The workers then free it, unless a later coordinator may adopt it.
         """
         try:
             self._spawn(self._publish())

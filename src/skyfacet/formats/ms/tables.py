@@ -22,8 +22,7 @@ _SUBTABLES = {"DATA_DESCRIPTION", "FIELD", "POLARIZATION", "SPECTRAL_WINDOW"}
 def open_main(path: Path, write: bool = False) -> Iterator[Table]:
     """Open a Measurement Set's main table, locked against other writers.
 
-    Casacore's errors within the `with` block are raised as Skyfacet's. Casacore's errors in the
-    body become ours.
+    Casacore's errors within the `with` block are raised as Skyfacet's.
     """
     if not path.exists():
         raise BadInputError(f"There is no Measurement Set at {path}: check the path.")

@@ -91,8 +91,7 @@ class _Lock(_Semaphore):
 class _RLock(_Semaphore):
     """A simulated reentrant lock, whose holder is never preempted.
 
-    Futures take these in order of address, which would otherwise vary from run to run. So a holder
-    is never preempted.
+    Futures take these in order of address, which would otherwise vary from run to run.
     """
 
     _owner: Thread | None = None

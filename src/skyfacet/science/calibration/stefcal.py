@@ -82,8 +82,7 @@ def solve(
 ) -> tuple[NDArray[np.void], SolveStatistics]:
     """Solve for each antenna's gain in one interval, and return the solutions and their fit.
 
-    If the reference antenna is flagged, the next good one takes its place. The next good one stands
-    in for a flagged reference.
+    If the reference antenna is flagged, the next good one takes its place.
     """
     if calibration.balanced:
         sums = _cap_baseline_weights(sums)

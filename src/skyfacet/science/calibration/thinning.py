@@ -31,7 +31,7 @@ def choose_thinned_chunks(
 ) -> NDArray[np.bool_]:
     """Choose the chunks that thinned data keep, as a mask, given each one's first frequency.
 
-    Every solution band keeps some channels of every group of rows. Each band keeps every group.
+    Every solution band keeps some channels of every group of rows.
     """
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
