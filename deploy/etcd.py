@@ -50,6 +50,9 @@ WITNESS_SECONDS = 1.0
 RETRY_SECONDS = 0.3
 STOP_SECONDS = 8.0
 
+GATHER_SECONDS = 10.0
+"""How long a launcher waits for silent ones, when it starts and finds no member running."""
+
 MAX_FAILED_STARTS = 3
 """A disk on which etcd gives up this many times in a row, without ever serving, is unusable."""
 
@@ -172,6 +175,19 @@ class Witness:
         """From each other launcher that answers, the highest count it has heard from this one."""
         return self._about_me(self._ask_all())
 
+    def await_others(self) -> None:
+        """Wait for a while until every other launcher answers, or one has its member running.
+
+        After a restore, a majority of old disks can vouch for each other. Only the restored member
+        knows better, and it may be a little slower to start than they are.
+        """
+        deadline = time.monotonic() + GATHER_SECONDS
+        while time.monotonic() < deadline:
+            answers = self._ask_all().values()
+            if len(answers) == len(self._others) or any(each.count is not None for each in answers):
+                return
+            time.sleep(RETRY_SECONDS)
+
     def _about_me(self, testimonies: Mapping[int, Testimony]) -> list[int]:
         return [each.heard.get(self._index, -_COUNT_MARGIN) for each in testimonies.values()]
 
@@ -226,6 +242,10 @@ class Launcher:
         """Take the operator's word that the disk is current."""
         if self._disk.has_log():
             self._disk.adopt(max([self._disk.record.count, *self._witness.heard_of_me()]))
+
+    def await_others(self) -> None:
+        """Give the launchers that are starting at the same time a chance to be heard."""
+        self._witness.await_others()
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
@@ -317,6 +337,7 @@ def main(
             launcher.trust_disk()
         if bootstrap:
             launcher.bootstrap()
+        launcher.await_others()
         while True:
             try:
                 launcher.run_once()

@@ -76,6 +76,9 @@ the order of starting irrelevant. The first test showed otherwise: two old membe
 vouch for each other, and serve the old catalog until they hear from it. They cannot know better, so the runbook
 gives the order, and a second test shows that they give way when it is not followed.
 
+That left a race for anyone who starts all the members at once, as a service manager does. So a launcher that starts and finds no
+member running now waits up to 10 s for the silent launchers. It costs those 10 s when a whole cluster starts with a machine missing.
+
 SeaweedFS's names for objects are in the same etcd, and go back with it. Our first test deleted a run after the
 backup and found it sound after the restore, since SeaweedFS still reads deleted bytes until it vacuums. With a vacuum
 added, its gateways answered 500 for those names, and `verify` retried for ever. `repair --after-restore` now drops a name

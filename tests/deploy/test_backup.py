@@ -61,6 +61,28 @@ def test_a_backup_under_load_replaces_even_disks_that_survived(tmp_path):
         assert catalog.get("runs/1").value == b"kept"
 
 
+@pytest.mark.parametrize("lateness", [0, 4])
+def test_old_disks_serve_nothing_when_every_member_is_started_at_once(tmp_path, lateness):
+    """The restored member may be the slowest to start, here by `lateness` seconds."""
+    file = tmp_path / "backup"
+    with EtcdCluster(tmp_path) as cluster:
+        etcd_backup.back_up(cluster.members, file)
+        open_catalog(cluster.url).commit({}, {"receipts/later": b""})
+        for server in cluster.servers:
+            server.kill()
+        restored, *others = cluster.servers
+        etcd_backup.restore(file, restored.directory, 0, cluster.members)
+        for server in others:
+            server.start()
+        deadline = time.monotonic() + lateness
+        while time.monotonic() < deadline:
+            assert not any(member.has_quorum() for member in cluster.members[1:])
+            time.sleep(0.1)
+        restored.start()
+        cluster.wait_until_whole()
+        assert receipts(cluster) == [set()] * 3
+
+
 def test_old_disks_that_are_started_first_give_way_to_the_restored_one(tmp_path):
     file = tmp_path / "backup"
     with EtcdCluster(tmp_path) as cluster:
