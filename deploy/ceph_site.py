@@ -49,8 +49,8 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError('Give `redundancy` as 3 or more copies ("3"), or as a code ("4+2")')
         if len(set(self.osds)) < self.width:
             raise ValueError(f"Name at least {self.width} osds for that redundancy")
-        if self.disk_gb < 1:
-            raise ValueError("Give `disk_gb` as at least 1")
+        if self.disk_gb < 2:  # a smaller disk can fill completely before writes are refused
+            raise ValueError("Give `disk_gb` as at least 2")
 
     @property
     def width(self) -> int:
