@@ -46,6 +46,8 @@ chaos: test-tools .venv/dev.stamp
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) $(CHAOS)
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster plain --only random-signal \
 		--faults 15 --overlap 1 --rest 12
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster up --only random-signal \
+		--faults 15 --overlap 1 --rest 12
 	$(BIN)/python -m tests.faults corners --seed $(SEED)
 	$(BIN)/python -m tests.faults commands --seed $(SEED)
 

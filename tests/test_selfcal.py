@@ -128,6 +128,7 @@ def test_faint_sources_with_no_gain_errors_get_longer_intervals_and_come_to_no_h
     assert run.cycles[1].times == 64 > run.cycles[2].times
     assert "left the data as they are" in run.warnings[0] and run.chief_gains is None
     plain = client.wait(client.invert("faint", simulation.image, FOUR, cleaning=FINAL_CLEANING).id)
+    assert run.cycles[-1].noise == pytest.approx(plain.cycles[-1].noise, rel=0.1)
     assert np.abs(client.image(run.id) - client.image(plain.id)).max() < plain.cycles[-1].noise
 
 

@@ -89,7 +89,9 @@ def test_a_large_run_makes_way_for_a_small_one_and_then_finishes(service: Servic
     service.streaming(large)
     small = service.submit("invert", TINY, replace(plan_of(units=4), facet_bytes=plan.facet_bytes))
     wait_for(lambda: service.runs.standing().waiting == (small,), "the small run to wait")
-    assert service.checked(small, TINY).finished < service.checked(large).finished
+    small_finished = service.checked(small, TINY).finished
+    assert 0 < service.runs.get(large).progress < 1, "It must save its work as it makes way."
+    assert small_finished < service.checked(large).finished
 
 
 @pytest.mark.parametrize("kind", ["invert", "predict"])

@@ -96,6 +96,8 @@ def test_true_karoo_chunks_are_found_without_sorting_their_dumps():
     first, last = (simulation.block_summaries(block)["footprint"] for block in (0, 8))
     for footprints_, offset in ((first, 0), (last, simulation.chunk_count - len(last))):
         assert (footprints_["rows"].astype(int) @ footprints_["channels"]) == 1999000 * 16000
+        field = simulation.image.size * simulation.image.pixel
+        assert (footprints_["high"] - footprints_["low"])[:, :2].max() * field < 3200
         for index in range(0, len(footprints_), 61):
             assert_same_footprint(footprints_[index], simulation.sampling(offset + index))
 

@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 from unittest.mock import patch
@@ -152,20 +153,32 @@ def signal_all(processes: Iterable[psutil.Process], number: int) -> None:
 
 
 def kill_as_steps_begin(
-    cluster: Nodes, client: Any, run: str, roles: dict[str, str]
+    cluster: LocalCluster, client: Any, run: str, roles: dict[str, str]
 ) -> list[float]:
-    """For each step named, kill that role on the leader. Returns all the progress that was seen."""
-    seen = [0.0]
-    for name, role in roles.items():
+    """For each step named, kill that role on the leader. Returns all the progress that was seen.
 
-        def reached(name: str = name) -> bool:
-            status = client.status(run)
-            seen.append(status.progress)
-            names = [step.name for step in status.steps]
-            return status.steps[names.index(name) - 1].progress == 1
+    Each step waits at its start until it has been seen, so no kill can land in a later one.
+    """
+    seen, holds = [0.0], cluster.holds
 
-        wait_for(reached, name)
-        cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+    def step_under_way() -> str:
+        status = client.status(run)
+        seen.append(status.progress)
+        assert not status.ended, "The run has ended before every kill was made."
+        return next(step.name for step in status.steps if step.progress < 1)
+
+    def is_waiting(name: str) -> bool:
+        jobs = holds.at_gate(run)  # first, so that they cannot belong to a later step
+        if step_under_way() == name:
+            return bool(jobs)
+        holds.let_through(run, jobs)
+        return False
+
+    with holds.gated(run):
+        for name, role in roles.items():
+            wait_for(partial(is_waiting, name), name)
+            cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
+            assert step_under_way() == name
     return seen
 
 

@@ -7,6 +7,9 @@ Waiting ends as soon as the run is released. The product knows nothing of this.
 
 While any run is held, all facet workers report the same speed. On a crowded machine, one of them
 might otherwise look slow and lose its facets just before the test kills it.
+
+A run can also be gated. Facet workers then start none of its passes until the test lets them, so
+that a fault lands in a chosen step, however short that is.
 """
 
 import functools
@@ -21,6 +24,7 @@ from typing import Any
 
 FOLDER = "SKYFACET_TEST_HOLDS"
 
+_GATES = "gates"
 _GROWTH = 32
 """Over a whole pass on two gridders, the waits would grow by about e to a quarter of this."""
 
@@ -32,7 +36,7 @@ class Holds:
     """A folder for each held run, in which gridders leave an empty file for each step they meet."""
 
     def __init__(self, home: Path) -> None:
-        self._folder = home / "holds"
+        self._folder, self._gates = home / "holds", home / _GATES
 
     @property
     def environment(self) -> dict[str, str]:
@@ -60,9 +64,27 @@ class Holds:
     def release(self, run: str) -> None:
         shutil.rmtree(self._folder / run, ignore_errors=True)
 
+    @contextmanager
+    def gated(self, run: str) -> Iterator[None]:
+        """Meanwhile, stop each new pass of the run at its start, until `let_through` names it."""
+        (self._gates / run).mkdir(parents=True)
+        try:
+            yield
+        finally:
+            (self._gates / run).rename(self._gates / f"{run}-open")
+
+    def at_gate(self, run: str) -> list[str]:
+        """Return the ids of the run's jobs that are waiting to start."""
+        return [job.name for job in (self._gates / run).iterdir() if not job.read_text()]
+
+    def let_through(self, run: str, jobs: list[str]) -> None:
+        for job in jobs:
+            (self._gates / run / job).write_text("open")
+
 
 def install() -> None:
-    """Make this process's gridder wait before each unit of a held run."""
+    """Make this process's gridder wait before each unit of a held run, and its facet worker
+    before each pass of a gated one."""
     from skyfacet.workers.facet_worker import FacetWorker
     from skyfacet.workers.gridder import Gridder
 
@@ -88,4 +110,13 @@ def install() -> None:
     def steady_probe(self: FacetWorker) -> float:
         return _PROBE_SECONDS if any(folder.glob("*")) else probe(self)
 
-    Gridder._attempt, FacetWorker.probe = held_attempt, steady_probe
+    def gated_open(self: FacetWorker, job: Any) -> Any:
+        gate = folder.with_name(_GATES) / job.run / job.id.replace("/", "-")
+        with suppress(FileNotFoundError):  # the run is not gated
+            gate.touch()
+            while not gate.read_text():
+                time.sleep(0.01)
+        return open_job(self, job)
+
+    open_job = FacetWorker._open
+    Gridder._attempt, FacetWorker.probe, FacetWorker._open = held_attempt, steady_probe, gated_open
