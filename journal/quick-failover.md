@@ -65,6 +65,10 @@ minutes, and twice as long each time. Nodes that share an address are not timed 
 
 **The leader gets no facets if four other nodes can share them.** With fewer, the others would each have a third more
 to do or worse, in every pass. Facets that a new leader already holds stay where they are.
+At first the planner did not know of this. With 64 facets on 32 nodes it counted two for each worker, and two workers got three.
+The planner and the coordinator now share one rule (`planning.memory.can_spare_leader`). It spares the leader only if that gives
+no worker more facets than before, or if a quarter of each worker's memory still stays free. Planning every run for one node fewer would
+have been simpler, but would have left that run room for only one of its two w-planes.
 
 **The lease is 3 s, and is renewed in a thread.** A commit to a dead member of etcd hangs for 5 s, which would
 outlast the lease. The leader's next look finds a live member after 1.5 s, and renews through that one.

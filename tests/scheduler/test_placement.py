@@ -1,11 +1,14 @@
 from dataclasses import replace
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.planning import Options, Resources, make_plan
+from skyfacet.planning.memory import MIB, PROCESS_BYTES, facet_worker_bytes
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.placement import MAX_RUNS, Demand, admit, place
+from skyfacet.scheduler.placement import MAX_RUNS, Demand, admit, place, spared
+from skyfacet.simulate import Simulation
 
 
 def worker(name: str, room: int) -> Worker:
@@ -110,3 +113,27 @@ def test_every_run_that_fits_alone_ends(runs, survivors) -> None:
         elif active and not any(queue[name].homeless for name in active):
             del queue[active.pop()]
     assert not any(place(wanting(sizes[name]), (), workers) for name in queue)
+
+
+def placed_alone(demand: Demand, nodes: int, cap: int) -> tuple[int, bool]:
+    """Return the bytes of the busiest worker, and whether the leader was given facets."""
+    workers = [Worker(str(index), str(index), cap) for index in range(nodes)]
+    homes = place(replace(demand, shunned=spared(demand, workers, "0")), [], workers)
+    assert homes
+    return PROCESS_BYTES + max(map(demand.housed(homes).bytes_on, workers)), workers[0] in homes
+
+
+@given(st.integers(1, 70), st.integers(1, 100), st.integers(0, 100))
+def test_the_plan_counts_the_facets_that_sparing_the_leader_gives_to_others(nodes, facets, spare):
+    cap = PROCESS_BYTES + (1 + -(-facets // nodes) * 10 + spare) * MIB
+    busiest, _ = placed_alone(Demand(10 * MIB, MIB, range(facets), {}), nodes, cap)
+    assert busiest == facet_worker_bytes(facets, Resources(1, nodes, cap, cap), 10 * MIB, MIB)
+
+
+@pytest.mark.parametrize(("size", "leader_has_facets"), [(65536, True), (8192, False)])
+def test_64_facets_on_32_nodes_stay_within_their_plan(size, leader_has_facets):
+    simulation = Simulation("karoo", 7, antennas=64, dumps=2, hours=0.001, channels=64, size=size)
+    resources = Resources(128, 32, 64_000 * MIB, 9500 * MIB)
+    plan = make_plan(simulation.image, simulation.footprints(), resources, Options(facets=64))
+    demand = Demand(plan.facet_bytes, plan.overhead_bytes, range(64), {})
+    assert placed_alone(demand, 32, 9500 * MIB) == (plan.facet_worker_bytes, leader_has_facets)

@@ -387,21 +387,16 @@ class Coordinator:
     # Sharing the workers
 
     def _demands(self, now: float) -> dict[str, Demand]:
-        demands, avoided = {}, self._avoided()
+        demands, sluggish = {}, self._fleet.sluggish
+        usable = self._drainer.staying(self._fleet.facet_workers) - sluggish
         for id, entry in self._queue.items():
             if demand := entry.demand(now):
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._quarantine.is_suspect(id, entry.reach)
-                shunned = {*demand.shunned, *avoided}
+                shunned = {*demand.shunned, *sluggish, *spared(demand, usable, self._node)}
                 demand = self._sharing.classified(id, demand, len(self._fleet.gridders))
                 demands[id] = replace(demand, shunned=shunned, alone=alone)
         return demands
-
-    def _avoided(self) -> set[Worker]:
-        """Return the facet workers that get facets only when the rest are full."""
-        sluggish = self._fleet.sluggish
-        usable = self._drainer.staying(self._fleet.facet_workers) - sluggish
-        return sluggish | spared(usable, self._node)
 
     def _admitted(self) -> set[str]:
         return {id for id, entry in self._queue.items() if entry.admitted.done()}
@@ -457,7 +452,9 @@ class Coordinator:
                 self._drainer.vacate(each.schedule, now)
                 each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
                 if not fleet.settling:
-                    each.schedule.rebalance(others, workers - self._avoided(), now)
+                    usable = workers - sluggish
+                    usable -= spared(each.schedule.demand(now), usable, self._node)
+                    each.schedule.rebalance(others, usable, now)
 
     def _feed_all(self) -> None:
         """Hand out units to all gridders in rounds, so each gets a first before any

@@ -46,7 +46,9 @@ def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_til
         slots=slots,
         facet_bytes=facet,
         overhead_bytes=overhead,
-        facet_worker_bytes=fixed + slots * box,
+        facet_worker_bytes=memory.facet_worker_bytes(
+            layout.facet_count, resources, facet, overhead
+        ),
     )
 
 

@@ -10,7 +10,7 @@ from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Boxes, Floats
-from skyfacet.planning.request import Duties
+from skyfacet.planning.request import Duties, Resources
 from skyfacet.science.calibration.gain_sums import term_dtype
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
@@ -38,6 +38,12 @@ MAX_SCRATCH = 640 * MIB
 
 SLACK = 0.92
 """The fraction of a worker's memory limit that a plan may use."""
+
+COMFORTABLE_SHARE = 0.75
+"""Of that share, for facets. The rest is for other runs, and for the facets of a lost worker."""
+
+MIN_HOSTS = 4
+"""The leader is spared facets only if so many other nodes can share them."""
 
 # Bytes for a row: its coordinates, the next unit's, and its geometry. A ray is copied to be sorted.
 _ROW = 180
@@ -146,6 +152,32 @@ def facet_bytes(layout: Layout, slots: int, duties: Duties) -> int:
     model = (duties.subtracting and duties.imaging) * (accumulator - pixel_bytes(layout) // 2)
     kept = duties.keeping * 4 * layout.facet_size**2
     return accumulator + model + kept + shard_bytes(layout, duties)
+
+
+def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: int) -> bool:
+    """Return whether the other workers can hold a run's facets without the leader's.
+
+    The planner and the coordinator both ask, so that the plan counts on what is then done.
+
+    Args:
+        facets: How many the run has.
+        workers: How many facet workers there are, with the leader's.
+        cap: The memory of the smallest, in bytes.
+        facet: The bytes of one facet.
+        overhead: The bytes that the run needs once on each worker.
+    """
+    if workers - 1 < MIN_HOSTS:
+        return False
+    each = math.ceil(facets / (workers - 1))
+    is_comfortable = each * facet + overhead <= COMFORTABLE_SHARE * (SLACK * cap - PROCESS_BYTES)
+    return is_comfortable or each == math.ceil(facets / workers)
+
+
+def facet_worker_bytes(facets: int, resources: Resources, facet: int, overhead: int) -> int:
+    """Bound the busiest facet worker, until facets move. See `can_spare_leader`."""
+    workers = resources.facet_workers
+    workers -= can_spare_leader(facets, workers, resources.facet_memory, facet, overhead)
+    return PROCESS_BYTES + overhead + math.ceil(facets / workers) * facet
 
 
 def shard_bytes(layout: Layout, duties: Duties) -> int:

@@ -94,7 +94,8 @@ def _require_enough_slots(plan: Plan, given: Resources, fit: Callable[[Resources
     if plan.fold_seconds < max(_MAX_REFOLDING * usual, _LONG_REFOLDING * threads):
         return
     facets_each = math.ceil(plan.layout.facet_count / given.facet_workers)
-    step = 1.1 * facets_each * memory.spectrum_bytes(plan.layout) / 0.75 / memory.SLACK
+    step = 1.1 * facets_each * memory.spectrum_bytes(plan.layout)
+    step /= memory.COMFORTABLE_SHARE * memory.SLACK
     for slots in (1, 2, 3, 4, 6, 8, 12):
         cap = math.ceil((given.facet_memory + slots * step) / MIB) * MIB
         if fit(replace(given, facet_memory=cap)).fold_seconds < usual:
@@ -261,7 +262,9 @@ class _LayoutSearch:
             facet_bytes=facet,
             overhead_bytes=overhead,
             gridder_bytes=int(self._fixed + working + outbox),
-            facet_worker_bytes=memory.PROCESS_BYTES + overhead + self._facets_each * facet,
+            facet_worker_bytes=memory.facet_worker_bytes(
+                layout.facet_count, self._resources, facet, overhead
+            ),
             chunks=self._reading_order(units, model.batches(boxes) > 1),
             edges=units.edges,
             costs=model.seconds(boxes),
@@ -359,7 +362,8 @@ class _LayoutSearch:
         """
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
         bare, one = (memory.facet_bytes(layout, slots, self._duties) for slots in (0, 1))
-        return (min(0.75 * spare, spare - overhead) / self._facets_each - bare) // (one - bare)
+        room = min(memory.COMFORTABLE_SHARE * spare, spare - overhead)
+        return (room / self._facets_each - bare) // (one - bare)
 
     def _slots_and_folds(
         self, layout: Layout, units: Boxes, overhead: int = 0

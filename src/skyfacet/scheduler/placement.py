@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.planning.memory import PROCESS_BYTES, can_spare_leader
 from skyfacet.scheduler.messages import Worker
 
 MAX_RUNS = 8
@@ -14,9 +14,6 @@ thinly."""
 
 SMALL_SECONDS = 20.0
 """A run is small if all the gridders together would do it in this time."""
-
-MIN_HOSTS = 4
-"""The leader's node gets no facets if at least this many other nodes can hold them."""
 
 Homes = dict[Worker, Sequence[int]]
 
@@ -47,13 +44,16 @@ def is_small(core_seconds: float, gridders: int) -> bool:
     return core_seconds <= SMALL_SECONDS * gridders
 
 
-def spared(workers: Collection[Worker], leader: str) -> set[Worker]:
-    """Return the leader's facet worker if it should get no facets, unless the others need its help.
+def spared(demand: Demand, workers: Collection[Worker], leader: str) -> set[Worker]:
+    """Return the leading node's facet worker, unless the run would crowd the others without it.
 
     The loss of a leader that holds no facets costs only an election.
     """
-    own = {worker for worker in workers if worker.node == leader}
-    return own if len(workers) - len(own) >= MIN_HOSTS else set()
+    facets = len(demand.homeless) + sum(demand.held.values())
+    cap = min((worker.memory for worker in workers), default=0)
+    if can_spare_leader(facets, len(workers), cap, demand.facet_bytes, demand.overhead_bytes):
+        return {worker for worker in workers if worker.node == leader}
+    return set()
 
 
 def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:
