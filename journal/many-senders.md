@@ -24,6 +24,10 @@ that record's version, so each new sender would have failed the uploads of all t
 
 A single sender uses the log too, so there is one path for files. An archive that numbers its own chunks need not use it.
 
+Every merge goes through all that is known, so a hostile log of 1,024 entries takes minutes to read, and at first an API thread read it.
+A process now merges one entry, or a few cheap ones, by itself. Anything more goes to a child process, 64 entries at a time, which is killed when
+the client leaves. Each owner has one such child at most. Storing the merged result with each entry would have made reading quick, but the storage quadratic.
+
 ## Things that could have given a wrong answer quietly
 
 - **The same file from two senders** would be counted twice, and every tally would agree. Each file has an
@@ -77,6 +81,9 @@ waited, as they should. It was kept for the traffic that it saves.
 
 **The passes.** The invert at first never passed 0%. Its exchange filled every link, and the coordinator's rule for slow links retired
 a healthy machine every few seconds. The rule was switched off for the rest of the trial, the coordinator was restarted, and the run finished in 70 s.
-The rule has since been changed, and has not been tried at this size again. Ceph's watcher also fenced one healthy OSD once.
-In the predict, two facets moved with no fault, and a facet worker peaked at 7,367 MiB where the plan said 6,228. Neither is explained.
+The rule has since been changed, and has not been tried at this size again. Ceph's watcher also fenced one healthy OSD once, and now
+waits far longer if the OSD's machine says that its link is busy.
+In the predict, a facet worker peaked at 7,367 MiB where the plan said 6,228. That is the size of three facets, at 2,309 MiB each once loaded,
+where the plan counted two: the leader had been spared its own ([that is mended](quick-failover.md)). Two facets also moved with no fault. The likely cause is the
+rule that relieves a slow facet worker, but no log was kept. A worker that takes over facets may exceed the plan's figure, though never its cap.
 The OSD of the machine that lost power kept its unsynced writes, so this tried the senders and the service, and not Ceph's durability.

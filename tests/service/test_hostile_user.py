@@ -16,11 +16,17 @@ import pytest
 
 from skyfacet.api.schemas import CHECKSUM_HEADER, NewObservation
 from skyfacet.api.user_schemas import UserSettings
+from skyfacet.data.contents import MAX_DUMPS, Contents, Window
+from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ForbiddenError
 from skyfacet.service.limits import MIB, Limits
+from skyfacet.state import senders
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.store import checksum
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import encode
+from skyfacet.state.senders import MAX_CHANNELS
+from skyfacet.store import checksum, write
 from tests.support.clusters import killable_children, tree, wait_for
 from tests.support.service import NEW, SIMULATION, SMALL, running_service
 
@@ -177,6 +183,53 @@ def test_planning_has_a_deadline_and_a_memory_limit(tmp_path, limit, word):
         answer = Caller(service, "mallory").stream("slow", "cored", SLOW_RECIPE)
         assert answer.status_code == 400
         assert word in answer.json()["message"]
+
+
+def write_costly_declarations(service, name, count):
+    """Put a log in place that this API has not read, as if it had come through another node.
+
+    Each entry is small, but merging it goes through all the channels and dumps of the first.
+    """
+    observation = Observations(service.catalog, service.store).get(name)
+    channels, dumps = np.arange(1.0, MAX_CHANNELS), np.arange(float(MAX_DUMPS))
+    wide = Window(0, tuple(channels.tolist()), (1.0,) * len(channels))
+    first = Contents((wide,), (0, MAX_DUMPS - 1), tuple(dumps.tolist()), ("a",))
+    others = Contents((Window(1, (0.5,), (1.0,)),), (0, 0), (0,), ("a",))
+    for place in range(count):
+        files = (SourceFile("file", str(place), 1),)
+        data = encode(FileSetDescription(observation.pointing, others if place else first, files))
+        entry = senders._Declaration(place, "", write(service.store, f"hostile/{place}", data))
+        service.catalog.commit({}, {senders._key(observation.id, place): encode(entry)})
+
+
+def test_reading_a_costly_log_of_senders_is_killed_when_its_client_leaves(tmp_path):
+    with running_service(tmp_path, NO_TIMEOUTS, killable=True) as service:
+        mallory, ann = Caller(service, "mallory"), Caller(service, "ann")
+        for caller, name, count in ((mallory, "costly", 1024), (ann, "modest", 3)):
+            assert caller.open(name, senders=1024).is_success
+            write_costly_declarations(service, name, count)
+        with mallory.begin("GET /observations/costly/progress"):
+            wait_for(busy_planners, "the replay to begin in a child")
+            progress = ann.request("GET", "/observations/modest/progress", timeout=60).json()
+            assert [each["first_chunk"] for each in progress["deliveries"]] == [0, 1, 2]
+        wait_for(lambda: not busy_planners(), "the replay to be killed", 30)
+
+
+@pytest.mark.parametrize("limit", ["MAX_DECLARED_WINDOWS", "MAX_NAME_CHARACTERS"])
+def test_what_senders_make_an_api_hold_is_bounded_in_all(service, monkeypatch, limit):
+    monkeypatch.setattr(senders, limit, 2)
+    observations = Observations(service.catalog, service.store)
+    observations.open("many", "mallory", NEW.pointing, "", senders=3)
+    contents = Contents((Window(0, (1.0,), (1.0,)),), (0, 0), (0,), ("a",))
+
+    def declare(sender):
+        files = (SourceFile("", str(sender), 1),)
+        observations.declare("many", sender, "", FileSetDescription(NEW.pointing, contents, files))
+
+    declare(0)
+    declare(1)
+    with pytest.raises(BadInputError, match=r"windows|names"):
+        declare(2)
 
 
 def test_a_quota_of_one_byte_lets_nothing_be_stored(service):

@@ -1,7 +1,7 @@
 """What the routes of one API process share: the backends, the budgets, and no state."""
 
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Annotated, Any, TypeVar
 
 from fastapi import Depends, Request
@@ -19,6 +19,7 @@ from skyfacet.state.observations import Observations
 from skyfacet.state.pyramids import Pyramids
 from skyfacet.state.records import Observation
 from skyfacet.state.runs import Runs
+from skyfacet.state.senders import Backlog, DeclaredFiles
 from skyfacet.state.sources import WholeSource, whole_source
 from skyfacet.state.users import Users
 from skyfacet.store import Store
@@ -51,7 +52,7 @@ class Context:
         self.catalog = catalog
         self.store = store
         self.limits = limits
-        self.observations = Observations(catalog, store)
+        self.observations = Observations(catalog, store, self._replay)
         self.models = Models(catalog, store)
         self.runs = Runs(catalog, store)
         self.listing = RunListCache(self.runs)
@@ -79,6 +80,9 @@ class Context:
         """
         return self._children.call(work, deadline) if self._children else work()
 
+    def _replay(self, backlog: Backlog) -> DeclaredFiles:
+        return self.killable(partial(_replay_in_child, self, backlog))
+
     def __reduce__(self) -> tuple[Any, ...]:
         return _context_in_child, (self._urls, self.limits)
 
@@ -92,6 +96,10 @@ class Context:
             source = whole_source(self.store, observation)
             self._sources = dict([*self._sources.items(), (observation.id, source)][-KEPT_SOURCES:])
         return source
+
+
+def _replay_in_child(context: Context, backlog: Backlog) -> DeclaredFiles:
+    return backlog.replay(context.store)
 
 
 @lru_cache(maxsize=1)

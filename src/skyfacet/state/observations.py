@@ -39,7 +39,7 @@ from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
 from skyfacet.state.records import Observation, SimulationSpec, StoredPage, decode, encode, readable
-from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, SenderFiles, Senders
+from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, Replayer, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, read, write
@@ -88,13 +88,13 @@ class Observations:
     It holds no state, so any number of processes may serve one observation at once.
     """
 
-    def __init__(self, catalog: Catalog, store: Store) -> None:
+    def __init__(self, catalog: Catalog, store: Store, replayer: Replayer | None = None) -> None:
         self._catalog = catalog
         self._store = store
         # Dozens of short NumPy calls, each of which gives up the GIL, are quicker in turns.
         self._describing = threading.Lock()
         self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
-        self._senders = Senders(catalog, store)
+        self._senders = Senders(catalog, store, replayer)
         self._tables = lru_cache(4)(partial(ChunkTable, store))
 
     def get(self, name: str) -> Observation:

@@ -5,15 +5,21 @@ declares what it has. Declarations are appended to a log in the catalog, each by
 expects its place to be free, and are never changed. Everything else follows from reading the log in
 order: where each sender's chunks begin, how its windows are numbered, and what the whole holds.
 So every process comes to the same answer, and may keep what it has read.
+
+What it costs to read a log is up to the senders. So a process merges only a little by itself, and
+hands a longer backlog to a `Replayer`, which in the API is a child process that can be killed.
 """
 
 import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import lru_cache
+from itertools import takewhile
 
 from skyfacet.catalog import ABSENT, Catalog, delete_all
 from skyfacet.data.merging import FileSetDescription, SourceFile
-from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.errors import BadInputError, ConflictError, UnavailableError
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.records import Observation, decode, encode
 from skyfacet.store import Ref, Store, checksum, read, write
@@ -24,10 +30,14 @@ RECORD_BYTES = 500
 MAX_CHUNKS = 10**9
 MAX_FILES = 2**16
 MAX_CHANNELS = 2**18
+MAX_DECLARED_WINDOWS = 2**20  # a window counts once for each sender that declares it
+MAX_NAME_CHARACTERS = 2**25  # of all files' names and identities
 """The limits on a whole observation, which bound what an API process must hold."""
 
 _READ_AT_ONCE = 64
 _CACHED_LOGS = 8
+_QUICK_BYTES = 4 * 2**20  # to decode and merge, which takes about a tenth of a second
+_WAIT_SECONDS = 5.0  # for another request that is reading the same owner's logs
 
 
 @dataclass(frozen=True)
@@ -73,12 +83,41 @@ class DeclaredFiles:
         return DeclaredFiles((*self.each, delivery), whole, self.chunks + description.chunks)
 
 
+@dataclass(frozen=True)
+class Backlog:
+    """Declarations that a process has not merged yet, and the result of those before them."""
+
+    known: DeclaredFiles
+    declarations: Sequence[_Declaration]
+
+    def replay(self, store: Store) -> DeclaredFiles:
+        deliveries = self.known
+        for each in self.declarations:
+            description = decode(FileSetDescription, read(store, each.description))
+            deliveries = deliveries.extended(each.sender, each.fingerprint, description)
+        return deliveries
+
+    @property
+    def is_quick(self) -> bool:
+        """Whether it costs little, or no more than did the request that made its one entry."""
+        whole = self.known.whole
+        size = sum(each.description.size for each in self.declarations)
+        if whole:  # every merge goes through all that is known
+            channels = sum(len(window.frequencies) for window in whole.contents.windows)
+            items = channels + len(whole.contents.dumps) + len(whole.contents.antennas)
+            size += 16 * (items + len(whole.files))
+        return len(self.declarations) == 1 or len(self.declarations) * size <= _QUICK_BYTES
+
+
+Replayer = Callable[[Backlog], DeclaredFiles]
+"""Returns the result of `Backlog.replay`, and may compute it in another process."""
+
+
 class _DeclarationLog:
     """This process's cached copy of one observation's log of declarations by senders."""
 
     def __init__(self) -> None:
         self.deliveries = DeclaredFiles()
-        self.lock = threading.Lock()
 
 
 class Senders:
@@ -87,9 +126,11 @@ class Senders:
     Safe to share between threads.
     """
 
-    def __init__(self, catalog: Catalog, store: Store) -> None:
+    def __init__(self, catalog: Catalog, store: Store, replayer: Replayer | None = None) -> None:
         self._catalog = catalog
         self._store = store
+        self._replayer = replayer
+        self._turns: dict[str, threading.Lock] = {}  # by owner
         self._log = lru_cache(_CACHED_LOGS)(lambda observation_id: _DeclarationLog())
 
     def deliveries(self, observation: Observation, up_to_chunk: int = MAX_CHUNKS) -> DeclaredFiles:
@@ -97,22 +138,37 @@ class Senders:
         `up_to_chunk`.
         """
         log = self._log(observation.id)
-        if up_to_chunk < (known := log.deliveries).chunks:
-            return known
-        with log.lock:
-            while (count := len(log.deliveries.each)) < observation.senders:
-                places = range(count, min(count + _READ_AT_ONCE, observation.senders))
-                keys = [_key(observation.id, place) for place in places]
-                entries = self._catalog.get_many(keys)
-                for key in keys:
-                    if key not in entries:
-                        return log.deliveries
-                    found = decode(_Declaration, entries[key].value)
-                    description = decode(FileSetDescription, read(self._store, found.description))
-                    log.deliveries = log.deliveries.extended(
-                        found.sender, found.fingerprint, description
-                    )
-            return log.deliveries
+        while up_to_chunk >= (known := log.deliveries).chunks:
+            backlog = self._backlog(observation, known)
+            if not backlog.declarations:
+                break
+            with self._turn(observation.owner):
+                if log.deliveries is not known:
+                    continue
+                if self._replayer and not backlog.is_quick:
+                    log.deliveries = self._replayer(backlog)
+                else:
+                    log.deliveries = backlog.replay(self._store)
+        return log.deliveries
+
+    def _backlog(self, observation: Observation, known: DeclaredFiles) -> Backlog:
+        """Read the next declarations: so few that a replay which is stopped loses little."""
+        places = range(observation.senders)[len(known.each) :][:_READ_AT_ONCE]
+        keys = [_key(observation.id, place) for place in places]
+        entries = self._catalog.get_many(keys) if keys else {}
+        found = takewhile(entries.__contains__, keys)
+        return Backlog(known, [decode(_Declaration, entries[key].value) for key in found])
+
+    @contextmanager
+    def _turn(self, owner: str) -> Iterator[None]:
+        """Let each owner's observations have one replay at a time."""
+        lock = self._turns.setdefault(owner, threading.Lock())
+        if not lock.acquire(timeout=_WAIT_SECONDS):
+            raise UnavailableError("The senders' declarations are being read: try again shortly.")
+        try:
+            yield
+        finally:
+            lock.release()
 
     def try_to_declare(
         self,
@@ -196,6 +252,13 @@ def _require_within_limits(deliveries: DeclaredFiles) -> None:
             f"An observation may have {MAX_FILES:,} files, {MAX_CHANNELS:,} channels and "
             f"{MAX_CHUNKS:,} chunks: ingest these files as several observations."
         )
+    if sum(len(each.window_numbers) for each in deliveries.each) > MAX_DECLARED_WINDOWS:
+        raise BadInputError(
+            f"An observation's senders may declare {MAX_DECLARED_WINDOWS:,} spectral windows "
+            "between them: use fewer senders."
+        )
+    if sum(len(file.name) + len(file.identity) for file in files) > MAX_NAME_CHARACTERS:
+        raise BadInputError("The names of the files are too long: shorten them.")
 
 
 def _contents_key(observation_id: str) -> str:
