@@ -19,6 +19,7 @@ from contextlib import suppress
 from typing import Any
 
 import msgspec
+import psutil
 
 from deploy.ceph_site import CephSite, bucket_name
 from skyfacet.certificates import Keys
@@ -34,6 +35,10 @@ SLOW_ROUNDS = 4
 """An OSD is slow if, in this many rounds running, its probe takes at least `MIN_SLOW_SECONDS`, and
 `SLOW_RATIO` times as long as the next slowest. A round is one second."""
 
+BUSY_RATE, BUSY_SECONDS, BUSY_SLOW_ROUNDS = 40e6, 5, 30
+"""A machine is busy if its link has carried so many bytes in one of the last few seconds. A probe
+then queues behind the machine's own traffic, so its OSD must be slow for many more rounds."""
+
 CATCH_UP_SECONDS = 15
 """An OSD may be slow for this long after it starts, unless it has been fenced lately."""
 
@@ -46,6 +51,9 @@ CROWDED_MARGIN = 0.08
 _FENCES = "skyfacet/fence/"
 """In the monitors' own keys: the length of each OSD's present or next fence."""
 
+_BUSY = "skyfacet/busy/"
+"""Likewise: whether each machine is busy, as it last said itself."""
+
 
 def run(site: CephSite, host: str, keys: Keys) -> None:
     """Do this machine's duties for ever."""
@@ -54,6 +62,7 @@ def run(site: CephSite, host: str, keys: Keys) -> None:
     duties: list[tuple[Callable[[], None], float]] = []
     if host in site.osds:
         duties.append((Prober(admin, host, period).round, 1.0))
+        duties.append((Traffic(admin, host).report, 1.0))
     if host in site.monitors:
         duties.append((Fences(admin).review, 1.0))
         duties.append((Publisher(admin, site.pool).publish, 2 * period))
@@ -88,6 +97,7 @@ class Prober:
         self._threads = ThreadPoolExecutor(4 * PEERS, "probe")
         self._probes: dict[int, tuple[float, Future[float]]] = {}
         self._peers: list[int] = []
+        self._hosts: dict[int, str] = {}
         self._starts: dict[int, tuple[int, float]] = {}  # each OSD's first map, and when we saw it
         self._next_refresh = 0.0
         self._suspect: int | None = None
@@ -102,11 +112,15 @@ class Prober:
         self._suspect = suspect
         if suspect is not None and self._rounds >= SLOW_ROUNDS:
             has_caught_up = time.monotonic() - self._starts[suspect][1] >= CATCH_UP_SECONDS
-            if has_caught_up or suspect in _fence_lengths(self._admin):
+            if not (has_caught_up or suspect in _fence_lengths(self._admin)):
+                return
+            if self._rounds >= BUSY_SLOW_ROUNDS or not _is_busy(
+                self._admin, self._hosts.get(suspect)
+            ):
                 fence(self._admin, suspect)
 
     def _find_peers(self) -> list[int]:
-        hosts = _hosts(self._admin)
+        hosts = self._hosts = _hosts(self._admin)
         osds = [osd for osd in self._admin.monitor("osd dump")["osds"] if osd["up"]]
         for osd in osds:
             if self._starts.get(osd["osd"], (None,))[0] != osd["up_from"]:
@@ -133,6 +147,38 @@ class Prober:
         with suppress(OSError):  # a refusal is quick, and a timeout is slow
             self._admin.osd(peer, "bench", bytes(PROBE_BYTES), count=4096, size=4096)
         return time.monotonic() - started
+
+
+class Traffic:
+    """Tells the other machines whether this one is busy. It writes only when that changes."""
+
+    def __init__(self, admin: Connection, host: str) -> None:
+        self._admin, self._key = admin, f"{_BUSY}{bucket_name(host)}"
+        self._last = time.monotonic(), _bytes_carried()
+        self._busy_until = 0.0
+        self._reported: bool | None = None
+
+    def report(self) -> None:
+        (then, before), self._last = self._last, (time.monotonic(), _bytes_carried())
+        now, carried = self._last
+        if carried - before > BUSY_RATE * (now - then):
+            self._busy_until = now + BUSY_SECONDS
+        if (busy := now < self._busy_until) != self._reported:
+            self._reported = None  # a call that fails may still have taken effect
+            self._admin.monitor("config-key set", key=self._key, val=str(int(busy)))
+            self._reported = busy
+
+
+def _bytes_carried() -> int:
+    """Count both ways on the busiest interface, since a tunnel's bytes count on two."""
+    interfaces = psutil.net_io_counters(pernic=True).items()
+    carried = (each.bytes_sent + each.bytes_recv for name, each in interfaces if name != "lo")
+    return max(carried, default=0)
+
+
+def _is_busy(admin: Connection, bucket: str | None) -> bool:
+    key = f"{_BUSY}{bucket}"
+    return admin.monitor("config-key dump", key=key).get(key) == "1"
 
 
 def fence(admin: Connection, number: int) -> None:

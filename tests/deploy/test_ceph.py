@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from deploy import ceph_keys, ceph_watch
+from deploy.ceph_site import bucket_name
 from deploy.ceph_watch import outlier
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
@@ -182,3 +183,44 @@ def test_only_one_far_slower_peer_is_an_outlier():
     assert outlier({1: 0.4, 2: 0.7, 3: 2.0}) is None  # all are busy
     assert outlier({1: 0.01, 2: 3.0, 3: 4.0}) is None  # the prober's own link is slow
     assert outlier({1: 0.01, 2: 3.0}) is None
+
+
+class FakeMonitor:
+    """Four machines with one OSD each, and the monitors' keys."""
+
+    def __init__(self) -> None:
+        self.keys: dict[str, str] = {}
+        self.writes = 0
+
+    def monitor(self, command: str, key: str = "", val: str = ""):
+        self.writes += command == "config-key set"
+        self.keys |= {key: val} if command == "config-key set" else {}
+        hosts = [{"type": "host", "name": bucket_name(f"m{i}"), "children": [i]} for i in range(4)]
+        return {
+            "osd tree": {"nodes": hosts},
+            "osd dump": {"osds": [{"osd": i, "up": 1, "up_from": 1} for i in range(4)]},
+            "config-key dump": {k: v for k, v in self.keys.items() if k.startswith(key)},
+        }.get(command)
+
+
+@pytest.mark.parametrize(
+    ("rate", "rounds"), [(1e6, ceph_watch.SLOW_ROUNDS), (300e6, ceph_watch.BUSY_SLOW_ROUNDS)]
+)
+def test_a_machine_whose_link_is_full_must_be_slow_for_much_longer(monkeypatch, rate, rounds):
+    admin, fenced, now = FakeMonitor(), [], 0.0
+    monkeypatch.setattr(ceph_watch, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(ceph_watch, "_bytes_carried", lambda: rate * now)
+    monkeypatch.setattr(ceph_watch, "fence", lambda _, number: fenced.append(number))
+    prober, traffic = ceph_watch.Prober(admin, "m0", 1), ceph_watch.Traffic(admin, "m3")
+    seconds = dict.fromkeys(range(4), 0.01)
+    monkeypatch.setattr(prober, "_measure", lambda: seconds)
+    for _ in range(ceph_watch.CATCH_UP_SECONDS + 1):
+        now += 1
+        traffic.report()
+        prober.round()
+    seconds[3], since = 0.9, now
+    while not fenced and now < 100:
+        now += 1
+        traffic.report()
+        prober.round()
+    assert (fenced, now - since, admin.writes) == ([3], rounds, 1)
