@@ -191,6 +191,26 @@ def test_the_commands_solve_export_and_correct(cluster, client, tmp_path) -> Non
     assert "no antenna m000" in shell.refusal("solve set --model sky.fits --reference m000")
 
 
+def test_a_solve_warns_if_it_flags_over_half_its_gains_and_fails_if_all(cluster, client, tmp_path):
+    shell = Shell(cluster.home, tmp_path)
+    options = " ".join(f"--set {name}={value}" for name, value in POINTS.items())
+    shell.run(f"simulate standin --name weak --model sky.fits --set channels=2 {options}")
+
+    def solve(min_snr: float) -> tuple[int, str]:
+        command = shell.start(f"solve weak --model sky.fits --min-snr {min_snr} -o out.zarr")
+        errors = command.communicate()[1]
+        return command.returncode, errors
+
+    status, errors = solve(1e9)
+    assert status != 0 and "Every gain of run" in errors
+    assert not (tmp_path / "out.zarr").exists()
+
+    every = client.wait(shell.run("solve weak --model sky.fits --min-snr 0 --detach").strip())
+    assert not every.warnings
+    status, errors = solve(float(np.quantile(client.gains(every.id).snr, 0.75)))
+    assert status == 0 and "the solve flagged 75% of its gains" in errors
+
+
 def assert_losoto_reads(path, gains, pointing) -> None:
     from losoto.h5parm import h5parm
 
