@@ -2,8 +2,10 @@
 
 import itertools
 import json
+import os
 import random
 import re
+import ssl
 import threading
 import time
 from base64 import b64decode
@@ -61,7 +63,8 @@ class Load:
         """The ids of the runs that set it."""
         self.last_looks: list[Callable[[], None]] = []
         """What users want to have read once more, when the faults have stopped."""
-        self._http, self._token = httpx.Client(trust_env=False), token
+        trusted = ssl.create_default_context(cafile=os.environ.get("SKYFACET_CA_FILE"))
+        self._http, self._token = httpx.Client(trust_env=False, verify=trusted), token
         self._stopping, self._stopped = threading.Event(), threading.Event()
         self._users: list[threading.Thread] = []
         self._observations: list[str] = []
