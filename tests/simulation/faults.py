@@ -6,10 +6,10 @@ faults leave the cluster alone for long enough.
 
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from skyfacet.runtime.simulated.actors import Loss
-from skyfacet.runtime.simulated.backends import Write
+from skyfacet.runtime.simulated.backends import Fate, Write
 from skyfacet.runtime.simulated.world import Machine, Process
 from tests.faults.inside.hooks import STEPS, describe_commit
 from tests.simulation.cluster import Cluster
@@ -18,9 +18,17 @@ from tests.simulation.judge import Judge
 LONGEST_FAULT = 45.0
 """Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""
 
+RARE_REQUEST_ODDS = 3.0
+"""The nth request of one kind fails with a chance of this over n + 8."""
+
 
 class Faults:
-    """Three streams: disruptive faults with time to recover, small ones, and ones at commits."""
+    """Three streams: disruptive faults with time to recover, small ones, and ones at commits.
+
+    Random times seldom coincide with a request that is made once in a run, or between runs. So
+    requests to the store and the catalog also fail by kind, and a rare kind fails nearly as many
+    times as a common one. These failures are counted apart, because no run need be going.
+    """
 
     def __init__(self, cluster: Cluster, judge: Judge, counts: Counter[str], wanted: int) -> None:
         self.left = wanted
@@ -28,6 +36,7 @@ class Faults:
         self._world, self._random = cluster.world, cluster.world.random
         self._traps: dict[str, list[str]] = {"before": [], "after": []}  # steps of commits
         self._doubts = self._losses = 0  # writes and calls that are to go wrong
+        self._requests = Counter[tuple[str, ...]]()  # by kind
         disruptive = [
             self.kill_process,
             self.kill_node,
@@ -52,6 +61,7 @@ class Faults:
         self._strike_now_and_then([self.strike_at_commit_step], self._random.uniform(2, 20))
         cluster.runtime.loss_of = self._loss_of
         for server in (cluster.store, cluster.catalog):
+            server.fails_read = lambda sender, keys: self._request_fails(sender, "read", keys)
             server.on_send.append(self._before_write)
             server.on_effect.append(lambda write: self._spring("after", write))
 
@@ -161,7 +171,45 @@ class Faults:
         if self._doubts and self._may_strike and self._random.random() < chance:
             self._doubts -= 1
             self._leave_in_doubt(write)
+        elif self._request_fails(write.sender, write.verb, write.keys):
+            if write.verb == "commit" and self._random.random() < 0.3:
+                self._stall(write.sender)
+            else:
+                write.fate = self._any_fate(write)
         self._spring("before", write)
+
+    def _stall(self, sender: Process) -> None:
+        """Let a rival commit first. A coordinator's node may stall for long enough to depose it."""
+        if sender in self._cluster.fences and self._may_strike and self._random.random() < 0.5:
+            self._pause_node(sender.machine)
+        else:
+            sender.pause(self._duration(3))
+
+    def _request_fails(self, sender: Process, verb: str, keys: Collection[str]) -> bool:
+        if self.left <= 0:
+            return False
+        kind = re.sub(r"\d", "", sender.name), verb, *sorted(set(map(self._kind_of_key, keys)))
+        self._requests[kind] += 1
+        if self._random.random() >= RARE_REQUEST_ODDS / (self._requests[kind] + 8):
+            return False
+        self._counts["further requests failed, chosen by kind"] += 1
+        self._world.record(f"FAULT in a request: {' '.join(kind)}")
+        return True
+
+    def _kind_of_key(self, key: str) -> str:
+        """Return the key without its ids, and with the state of the run that owns it, if any.
+
+        So `runs/ID/manifest-3fa0` may give `runs/complete/manifest`, and `queue/ID` gives `queue`.
+        """
+        folder, *rest = key.split("/")
+        if folder not in ("runs", "observations") or len(rest) < 2:
+            return folder
+        run = self._judge.latest.get(rest[0])
+        return f"{folder}/{run.state if run else ''}/{rest[1].partition('-')[0]}"
+
+    def _any_fate(self, write: Write) -> Fate:
+        fates: list[Fate] = ["unanswered", "late", "racing", "lost"]
+        return self._random.choice([*fates, "unsynced"] if write.verb == "put" else fates)
 
     def _spring(self, moment: str, write: Write) -> None:
         traps = self._traps[moment]
@@ -184,7 +232,7 @@ class Faults:
             self._pause_node(write.sender.machine)
 
     def _leave_in_doubt(self, write: Write) -> None:
-        write.fate = self._random.choice(["unanswered", "late", "lost"])
+        write.fate = self._any_fate(write)
         self._count("write with an unknown outcome", f"a {write.verb} is {write.fate}")
 
     def _pause_node(self, machine: Machine) -> None:

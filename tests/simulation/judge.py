@@ -14,6 +14,8 @@ from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import Process
 from skyfacet.service.views import run_status
 from skyfacet.state.checkpoints import read_checkpoint
+from skyfacet.state.chunk_objects import folder
+from skyfacet.state.observations import Observations
 from skyfacet.state.predictions import read_index
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -84,6 +86,18 @@ class Judge:
         for id, named in self._named.items() if write.verb == "delete" else ():
             for ref, promise in named.items():
                 require(ref.key != write.key, promise, f"{ref.key} was deleted, but {id} needs it.")
+        if write.verb == "delete":
+            self._require_not_accepted(write.key)
+
+    def _require_not_accepted(self, deleted: str) -> None:
+        """An accepted chunk must not be deleted, even if a repeated request would put it back."""
+        observations = Observations(self._cluster.catalog.contents, self._cluster.store.contents)
+        for each in observations.all():
+            if deleted.startswith(folder(each.id)):
+                chunks = (chunk for page in observations.stored_chunks(each.name) for chunk in page)
+                named = {ref.key for ref in _refs_in(each)}
+                needed = deleted in named or any(chunk.key == deleted for chunk in chunks)
+                require(not needed, 4, f"{deleted} was deleted, but {each.name} needs it.")
 
     def _after_commit(self, write: Write) -> None:
         for key in write.delete:

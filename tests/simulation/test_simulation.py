@@ -17,6 +17,10 @@ PROMISE_BROKEN_BY = {
     "progress-from-memory": 5,
     "delete-before-commit": 5,
     "no-fence": 2,
+    "delete-repeated-chunk": 4,
+    "sweep-without-manifest": 2,
+    "trust-listing": 3,
+    "share-ledger": 5,
 }
 
 

@@ -194,6 +194,8 @@ class User:
                     self._ask(lambda api: api.runs.cancel(id))
                 elif chance < 0.02 or status.paused:
                     self._ask(lambda api: api.runs.amend(id, paused=not status.paused))
+                elif chance < 0.3:  # this changes nothing, but makes a coordinator's commit fail
+                    self._ask(lambda api: api.runs.amend(id, paused=False))
             if kind == "predict":
                 self._read_predicted(id, self._random.randrange(len(self._chunks)), seen)
         allowed = ("complete", "cancelled") if cancelled else ("complete",)

@@ -8,12 +8,17 @@ from typing import Any
 import numpy as np
 
 from skyfacet.coordinator import loop
+from skyfacet.errors import UnavailableError
 from skyfacet.runtime import FencedWorker
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.service import views
 from skyfacet.state import predictions
+from skyfacet.state.checkpoints import Ledger
 from skyfacet.state.commits import DeposedError, FencedRun
-from skyfacet.store import Bytes
+from skyfacet.state.observations import Observations
+from skyfacet.state.runs import Runs
+from skyfacet.store import Bytes, Ref, checksum
+from skyfacet.workers import write_behind
 from skyfacet.workers.resident import ResidentFacet
 
 LATE_SECONDS = 4.0
@@ -97,6 +102,42 @@ def no_fence(_: Any) -> None:
     FencedWorker.call = lambda self, _, *rest, **keywords: call(self, None, *rest, **keywords)
 
 
+def delete_repeated_chunk(_: Any) -> None:
+    """A request whose commit fails deletes its object, though its first attempt has named it."""
+    Observations._delete_unless_named = lambda self, _, key, indices: self._store.delete(key)
+
+
+def sweep_without_manifest(_: Any) -> None:
+    """A manifest that the store fails to return is taken to name nothing."""
+    artifacts = Runs._artifacts
+
+    def forgiving(self: Runs, run: Any, step: Any, *rest: Any, **keywords: Any) -> Any:
+        with suppress(() if "visibilities" in step.makes else UnavailableError):
+            yield from artifacts(self, run, step, *rest, **keywords)
+
+    Runs._artifacts = forgiving
+
+
+def trust_listing(_: Any) -> None:
+    """A failed put of predicted chunks counts as durable if the store lists the object."""
+    write = write_behind.write
+
+    def hopeful(store: Any, key: str, data: Bytes) -> Ref:
+        try:
+            return write(store, key, data)
+        except UnavailableError:
+            if key not in store.keys(key.rpartition("/")[0] + "/"):
+                raise
+        return Ref(key, len(data), checksum(data))
+
+    write_behind.write = hopeful
+
+
+def share_ledger(_: Any) -> None:
+    """A snapshot shares its facet's ledger, which gains units while the checkpoint is written."""
+    Ledger.copy = lambda self: self
+
+
 def _write_behind(store: Any, part_of_key: str) -> None:
     """Such objects wait in the writer's memory, where only the writer can read them."""
     put, get, cache = store.put, store.get, {}
@@ -123,5 +164,9 @@ BUGS = {
         progress_from_memory,
         delete_before_commit,
         no_fence,
+        delete_repeated_chunk,
+        sweep_without_manifest,
+        trust_listing,
+        share_ledger,
     )
 }

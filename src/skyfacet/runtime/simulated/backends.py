@@ -18,9 +18,11 @@ TIMEOUT_SECONDS = 5.0
 LATEST_ARRIVAL = 30.0
 """Seconds after which a write that its sender has given up may still take effect."""
 
-Fate = Literal["answered", "unanswered", "late", "lost"]
+Fate = Literal["answered", "unanswered", "late", "racing", "unsynced", "lost"]
 """Unless a write is answered, its sender gets `UnavailableError`. An unanswered write has taken
-effect by then, a late one takes effect afterwards, and a lost one never does."""
+effect by then, a late one takes effect afterwards, and a lost one never does. A racing write is
+late, and arrives just ahead of the next write to the same keys, which is usually its own repeat.
+An unsynced put can be read and listed at once, but is not synced for a long time."""
 
 
 @dataclass
@@ -37,6 +39,10 @@ class Write:
     delete: Collection[str] = ()
     fate: Fate = "answered"
 
+    @property
+    def keys(self) -> list[str]:
+        return [self.key] if self.key else [*self.put, *self.delete]
+
 
 class _Server:
     def __init__(self, network: Network, name: str) -> None:
@@ -46,13 +52,19 @@ class _Server:
         self.on_effect: list[Callable[[Write], object]] = []
         """The observers that are called when a write has taken effect, before its sender can
         know."""
+        self.fails_read: Callable[[Process, Collection[str]], bool] = lambda sender, keys: False
+        """Decides whether a read of these keys or prefixes fails."""
         self._network, self._world = network, network.world
+        self._racing: list[tuple[Write, Callable[[], None]]] = []
 
-    def _read(self, read: Callable[[], T], seconds: float = 0.0) -> T:
+    def _read(self, keys: Collection[str], read: Callable[[], T], seconds: float = 0.0) -> T:
         """Simulate a read, whose answer is true either at the call's start or at its end."""
         thread = this_thread()
         self._connect(thread.process)
         seconds += self._network.latency(thread.process.machine, self.machine)
+        if self.fails_read(thread.process, keys):
+            thread.block(seconds)
+            raise self._unavailable()
         if self._world.random.random() < 0.5:
             thread.block(seconds)
             return read()
@@ -62,9 +74,15 @@ class _Server:
 
     def _write(self, write: Write, apply: Callable[[], Any], seconds: float = 0.0) -> Any:
         """Simulate a write, which once sent takes effect whatever becomes of its sender."""
-        thread, answers = this_thread(), []
+        thread, answers = this_thread(), list[Any]()
 
         def arrive() -> None:
+            if answers:  # a racing write that has arrived already
+                return
+            self._racing = [each for each in self._racing if each[0] is not write]
+            for rival, let_arrive in self._racing:
+                if rival.keys == write.keys and write.fate != "racing":
+                    let_arrive()
             answers.append(apply())
             subject = write.key or " ".join([*write.put, *(f"-{key}" for key in write.delete)])
             self._world.record(f"{write.sender.name}: {write.verb} {subject} -> {answers[0]}")
@@ -78,14 +96,22 @@ class _Server:
         if write.sender.pauses or not write.sender.alive:  # an observer has struck
             thread.block(0)
         there, back = (self._network.latency(write.sender.machine, self.machine) for _ in "ab")
+        round_trip = there + back
         if write.fate == "late":
             there = TIMEOUT_SECONDS / 5 + LATEST_ARRIVAL * self._world.random.random() ** 3
+        elif write.fate == "racing":
+            there = LATEST_ARRIVAL
+            self._racing.append((write, arrive))
         if write.fate != "lost":
             self._world.after(there, arrive)
-        if write.fate != "answered" or there + back > TIMEOUT_SECONDS:
-            thread.block(TIMEOUT_SECONDS / 5 if write.fate != "answered" else TIMEOUT_SECONDS)
+        if write.fate != "answered":
+            # A slow failure is hidden by the hedged store's second attempt, unlike a prompt one.
+            thread.block(round_trip + self._world.random.choice([0, TIMEOUT_SECONDS / 5]))
             raise self._unavailable()
-        thread.block(there + seconds + back + 1e-9)
+        if round_trip > TIMEOUT_SECONDS:
+            thread.block(TIMEOUT_SECONDS)
+            raise self._unavailable()
+        thread.block(round_trip + seconds + 1e-9)
         return answers[0]
 
     def _connect(self, sender: Process) -> None:
@@ -105,16 +131,16 @@ class SimulatedCatalog(_Server):
         self.contents = MemoryCatalog()
 
     def get(self, key: str) -> Entry | None:
-        return self._read(lambda: self.contents.get(key))
+        return self._read([key], lambda: self.contents.get(key))
 
     def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
-        return self._read(lambda: self.contents.get_many(keys))
+        return self._read(keys, lambda: self.contents.get_many(keys))
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        return self._read(lambda: self.contents.scan(prefix))
+        return self._read([prefix], lambda: self.contents.scan(prefix))
 
     def versions(self, prefix: str) -> dict[str, int]:
-        return self._read(lambda: self.contents.versions(prefix))
+        return self._read([prefix], lambda: self.contents.versions(prefix))
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
@@ -146,21 +172,26 @@ class SimulatedStore(_Server):
 
     def put(self, key: str, *parts: Bytes) -> None:
         data, seconds, power_cuts = b"".join(parts), self._disk_time(key), self._power_cuts
+        write = Write(this_thread().process, "put", check_key(key))
 
         def apply() -> int:
             self.contents.put(key, data)
-            self._world.after(seconds, self._sync, key)
+            self._world.after(
+                LATEST_ARRIVAL if write.fate == "unsynced" else seconds, self._sync, key
+            )
             return len(data)
 
-        self._write(Write(this_thread().process, "put", check_key(key)), apply, seconds)
+        self._write(write, apply, seconds)
         if power_cuts != self._power_cuts:
             raise self._unavailable()
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
-        return self._read(lambda: self.contents.get(key, length, start), self._disk_time(key))
+        return self._read(
+            [key], lambda: self.contents.get(key, length, start), self._disk_time(key)
+        )
 
     def keys(self, prefix: str) -> Iterator[str]:
-        return iter(self._read(lambda: list(self.contents.keys(prefix))))
+        return iter(self._read([prefix], lambda: list(self.contents.keys(prefix))))
 
     def delete(self, key: str) -> None:
         def apply() -> bool:
@@ -171,7 +202,7 @@ class SimulatedStore(_Server):
         self._write(Write(this_thread().process, "delete", check_key(key)), apply)
 
     def health(self) -> Health:
-        return self._read(self.contents.health)
+        return self._read([], self.contents.health)
 
     def cut_power(self) -> None:
         """Simulate a power cut, which loses every change that has not been synced yet."""

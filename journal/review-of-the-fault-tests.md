@@ -1,0 +1,67 @@
+# A review of the simulation and of the fault tests
+
+This review was made independently of the code. It planted bugs to test the simulation, and checked every change to the
+fault tests since 748e812.
+
+## Planted bugs
+
+Eight bugs were written down from the product's code alone, before the simulation's faults and judge were read. Four were
+planted first, and the rest were kept in reserve. A first attempt is the 10,000 faults of `make test`, on seeds 0 to 9.
+
+| bug | first attempt | after strengthening |
+|---|---|---|
+| Checkpoints: a snapshot shares its facet's live ledger | **Caught** after 7 faults: progress exceeded the stored ledgers | |
+| Ingest: a request whose commit fails deletes its object, though its own late commit has named it | **Missed** | Caught in the first episode, as the deletion of an accepted chunk |
+| Garbage collection: a sweep takes a manifest that the store failed to return to name nothing | **Missed** | Caught, as the deletion of a complete run's result |
+| Predict: a failed put counts as durable if the store lists the object | **Missed** | Caught in the first episode, as a receipt for an object that was not synced |
+
+So the simulation caught one in four. It had five blind spots:
+
+- Faults struck only while a run was going, so they seldom met an ingest or a sweep.
+- A read failed only in a partition, in which the requests before it failed too.
+- A failed put always took a second to fail, by which time the hedged store's second attempt had succeeded.
+- A late write almost never arrived in the short time between its repeat's check and its repeat's commit.
+- The judge did not watch an observation's objects, and a repeated request put back what had been deleted.
+
+Now single requests also fail, chosen by their kind, so that rare ones fail nearly as often as common ones. That added about 12,000
+failures to the 10,000 faults at the first setting. A write may fail promptly, arrive just ahead of its own repeat, or stay readable but not synced.
+All four bugs are now standing tests.
+
+At first the nth request of a kind failed with a chance of 1 in n + 2. Three standing tests, `no-fence` among them, then failed to catch their bugs in
+1,000 faults. The seed was kept. The chance became 3 in n + 8, and a coordinator's node may now stall at a commit for long enough to be deposed.
+
+Three of the reserve were then planted. For lack of time, none had the full 10,000 faults.
+
+| bug | first attempt | afterwards |
+|---|---|---|
+| Commits: after a failed compare-and-swap, the retry leaves out its receipts | **Missed** in 3,000 faults | Caught within 2,000, once commits were stalled and users amended their runs more often |
+| Submission: the retry loop does not notice that its own late commit has arrived | **Missed** in 4,000 faults | Left. The request spins and times out, and its repeat succeeds, so no promise is broken |
+| Scheduler: a delivery to a facet that has since been replaced counts for its successor | **Missed** in 3,000 faults | Left open. It is not known whether the simulation would catch it |
+
+The last two show what is still unchecked. Nothing requires that a request's handler ends, and messages between workers are not yet
+delayed by kind as requests to the store and the catalog are. The figures for a million faults in
+[the earlier campaigns](simulation-campaigns.md) come from before this strengthening.
+
+## Changes to the fault tests
+
+| change | verdict |
+|---|---|
+| One driver, the judges of suspensions and of self-calibration, TLS, and the store's faults on Ceph | As strict as before, or stricter |
+| The witness finds an ingested chunk at its range, and counts a predicted unit's bytes | As strict for the campaigns' units. For a unit of over 16 MiB, the objects of two attempts could add up to its size |
+| Held passes | As strict, except that the test of making way had stopped showing that the large run saves its work. It asserts that again |
+| `kill_as_steps_begin` | It polled, so a kill could land in a later step. Each step now waits at its start, and the step is asserted after the kill |
+| Random signals on `plain` | Weaker, because passes are now short. `make chaos` also sends them to `up`, whose reads are slowed. With seed 91, 4 signals and 3 drains made 13 steps restore facets |
+| The test of restoring etcd starts the restored member first | **This avoided a fault of the system**, which the runbook described. Two old members could form a quorum and acknowledge commits that were then lost. Launchers now [wait for each other](etcd-restarts.md#backups), and a new test failed before that. A restored member that is over 10 s late still meets the fault |
+| The full pool of Ceph has disks of 2 GB and not 1 GB | The system was fixed in the same commit, but still accepted the size that had failed. It now refuses it |
+| The bound on a self-calibration's room leaves out two PSFs | The same bound, because the old test's run had no steps for PSFs |
+| The planted bug `non-atomic-chunk` | It had stopped working again, and raised a `TypeError`. It is mended |
+
+## Assertions
+
+A script counted `assert`, `assert_*` and `pytest.raises` in each function. At 748e812, 651 tests and their helpers had 1,642, and at 47d6dc0, 890 had 2,227.
+Twenty-one functions had gone or been renamed, and three had fewer. Most had moved or had gone with their code: condensing, the first formats
+and the old simulator's squares. Two assertions had been lost:
+
+- A self-calibration of faint sources must end with the noise of a plain clean, within 10%. This is restored.
+- A true `karoo` chunk must span under 3,000 cells. Chunks are now cut from dumps in time order, and the largest in the first block spans 3,111, so
+  the restored bound is 3,200.
