@@ -417,8 +417,12 @@ class Observations:
     def _create(self, wanted: Observation) -> Observation:
         key, wanted = _key(wanted.name), replace(wanted, created=time.time())
         while (entry := self._catalog.get(key)) is None:
-            if self._catalog.commit({key: ABSENT}, {key: encode(wanted)}) is not None:
+            # A copy's id follows from its run's, so a late request could revive an abandoned one.
+            expect = {key: ABSENT, _deleted_key(wanted.id): ABSENT}
+            if self._catalog.commit(expect, {key: encode(wanted)}) is not None:
                 return wanted
+            if self._catalog.get(_deleted_key(wanted.id)):
+                raise ConflictError(f"{wanted.name} was abandoned: submit the run under a new id.")
         found = decode(Observation, entry.value)
         if (found.fingerprint, found.owner) != (wanted.fingerprint, wanted.owner):
             raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
