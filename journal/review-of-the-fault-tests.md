@@ -25,10 +25,14 @@ So the simulation caught one in four. It had five blind spots:
 
 Now single requests also fail, chosen by their kind, so that rare ones fail nearly as often as common ones. That added about 12,000
 failures to the 10,000 faults at the first setting. A write may fail promptly, arrive just ahead of its own repeat, or stay readable but not synced.
-All four bugs are now standing tests.
+Three of the four bugs are now standing tests.
 
 At first the nth request of a kind failed with a chance of 1 in n + 2. Three standing tests, `no-fence` among them, then failed to catch their bugs in
 1,000 faults. The seed was kept. The chance became 3 in n + 8, and a coordinator's node may now stall at a commit for long enough to be deposed.
+The bug in predict still escaped those 1,000 faults, so it is not a standing test: it is caught only about once in that many.
+
+**The stronger simulation found a real bug.** A late commit reserved a regrouping's copy again after its cancelled run had been swept. The copy then stayed open
+for ever, and held its name and its quota. Creating an observation now expects that its id has not been deleted.
 
 Three of the reserve were then planted. For lack of time, none had the full 10,000 faults.
 

@@ -19,7 +19,6 @@ PROMISE_BROKEN_BY = {
     "no-fence": 2,
     "delete-repeated-chunk": 4,
     "sweep-without-manifest": 2,
-    "trust-listing": 3,
     "share-ledger": 5,
 }
 

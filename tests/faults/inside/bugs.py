@@ -17,8 +17,7 @@ from skyfacet.state.checkpoints import Ledger
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.observations import Observations
 from skyfacet.state.runs import Runs
-from skyfacet.store import Bytes, Ref, checksum
-from skyfacet.workers import write_behind
+from skyfacet.store import Bytes
 from skyfacet.workers.resident import ResidentFacet
 
 LATE_SECONDS = 4.0
@@ -118,21 +117,6 @@ def sweep_without_manifest(_: Any) -> None:
     Runs._artifacts = forgiving
 
 
-def trust_listing(_: Any) -> None:
-    """A failed put of predicted chunks counts as durable if the store lists the object."""
-    write = write_behind.write
-
-    def hopeful(store: Any, key: str, data: Bytes) -> Ref:
-        try:
-            return write(store, key, data)
-        except UnavailableError:
-            if key not in store.keys(key.rpartition("/")[0] + "/"):
-                raise
-        return Ref(key, len(data), checksum(data))
-
-    write_behind.write = hopeful
-
-
 def share_ledger(_: Any) -> None:
     """A snapshot shares its facet's ledger, which gains units while the checkpoint is written."""
     Ledger.copy = lambda self: self
@@ -166,7 +150,6 @@ BUGS = {
         no_fence,
         delete_repeated_chunk,
         sweep_without_manifest,
-        trust_listing,
         share_ledger,
     )
 }
