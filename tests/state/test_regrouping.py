@@ -9,7 +9,7 @@ import pytest
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.regrouping import DIGEST_MODULUS, sample_digest
-from skyfacet.errors import ConflictError, DamagedError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.planning import regrouping as planning
 from skyfacet.planning.regrouping import RegroupPlan, plan_regrouping
 from skyfacet.simulate import Simulation
@@ -205,7 +205,8 @@ def test_a_copy_takes_no_chunks_and_is_never_sealed_once_it_has_been_abandoned(t
     with pytest.raises(ConflictError, match="copy that the service makes"):
         bench.observations.accept("copy", 0, encoded(noise_chunk(2)))
     bench.observations.abandon("copy")
-    bench.observations.reserve_copy("copy", "ann", bench.pushed, "run")  # a late repeat
     with pytest.raises(ConflictError, match="abandoned"):
+        bench.observations.reserve_copy("copy", "ann", bench.pushed, "run")  # a late repeat
+    with pytest.raises(NotFoundError):
         bench.regroup()
-    assert bench.observations.get("copy").state == "open"
+    assert "copy" not in [each.name for each in bench.observations.all()]
