@@ -63,7 +63,8 @@ exchanged 0.75 to 0.98 times what the plan said. Their images reached 0.66 of th
 their memory 0.65.
 
 The bound on images is not proved, so it was tried on 11,000 random sectors of the plane. Two exceeded it, by
-at most 2%: each was a single tower whose size was rounded far up. It now allows for that.
+at most 2%: each was a single tower whose size was rounded far up. It now allows for that. The search was then repeated with 30,000 sectors,
+some of them the same. None exceeded the bound, and a few met it exactly.
 
 ## Wrong guesses
 

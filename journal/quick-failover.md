@@ -69,6 +69,7 @@ At first the planner did not know of this. With 64 facets on 32 nodes it counted
 The planner and the coordinator now share one rule (`planning.memory.can_spare_leader`). It spares the leader only if that gives
 no worker more facets than before, or if a quarter of each worker's memory still stays free. Planning every run for one node fewer would
 have been simpler, but would have left that run room for only one of its two w-planes.
+A real predict of 16 facets on six local nodes, four to a worker, peaked at 5,925 MiB where the plan now says 6,685.
 
 **The lease is 3 s, and is renewed in a thread.** A commit to a dead member of etcd hangs for 5 s, which would
 outlast the lease. The leader's next look finds a live member after 1.5 s, and renews through that one.
