@@ -7,6 +7,7 @@ time order and in the page cache. Ingest's time includes making every visibility
 import argparse
 import math
 import os
+import pickle
 import shutil
 import statistics
 import sys
@@ -33,8 +34,7 @@ def main(arguments: argparse.Namespace) -> None:
     for recipe in setting.recipes(arguments):
         print(f"{recipe.preset}, seed {recipe.seed}", flush=True)
         with setting.scratch(arguments) as folder:
-            write_simulation(simulation_of(recipe), folder / "data.ms")
-            check = WholeCheck(recipe)
+            check = prepare(recipe, (arguments.keep or folder) / str(recipe.seed), folder)
             for cores in arguments.cores or [setting.local_cores(arguments)]:
                 if arguments.cores:
                     arguments.nodes = math.ceil(cores / _CORES_PER_NODE)
@@ -43,6 +43,20 @@ def main(arguments: argparse.Namespace) -> None:
                 print(
                     f"On {cores} cores WSClean takes {statistics.median(ratios):.2f} times as long."
                 )
+
+
+def prepare(recipe: SimulationRecipe, kept: Path, folder: Path) -> WholeCheck:
+    """Make the set and its true image unless `kept` has them, and link the set into `folder`."""
+    if not (kept / "check").exists():
+        kept.mkdir(parents=True)
+        write_simulation(simulation_of(recipe), kept / "data.ms")
+        (kept / "check").write_bytes(pickle.dumps(WholeCheck(recipe)))
+    for path in filter(Path.is_file, (kept / "data.ms").iterdir()):
+        with path.open("rb") as file:  # into the page cache
+            while file.read(2**24):
+                pass
+    (folder / "data.ms").symlink_to((kept / "data.ms").absolute())
+    return pickle.loads((kept / "check").read_bytes())
 
 
 def compare(
@@ -58,6 +72,7 @@ def compare(
         invert = timed(f"skyfacet invert data {image}", folder, cores)
     shutil.rmtree(folder / "home")
     os.sync()
+    print(f"NOTE ingest {ingest:.2f} s, invert {invert:.2f} s", flush=True)
     seconds = timed(WSCLEAN.format(cores=cores, size=size, scale=scale), folder, cores)
 
     def timing(step: str, seconds: float, name: str) -> Timing:
@@ -78,4 +93,5 @@ if __name__ == "__main__":
     add = parser.add_argument
     add("--cores", type=int, nargs="+", help="compare on each of these numbers of cores")
     add("--turns", type=int, default=1, help="of each program, on the same set and cores")
+    add("--keep", type=Path, help="a folder in which to keep the set, for runs with that --seed")
     main(parser.parse_args())

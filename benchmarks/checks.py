@@ -22,6 +22,9 @@ PROMISED_ERROR = 1e-6
 Pieces = Iterable[tuple[int, int, np.ndarray]]
 """An image as (y, x, pixels), so that nobody need hold all of it."""
 
+Blocks = Callable[[SimulationRecipe, range], Iterable[reference.Block]]
+"""Generates the chunks of those indices, as they are to be imaged. It must pickle."""
+
 _RANDOM_PIXELS, _BRIGHT_PIXELS = 32, 16
 _QUICK_CHUNKS = 96
 _QUICK_SAMPLES, _FULL_SAMPLES = 2**22, 2**26
@@ -36,7 +39,9 @@ class SpotCheck:
     With the seams, they give the worst. A wrong pixel that swells the power is sure to be drawn.
     """
 
-    def __init__(self, recipe: SimulationRecipe, facet_pixels: int) -> None:
+    def __init__(
+        self, recipe: SimulationRecipe, facet_pixels: int, blocks: Blocks | None = None
+    ) -> None:
         self._size = size = simulation_of(recipe).image.size
         spans = [(first, min(first + facet_pixels, size)) for first in range(0, size, facet_pixels)]
         facets = list(product(spans, spans))
@@ -48,7 +53,7 @@ class SpotCheck:
         inside = [(rng.integers(*y), rng.integers(*x)) for y, x in facets * repeats]
         self._seams, self._seed = len(seams), recipe.seed
         self._y, self._x = np.transpose([*seams, *inside])
-        self._truth = cache(partial(_direct_sum, recipe))
+        self._truth = cache(partial(_direct_sum, blocks or _plain_blocks, recipe))
 
     def error(self, pieces: Pieces) -> float:
         found, power = np.full(len(self._y), np.nan), 0.0
@@ -150,21 +155,26 @@ def generated(simulation: Simulation) -> Iterator[Chunk]:
         yield from in_threads(simulation.chunk, range(simulation.chunk_count), usable_cores())
 
 
-def _direct_sum(recipe: SimulationRecipe, y: tuple[int, ...], x: tuple[int, ...]) -> np.ndarray:
+def _direct_sum(
+    blocks: Blocks, recipe: SimulationRecipe, y: tuple[int, ...], x: tuple[int, ...]
+) -> np.ndarray:
     count, cores = simulation_of(recipe).chunk_count, usable_cores()
     shares = [range(first, count, cores) for first in range(min(cores, count))]
-    work = partial(_sums, recipe, np.array(y), np.array(x))
+    work = partial(_sums, blocks, recipe, np.array(y), np.array(x))
     sums, weights = zip(*in_processes(work, shares, len(shares)), strict=True)
     return sum(sums) / sum(weights)
 
 
 def _sums(
-    recipe: SimulationRecipe, y: np.ndarray, x: np.ndarray, indices: range
+    blocks: Blocks, recipe: SimulationRecipe, y: np.ndarray, x: np.ndarray, indices: range
 ) -> tuple[np.ndarray, float]:
-    simulation = simulation_of(recipe)
-    image, blocks = simulation.image, (_block(simulation.chunk(index)) for index in indices)
+    image = simulation_of(recipe).image
     with threadpool_limits(1):
-        return reference.even_channel_sums(blocks, image.size, image.pixel, y, x)
+        return reference.even_channel_sums(blocks(recipe, indices), image.size, image.pixel, y, x)
+
+
+def _plain_blocks(recipe: SimulationRecipe, indices: range) -> Iterator[reference.Block]:
+    return map(_block, map(simulation_of(recipe).chunk, indices))
 
 
 def _block(chunk: Chunk) -> reference.Block:

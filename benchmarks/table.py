@@ -25,7 +25,7 @@ ONE_NODE = "--nodes 1 --cores-per-node 8"
 
 TUNINGS = {
     "wedge": ("mixed:4e-6 mixed:2e-6 mixed:1e-6", "single:4e-6 single:2e-6 single:1e-6"),
-    "cored": ("mixed:8e-6 mixed:4e-6 mixed:2e-6", "single:4e-6 single:2e-6 single:1e-6"),
+    "cored": ("mixed:4e-6 mixed:2e-6", "single:4e-6 single:2e-6 single:1e-6"),
     "wide": ("mixed:2e-6 mixed:1e-6 mixed:5e-7", "single:4e-6 single:2e-6 single:1e-6"),
 }
 """ducc0's settings for invert and for predict, loosest first. Other shapes take `wedge`'s."""
@@ -60,17 +60,25 @@ def beside_ducc(shape: str, seconds: float, only: str = "", rounds: int = 3, nod
     return Job(f"{shape} {only}".strip(), command, seconds, gigabytes(shape, only), 8 * nodes)
 
 
-def earlier(shape: str, seconds: float, checkout: Path, repeats: int = 1) -> Job:
-    """The main job in another checkout, which need not know the shapes by name."""
+def earlier(shape: str, seconds: float, checkout: Path) -> Job:
+    """The main job in another checkout, into whose benchmarks/ times_only.py has been copied."""
     figures = " ".join(f"--set {name}={value}" for name, value in SHAPES.get(shape, {}).items())
     preset = "standin" if figures else shape
-    command = f"main_job {preset} {figures} {ONE_NODE} --repeats {repeats}"
+    command = f"times_only {preset} {figures} {ONE_NODE}"
     return Job(f"earlier {shape}", command, seconds, gigabytes(shape), checkout=checkout)
 
 
-def stages(preset: str, instructions: str) -> Job:
-    command = f"stages {preset} --every 3 --instructions {instructions}"
-    return Job(f"{preset} {instructions}", command, 90, 0)
+def beside_wsclean(cores: int, seconds: float, gigabytes: float) -> Job:
+    """Runs on the same day share one Measurement Set of 25 GB, which stays in build/sets."""
+    command = (
+        f"beside_wsclean cored --cores {cores} --keep build/sets --seed {time.strftime('%Y%m%d')}"
+    )
+    return Job(f"wsclean {cores}", command, seconds, gigabytes, cores)
+
+
+def stages(preset: str, instructions: str = "") -> Job:
+    command = f"stages {preset} --every 3 {instructions and '--instructions'} {instructions}"
+    return Job(f"{preset} {instructions}".strip(), command, 90, 0)
 
 
 def parts(checkout: Path) -> dict[str, list[Job]]:
@@ -90,14 +98,51 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
             beside_ducc("few-channels", 350),
             beside_ducc("32-channels", 200),
         ],
+        "rest": [
+            beside_ducc("wedge", 520, "predict"),
+            beside_wsclean(8, 640, 31),
+            beside_ducc("snapshot", 120, "predict"),
+            beside_ducc("few-channels", 220, "predict"),
+            beside_ducc("cored", 220, "predict"),
+            *(earlier(s, 90, checkout) for s in ("snapshot", "sparse", "32-channels")),
+            earlier("few-channels", 120, checkout),
+            earlier("standin", 280, checkout),
+            earlier("cored", 120, checkout),
+            earlier("wide", 150, checkout),
+            Job(
+                "wedge weights",
+                f"weights_and_gains wedge --set size=2048 {ONE_NODE} --solve-seconds 3600",
+                240,
+                7,
+            ),
+            Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 220, 7),
+        ],
         "earlier": [
             earlier("standin", 240, checkout),
             earlier("few-channels", 150, checkout),
             earlier("wide", 150, checkout),
             *(earlier(s, 90, checkout) for s in ("cored", "sparse", "32-channels", "snapshot")),
         ],
+        "weights": [
+            Job(
+                "wedge weights", f"weights_and_gains wedge {ONE_NODE} --solve-seconds 3600", 300, 25
+            ),
+            Job(
+                "wedge on 2",
+                "whole_commands wedge --nodes 1 --cores-per-node 2 --rounds 3",
+                300,
+                42,
+            ),
+            Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 150, 7),
+        ],
+        "wsclean": [beside_wsclean(32, 450, 31)],
+        "all-cores": [
+            beside_ducc("cored", 150, rounds=1, nodes=4),
+            beside_ducc("wedge", 200, rounds=1, nodes=4),
+            beside_ducc("standin", 220, rounds=1, nodes=4),
+        ],
         "stages": [
-            *(stages(preset, "avx512") for preset in ("standin", "wide", "wedge", "cored")),
+            *(stages(preset) for preset in ("standin", "wide", "wedge", "cored")),
             stages("wedge", "avx2"),
         ],
     }
@@ -172,7 +217,8 @@ def summary(log: str) -> str:
             since_last = ""
     if not steps:
         return " ".join(log.split("for each of those:")[-1].split())[-370:]
-    return "; ".join(
+    remarks = "".join(f"{each}; " for each in re.findall(r"NOTE (.*)", log))
+    return remarks + "; ".join(
         f"{step} {' '.join(seconds for seconds, _ in runs)} e{1e7 * max(e for _, e in runs):.1f}"
         f"{anatomy(' '.join(notes[step]))}"
         for step, runs in steps.items()
