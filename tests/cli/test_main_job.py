@@ -1,8 +1,10 @@
 """From a Measurement Set to an image and back, with the command, on real clusters."""
 
+import itertools
 import json
 import re
 import signal
+import threading
 import time
 
 import numpy as np
@@ -122,15 +124,32 @@ def test_commands_with_no_service_start_their_own(tmp_path):
     assert not in_use(home)
 
 
+class HeldStore:
+    """Stores one chunk, and holds all others until it is released, so that no ingest can end."""
+
+    def __init__(self, store):
+        self._store, self._chunks = store, itertools.count()
+        self.released = threading.Event()
+
+    def put(self, key, *parts):
+        if "/chunks/" in key and next(self._chunks):
+            self.released.wait(120)
+        self._store.put(key, *parts)
+
+    def __getattr__(self, name):
+        return getattr(self._store, name)
+
+
 def test_ctrl_c_leaves_no_sender_behind_and_the_ingest_resumes(tmp_path):
     line = "simulate standin --name obs --set dumps=1 --processes 2"
-    with running_service(tmp_path) as service:
+    with running_service(tmp_path, wrap_store=HeldStore) as service:
         shell = Shell(tmp_path, tmp_path, SKYFACET_URL=service.url, SKYFACET_TOKEN=TOKEN)
         command = shell.start(line)
         while command.poll() is None and not service.catalog.scan("chunks/"):
             time.sleep(0.01)
         command.send_signal(signal.SIGINT)
         _, errors = command.communicate()  # returns only when no child holds the pipes
+        service.store.released.set()
         assert (command.returncode, errors) == (130, "")
         assert service.client.observation("obs").state == "open"
         assert service.client.received("obs")

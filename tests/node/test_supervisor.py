@@ -6,12 +6,14 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import httpx
 import psutil
 import pytest
+from ray.core.generated.gcs_pb2 import ActorTableData
+from redis import Redis, RedisError
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.errors import BadInputError
@@ -55,6 +57,43 @@ def workers(cluster: Nodes, names: list[str]) -> list[psutil.Process]:
     return [cluster.process(name, role) for name in names for role in ("gridder", "facet_worker")]
 
 
+def replicated_workers(cluster: Nodes, names: list[str]) -> list[psutil.Process]:
+    """Return these nodes' workers, once every Redis lists them as alive.
+
+    A worker's process exists before Ray's head records it as alive, and replication is
+    asynchronous. A new head can keep only the workers that its Redis knows to be alive.
+    """
+    found = workers(cluster, names)
+    ids = {worker.pid for worker in found}
+
+    def are_listed() -> bool:
+        servers = [each for name in cluster.nodes() for each in cluster.processes(name, "redis")]
+        return len(servers) > 1 and all(ids <= live_actors(server) for server in servers)
+
+    wait_for(are_listed, "the workers to be replicated")
+    return found
+
+
+def live_actors(redis_server: psutil.Process) -> set[int]:
+    """Return the process ids of the actors that are alive in this server's copy of Ray's state."""
+    lines = Path(redis_server.cmdline()[-1]).read_text().splitlines()
+    settings = {key: value.strip('"') for key, value in (line.split(" ", 1) for line in lines)}
+    options = {"port": int(settings["port"]), "password": settings["requirepass"], "protocol": 2}
+    if "tls-port" in settings:
+        options |= {
+            "port": int(settings["tls-port"]),
+            "ssl": True,
+            "ssl_ca_certs": settings["tls-ca-cert-file"],
+            "ssl_keyfile": settings["tls-key-file"],
+            "ssl_certfile": settings["tls-cert-file"],
+        }
+    with suppress(RedisError), Redis(settings["bind"], **options) as client:
+        records = [record for key in client.keys("*@ACTOR") for record in client.hvals(key)]
+        actors = map(ActorTableData.FromString, records)
+        return {actor.pid for actor in actors if actor.state == ActorTableData.ALIVE}
+    return set()
+
+
 def await_adoption(cluster: Nodes, names: list[str], kept: list[psutil.Process]) -> None:
     """The present coordinator has staffed these nodes, and with just the workers that they had."""
 
@@ -82,7 +121,7 @@ def test_without_redis_a_lost_head_is_replaced_with_every_worker(tmp_path, monke
 @kill_or_pause
 @pytest.mark.parametrize("role", ["head", "redis"])
 def test_workers_outlive_the_head_and_its_redis(cluster, role, fault):
-    old, kept = cluster.await_standby(), workers(cluster, NAMES)
+    old, kept = cluster.await_standby(), replicated_workers(cluster, NAMES)
     engine = [cluster.process(old.node, each) for each in (role, "head", "coordinator")]
     engine[0].send_signal(fault)
     assert cluster.await_engine(NAMES, after_epoch=old.epoch).session == old.session
@@ -97,7 +136,7 @@ def test_workers_outlive_two_frozen_leaders_and_their_waking(tmp_path):
             cluster.await_engine(names)
             old = cluster.await_standby()
             others = [name for name in names if name != old.node]
-            kept, frozen = workers(cluster, others), cluster.processes(old.node)
+            kept, frozen = replicated_workers(cluster, others), cluster.processes(old.node)
             deposed = [cluster.process(old.node, role) for role in ("head", "coordinator")]
             signal_all(frozen, signal.SIGSTOP)
             assert cluster.await_engine(others, after_epoch=old.epoch).session == old.session
@@ -121,7 +160,7 @@ def test_a_raylet_that_hears_of_the_new_head_before_its_supervisor_still_starts_
     with local_cluster(tmp_path, nodes=len(NAMES)) as cluster:
         cluster.await_engine(NAMES)
         old, heir = cluster.await_standby(), follower(cluster)
-        kept, fence = workers(cluster, [heir]), cluster.fence()
+        kept, fence = replicated_workers(cluster, [heir]), cluster.fence()
         gridder = cluster.process(old.node, "gridder")
         frozen = cluster.processes(old.node)
         signal_all(frozen, signal.SIGSTOP)

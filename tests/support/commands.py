@@ -13,8 +13,9 @@ class Shell:
         self.folder = folder
 
     def start(self, line: str) -> subprocess.Popen:
+        # A suite that a script starts in the background ignores SIGINT, and so would the command.
         return subprocess.Popen(
-            [sys.executable, "-m", "skyfacet", *line.split()],
+            ["env", "--default-signal=INT", sys.executable, "-m", "skyfacet", *line.split()],
             cwd=self.folder,
             env=self._environment,
             stdout=subprocess.PIPE,
