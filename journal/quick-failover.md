@@ -173,3 +173,8 @@ What this showed, and what remains:
   from the other nodes, but not from the catalog, gives way after about 30 s.
 - Not measured: a full disk, a clock that is set back, a facet at 65,536 pixels, 48 nodes, a worker lost every minute, half an hour
   at full load, and the cost to an undisturbed pass.
+- **A worker that is still starting when the head is lost is not kept.** A full run of the suite showed this once. The test froze the
+  leader about a second after the workers' processes appeared. The standby's copy listed them as registered, but not yet as alive, so
+  the new head had them killed, and the coordinator replaced them after 8 s. Such a worker holds nothing, so only time is lost.
+  The tests of adoption had assumed that a worker whose process exists has been replicated. They now wait until every Redis lists the
+  workers as alive, and assert what they did before.
