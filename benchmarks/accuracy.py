@@ -16,7 +16,7 @@ from functools import partial
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from skyfacet.planning import Options
+from skyfacet.planning import PlanOptions
 from skyfacet.transform import Unit
 from tests.support.methods import METHODS, forced, methods_used
 from tests.support.samples import BOUND, Samples, band, geometry
@@ -66,7 +66,7 @@ def measure(case: Case, seed: int) -> dict[str, float]:
     samples = Samples.scattered(image, case.rows, frequencies, case.reach, case.w_depth, seed)
     corner = np.abs(samples.uvw).max(axis=0)
     samples = replace(samples, uvw=case.patch * samples.uvw + (1 - case.patch) * corner)
-    options = Options(facets=case.facets, subgrids=case.subgrids)
+    options = PlanOptions(facets=case.facets, subgrids=case.subgrids)
     errors_of = samples.errors if case.size <= 2048 else samples.seam_errors
     errors = errors_of(options)
     for method in METHODS:

@@ -30,7 +30,7 @@ def is_fitted(run: Record) -> bool:
 
 def terms_of(run: Record) -> capacity.TimeTerms:
     source = capacity.source_of(run.generated, remote=True)
-    return capacity.terms(run.plan, run.nodes, run.cores, source)
+    return capacity.time_estimate_terms(run.plan, run.nodes, run.cores, source)
 
 
 def seconds_of(run: Record) -> float:

@@ -27,7 +27,7 @@ OPTIONS = RunOptions(facets=64, subgrids=1024)
 POINTING = Pointing(0.0, -0.5, SPEED_OF_LIGHT, 1.0)  # a wavelength of one metre
 FREQUENCIES = np.array([POINTING.frequency])
 SQUARES = 16  # across the grid; each is a chunk, and holds 2 x 2 subgrids
-SHEETS = 0.0, 40 / IMAGE.depth  # in w
+SHEETS = 0.0, 40 / IMAGE.max_abs_n_minus_one  # in w
 
 
 def main(arguments: argparse.Namespace) -> None:

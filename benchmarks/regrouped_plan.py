@@ -21,7 +21,7 @@ from skyfacet.data.chunks import (
     spread_over_bands,
 )
 from skyfacet.data.regrouping import bucket_key
-from skyfacet.planning import Resources, make_plan
+from skyfacet.planning import WorkerResources, make_plan
 from skyfacet.planning.parts import too_large
 from skyfacet.planning.regrouping import RegroupPlan, load_bytes_for, plan_regrouping
 from skyfacet.simulate import PRESETS, Simulation
@@ -87,7 +87,9 @@ def _sorted(
     return spread_over_bands(group_extents(uvw[groups.order], groups.edges), bands).ravel()
 
 
-def report(name: str, simulation: Simulation, found: NDArray[np.void], cluster: Resources) -> None:
+def report(
+    name: str, simulation: Simulation, found: NDArray[np.void], cluster: WorkerResources
+) -> None:
     image, count = simulation.image, simulation.visibilities
     sides = (found["high"] - found["low"])[:, :2].max(axis=1) * image.size * image.pixel
     sizes = found["rows"].astype(float) * found["channels"]
@@ -114,7 +116,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8, help="of 8 cores")
     arguments = parser.parse_args()
     simulation = Simulation(arguments.preset, arguments.seed, **settings(arguments.set))
-    cluster = Resources(8 * arguments.nodes, arguments.nodes, 4 * GIB, 96 * GIB)
+    cluster = WorkerResources(8 * arguments.nodes, arguments.nodes, 4 * GIB, 96 * GIB)
     archive = Archive(simulation)
     load_bytes = load_bytes_for(cluster.gridder_memory, cluster.gridders, simulation.visibilities)
 

@@ -30,7 +30,7 @@ from skyfacet.catalog import MAX_KEYS
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.parallel import in_threads
 from skyfacet.state.records import Run
-from skyfacet.state.runs import Runs, changes
+from skyfacet.state.runs import Runs, catalog_changes_for
 from tests.support.clusters import LocalCluster
 from tests.support.servers import EtcdCluster
 
@@ -55,7 +55,7 @@ def make_history(runs: Runs, example: Run, count: int) -> None:
     for start in range(0, count, MAX_KEYS // 2):
         put = {}
         for number in range(start, min(start + MAX_KEYS // 2, count)):
-            put |= changes(replace(example, id=f"old{number}", owner="history"))[0]
+            put |= catalog_changes_for(replace(example, id=f"old{number}", owner="history"))[0]
         runs.catalog.commit({}, {k: value for k, value in put.items() if "sweep/" not in k})
     runs.trim_recent()
 

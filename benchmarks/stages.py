@@ -19,7 +19,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
-from skyfacet.planning import Plan, Resources, make_plan
+from skyfacet.planning import Plan, WorkerResources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit, Workspace, _native, cut_contributions, join_contributions
 from skyfacet.transform.lattices import RayLattice
@@ -29,9 +29,9 @@ from skyfacet.transform.towers import SortedBatch, scratch_bytes
 STAGES = {
     "geometry": [(Unit, "__init__")],
     "rows and rays": [(_native.RowResampler, "to_rays"), (_native.RowResampler, "from_rays")],
-    "copying points": [(PointRows, "load"), (PointRows, "unload")],
+    "copying points": [(PointRows, "load"), (PointRows, "copy_degridded_to_chunk")],
     "merging": [(_native.LatticeValues, "add"), (_native.LatticeValues, "take")],
-    "lattice filter": [(_native.LatticeValues, "filter"), (RayLattice, "cleared")],
+    "lattice filter": [(_native.LatticeValues, "filter"), (RayLattice, "zero_values")],
     "sorting": [(SortedBatch, "__init__")],
     "spreading and towers": [(SortedBatch, "grid"), (SortedBatch, "degrid")],
 }
@@ -140,7 +140,7 @@ def main() -> None:
     options = {name: float(value) for name, value in (each.split("=") for each in arguments.set)}
     simulation = Simulation(arguments.preset, arguments.seed, **options)
     gridders = arguments.gridders or arguments.cores
-    resources = Resources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
+    resources = WorkerResources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
     plan = make_plan(simulation.image, simulation.footprints(), resources)
     print(plan.summary())
     for stage, methods in STAGES.items():

@@ -14,7 +14,7 @@ from benchmarks import unit_costs
 from skyfacet.cli.parsing import settings
 from skyfacet.data import ordering
 from skyfacet.machine import usable_cores
-from skyfacet.planning import Plan, Resources, make_plan
+from skyfacet.planning import Plan, WorkerResources, make_plan
 from skyfacet.simulate import PRESETS, Simulation
 
 GIB = 2**30
@@ -38,7 +38,9 @@ def main() -> None:
     add("--gridders", type=int, default=8, help="to plan for")
     add("--rounds", type=int, default=3)
     arguments = parser.parse_args()
-    resources = Resources(arguments.gridders, max(1, arguments.gridders // 4), 3 * GIB, 16 * GIB)
+    resources = WorkerResources(
+        arguments.gridders, max(1, arguments.gridders // 4), 3 * GIB, 16 * GIB
+    )
 
     def plan(name: str) -> None:
         simulation = Simulation(arguments.preset, arguments.seed, **settings(arguments.set))

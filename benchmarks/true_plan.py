@@ -22,7 +22,7 @@ from skyfacet.client.parallel import in_processes
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.machine import usable_cores
-from skyfacet.planning import Options, Plan, Resources, capacity
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.simulate import Simulation
 from skyfacet.simulate.presets import TRUE_DUMPS
@@ -72,7 +72,7 @@ def main() -> None:
     add("--keep", type=Path, metavar="FOLDER", help="keep the footprints here, for another time")
     arguments = parser.parse_args()
     nodes, seed, dumps = arguments.nodes, arguments.seed, arguments.dumps
-    cluster = Resources(nodes * arguments.cores_per_node, nodes, 4 * GIB, 8 * GIB)
+    cluster = WorkerResources(nodes * arguments.cores_per_node, nodes, 4 * GIB, 8 * GIB)
     simulation = karoo(seed, dumps)
 
     with tempfile.TemporaryDirectory(prefix="skyfacet-") as temporary:
@@ -95,7 +95,7 @@ def main() -> None:
             time.process_time(),
             partial(sampling, seed, dumps, firsts),
         )
-        plan = plan_with_parts(simulation.image, pages(), cluster, Options(), read)
+        plan = plan_with_parts(simulation.image, pages(), cluster, PlanOptions(), read)
         seconds, cpu, peak = time.monotonic() - began, time.process_time() - cpu, peak_memory()
 
     figures = plan.summary()
@@ -108,7 +108,7 @@ def main() -> None:
     )
     measured = []
     for unit in unit_costs.spread_by_cost(plan, arguments.check):
-        samplings = list(map(read, plan.members(unit)))
+        samplings = list(map(read, plan.unit_chunks_and_parts(unit)))
         measured.append(unit_costs.measure(plan, samplings, simulation.observe))
         print(f"Unit {unit:,}: {unit_costs.comparison(measured[-1:])}", flush=True)
     if measured:

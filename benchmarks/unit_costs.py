@@ -19,7 +19,7 @@ from skyfacet.client.parallel import in_processes
 from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.data.parts import ChunkOrPart, ChunkPart
 from skyfacet.machine import usable_cores
-from skyfacet.planning import Options, Plan, Resources, memory
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, memory
 from skyfacet.planning.boxes import chunk_boxes
 from skyfacet.planning.costs import TRANSFORM_SECONDS, CostModel, WorkAmounts
 from skyfacet.planning.parts import plan_with_parts
@@ -162,9 +162,9 @@ def spread_by_cost(plan: Plan, count: int) -> list[int]:
 
 def _planned(case: Case) -> tuple[Simulation, Plan]:
     simulation = Simulation(case.preset, 1, **dict(case.options))
-    resources = Resources(case.gridders, max(1, case.gridders // 4), 4 * GIB, 32 * GIB)
+    resources = WorkerResources(case.gridders, max(1, case.gridders // 4), 4 * GIB, 32 * GIB)
     across = case.subgrid_cells and math.ceil(1.5 * simulation.image.size / case.subgrid_cells)
-    options = Options(support=case.support, subgrids=across and across**2)
+    options = PlanOptions(support=case.support, subgrids=across and across**2)
     plan = plan_with_parts(
         simulation.image,
         simulation.footprints(),
@@ -177,7 +177,7 @@ def _planned(case: Case) -> tuple[Simulation, Plan]:
 
 def _measure_case(count: int, case: Case) -> tuple[Case, list[Measured]]:
     simulation, plan = _planned(case)
-    units = [plan.members(unit) for unit in spread_by_cost(plan, count)]
+    units = [plan.unit_chunks_and_parts(unit) for unit in spread_by_cost(plan, count)]
     sampling = partial(sampling_of, simulation.sampling)
     return case, [measure(plan, list(map(sampling, unit)), simulation.observe) for unit in units]
 

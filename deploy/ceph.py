@@ -101,7 +101,7 @@ def monitor(
         if bootstrap:
             _write_first_map(site, Keys(keys))
         else:  # never from the site's file, or two empty disks could found a new cluster
-            Path("map").write_bytes(_admin(site, keys).monitor("mon getmap"))
+            Path("map").write_bytes(_admin(site, keys).monitor_command("mon getmap"))
         shutil.rmtree("new", ignore_errors=True)
         initial = "--monmap=map", f"--keyring={ceph_keys.admin_keyring(Keys(keys))}"
         _run("ceph-mon", "--conf=ceph.conf", f"--id={name}", "--mkfs", "--mon-data=new", *initial)
@@ -114,7 +114,9 @@ def manager(directory: Path, host: str, settings: str, keys: KeysFolder) -> None
     """Gather the figures on space and copies. It keeps nothing, and no data wait for it."""
     site, name = _enter(directory, host, settings, keys), bucket_name(host)
     caps = ["mon", "allow profile mgr", "osd", "allow *"]
-    [made] = _admin(site, keys).monitor("auth get-or-create", entity=f"mgr.{name}", caps=caps)
+    [made] = _admin(site, keys).monitor_command(
+        "auth get-or-create", entity=f"mgr.{name}", caps=caps
+    )
     write_private(Path("keyring"), ceph_keys.section(f"mgr.{name}", made["key"]).encode())
     Path("modules").mkdir(exist_ok=True)  # none of them is needed, and some open ports
     _become("ceph-mgr", name, "--mgr-data=.", "--keyring=keyring", "--mgr-module-path=modules")
@@ -186,9 +188,9 @@ def _make_osd(admin: Connection, data: Path) -> None:
         _publish(identity.with_suffix(".new"), identity)
     name, secret = json.loads(identity.read_text())
     secrets = json.dumps({"cephx_secret": secret}).encode()
-    number = admin.monitor("osd new", secrets, uuid=name)["osdid"]
+    number = admin.monitor_command("osd new", secrets, uuid=name)["osdid"]
     # It is marked in when it first boots. Ceph 16's monitors crash if several new ones are in.
-    admin.monitor("osd out", ids=[str(number)])
+    admin.monitor_command("osd out", ids=[str(number)])
     shutil.rmtree(new, ignore_errors=True)
     new.mkdir()
     write_private(new / "keyring", ceph_keys.section(f"osd.{number}", secret).encode())
@@ -207,20 +209,22 @@ def _take_place(admin: Connection, number: int, identity: str, host: str, site: 
     The earlier OSD is not removed until Ceph has rebuilt all that it held, because an empty folder
     may be only a disk that is not mounted.
     """
-    known = {each["osd"]: each["uuid"] for each in admin.monitor("osd dump")["osds"]}
+    known = {each["osd"]: each["uuid"] for each in admin.monitor_command("osd dump")["osds"]}
     if known.get(number) != identity:
         sys.exit(f"The cluster has replaced the OSD in {Path.cwd()}: empty that folder.")
     bucket, weight = bucket_name(host), site.disk_gb / 1000
-    nodes = admin.monitor("osd tree")["nodes"]
+    nodes = admin.monitor_command("osd tree")["nodes"]
     if any(node["id"] == number and not node["crush_weight"] for node in nodes):
-        admin.monitor("osd in", ids=[str(number)])  # it is an earlier disk that has come back
-    admin.monitor(
+        admin.monitor_command(
+            "osd in", ids=[str(number)]
+        )  # it is an earlier disk that has come back
+    admin.monitor_command(
         "osd crush add", id=number, weight=weight, args=["root=default", f"host={bucket}"]
     )
-    [node] = (node for node in admin.monitor("osd tree")["nodes"] if node["name"] == bucket)
+    [node] = (node for node in admin.monitor_command("osd tree")["nodes"] if node["name"] == bucket)
     for earlier in set(node["children"]) - {number}:
-        admin.monitor("osd crush reweight", name=f"osd.{earlier}", weight=0.0)
-        admin.monitor("osd out", ids=[str(earlier)])
+        admin.monitor_command("osd crush reweight", name=f"osd.{earlier}", weight=0.0)
+        admin.monitor_command("osd out", ids=[str(earlier)])
 
 
 def _admin(site: CephSite, keys: Path) -> Connection:

@@ -89,7 +89,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Make the two pools and the nodes' user. Running it again changes nothing."""
         admin = _wait_for(lambda: self.connect(keys, 10), "Ceph's monitors have no quorum")
         _wait_for(
-            lambda: admin.monitor("osd stat")["num_up_osds"] >= self.width,
+            lambda: admin.monitor_command("osd stat")["num_up_osds"] >= self.width,
             f"Fewer than {self.width} of Ceph's OSDs are up",
         )
         index = ceph.index_pool(self.pool)
@@ -107,14 +107,14 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         pools = ", ".join(f"allow rw pool={pool}" for pool in (self.pool, index))
         user = ceph_keys.node_keyring(keys).read_text()
         user += ceph_keys.capabilities(mon="allow r", osd=pools)
-        admin.monitor("auth import", user.encode())
+        admin.monitor_command("auth import", user.encode())
         # The managers are given no modules, on purpose.
-        admin.monitor("health mute", code="MGR_MODULE_ERROR", sticky=True)
+        admin.monitor_command("health mute", code="MGR_MODULE_ERROR", sticky=True)
         _wait_for(lambda: _all_active(admin), "Ceph's pools are not ready")
 
     def problems(self, keys: Keys) -> list[str]:
         try:
-            status = self.connect(keys, 5).monitor("status")
+            status = self.connect(keys, 5).monitor_command("status")
         except OSError:
             return ["Ceph's monitors have no quorum"]
         found = []
@@ -140,20 +140,22 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         plugin = "isa" if platform.machine() == "x86_64" else "jerasure"
         profile = [f"k={data}", f"m={parity}", f"plugin={plugin}", "stripe_unit=65536"]
         profile.append("crush-failure-domain=host")
-        admin.monitor("osd erasure-code-profile set", name=self.pool, profile=profile)
+        admin.monitor_command("osd erasure-code-profile set", name=self.pool, profile=profile)
 
     def _make_pool(
         self, admin: Connection, pool: str, groups: int, min_size: int, **options: object
     ) -> None:
         """A write needs `min_size` machines, so what is acknowledged survives one more loss."""
-        admin.monitor("osd pool create", pool=pool, pg_num=groups, pgp_num=groups, **options)
-        admin.monitor("osd pool set", pool=pool, var="min_size", val=str(min_size))
-        admin.monitor("osd pool application enable", pool=pool, app="skyfacet")
+        admin.monitor_command(
+            "osd pool create", pool=pool, pg_num=groups, pgp_num=groups, **options
+        )
+        admin.monitor_command("osd pool set", pool=pool, var="min_size", val=str(min_size))
+        admin.monitor_command("osd pool application enable", pool=pool, app="skyfacet")
 
 
 def _all_active(admin: Connection) -> bool:
-    expected = sum(pool["pg_num"] for pool in admin.monitor("osd dump")["pools"])
-    states = admin.monitor("status")["pgmap"]["pgs_by_state"]
+    expected = sum(pool["pg_num"] for pool in admin.monitor_command("osd dump")["pools"])
+    states = admin.monitor_command("status")["pgmap"]["pgs_by_state"]
     active = (each["count"] for each in states if "active" in each["state_name"].split("+"))
     return sum(active) == expected
 

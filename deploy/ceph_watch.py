@@ -121,7 +121,7 @@ class Prober:
 
     def _find_peers(self) -> list[int]:
         hosts = self._hosts = _hosts(self._admin)
-        osds = [osd for osd in self._admin.monitor("osd dump")["osds"] if osd["up"]]
+        osds = [osd for osd in self._admin.monitor_command("osd dump")["osds"] if osd["up"]]
         for osd in osds:
             if self._starts.get(osd["osd"], (None,))[0] != osd["up_from"]:
                 self._starts[osd["osd"]] = osd["up_from"], time.monotonic()
@@ -165,7 +165,7 @@ class Traffic:
             self._busy_until = now + BUSY_SECONDS
         if (busy := now < self._busy_until) != self._reported:
             self._reported = None  # a call that fails may still have taken effect
-            self._admin.monitor("config-key set", key=self._key, val=str(int(busy)))
+            self._admin.monitor_command("config-key set", key=self._key, val=str(int(busy)))
             self._reported = busy
 
 
@@ -178,26 +178,26 @@ def _bytes_carried() -> int:
 
 def _is_busy(admin: Connection, bucket: str | None) -> bool:
     key = f"{_BUSY}{bucket}"
-    return admin.monitor("config-key dump", key=key).get(key) == "1"
+    return admin.monitor_command("config-key dump", key=key).get(key) == "1"
 
 
 def fence(admin: Connection, number: int) -> None:
     """Keep an OSD down, if every object can be read and written without it."""
     if not _may_fence(admin):
         return
-    admin.manager("osd ok-to-stop", ids=[str(number)])  # raises if it is not
+    admin.manager_command("osd ok-to-stop", ids=[str(number)])  # raises if it is not
     seconds = _fence_lengths(admin).get(number, FIRST_FENCE_SECONDS)
     if not _may_fence(admin):  # another prober was quicker
         return
-    admin.monitor("config-key set", key=f"{_FENCES}{number}", val=str(seconds))
-    admin.monitor("osd set-group", flags="noup", who=[f"osd.{number}"])
-    admin.monitor("osd down", ids=[str(number)])
+    admin.monitor_command("config-key set", key=f"{_FENCES}{number}", val=str(seconds))
+    admin.monitor_command("osd set-group", flags="noup", who=[f"osd.{number}"])
+    admin.monitor_command("osd down", ids=[str(number)])
     _say(f"Fenced osd.{number} for {seconds} s, because it is far slower than the others")
 
 
 def _may_fence(admin: Connection) -> bool:
     """Not while Ceph still counts on an OSD that is missing, and never for more than a few."""
-    osds = admin.monitor("osd dump")["osds"]
+    osds = admin.monitor_command("osd dump")["osds"]
     missing = any(osd["in"] and (_is_fenced(osd) or not osd["up"]) for osd in osds)
     return not missing and sum(map(_is_fenced, osds)) < max(2, len(osds) // 10)
 
@@ -211,7 +211,7 @@ class Fences:
 
     def review(self) -> None:
         lengths, now = _fence_lengths(self._admin), time.monotonic()
-        osds = self._admin.monitor("osd dump")["osds"] if lengths else []
+        osds = self._admin.monitor_command("osd dump")["osds"] if lengths else []
         fenced = [osd["osd"] for osd in osds if _is_fenced(osd) and osd["osd"] in lengths]
         missing = [osd["osd"] for osd in osds if osd["in"] and (not osd["up"] or _is_fenced(osd))]
         # Of two that were fenced at the same moment, the first stays so.
@@ -222,13 +222,15 @@ class Fences:
         self._since = {state: self._since.get(state, now) for state in states}
         for (number, is_fenced), since in self._since.items():
             if is_fenced and (number in needed or now - since >= lengths[number]):
-                self._admin.monitor("osd unset-group", flags="noup", who=[f"osd.{number}"])
+                self._admin.monitor_command("osd unset-group", flags="noup", who=[f"osd.{number}"])
                 # Set here, and only now, so that several watchers at once triple it only once.
                 longer = min(3 * lengths[number], MAX_FENCE_SECONDS)
-                self._admin.monitor("config-key set", key=f"{_FENCES}{number}", val=str(longer))
+                self._admin.monitor_command(
+                    "config-key set", key=f"{_FENCES}{number}", val=str(longer)
+                )
                 _say(f"Lifted the fence of osd.{number}")
             elif not is_fenced and now - since >= FORGET_SECONDS:
-                self._admin.monitor("config-key rm", key=f"{_FENCES}{number}")
+                self._admin.monitor_command("config-key rm", key=f"{_FENCES}{number}")
 
 
 class Publisher:
@@ -245,21 +247,23 @@ class Publisher:
             self._index.update(TABLE_OBJECT, {TABLE_ENTRY: table})
 
     def _osds(self) -> dict[int, Osd]:
-        hosts, nodes = _hosts(self._admin), self._admin.manager("osd df")["nodes"]
+        hosts, nodes = _hosts(self._admin), self._admin.manager_command("osd df")["nodes"]
         used = {node["id"]: node["utilization"] / 100 for node in nodes if node["kb"]}
         crowded = statistics.median(used.values() or [0]) + CROWDED_MARGIN
         return {
             number: Osd(hosts[number], _address(osd), used.get(number, 0) > crowded)
-            for osd in self._admin.monitor("osd dump")["osds"]
+            for osd in self._admin.monitor_command("osd dump")["osds"]
             if osd["up"] and (number := osd["osd"]) in hosts
         }
 
     def _groups(self) -> list[list[int]]:
-        pools = self._admin.monitor("osd dump")["pools"]
+        pools = self._admin.monitor_command("osd dump")["pools"]
         pool = next((pool for pool in pools if pool["pool_name"] == self._pool), None)
         if pool is None:
             return []
-        listed = self._admin.manager("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
+        listed = self._admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get(
+            "pg_stats", []
+        )
         acting = {group["pgid"]: group["acting"] for group in listed}
         return [acting.get(f"{pool['pool']}.{number:x}", []) for number in range(pool["pg_num"])]
 
@@ -272,7 +276,7 @@ class HealthLog:
         self._failing: set[str] = set()
 
     def report(self) -> None:
-        checks = self._admin.monitor("health")["checks"]
+        checks = self._admin.monitor_command("health")["checks"]
         failing = {name for name, check in checks.items() if not check["muted"]}
         for name in failing - self._failing:
             _say(f"{name}: {checks[name]['summary']['message']}")
@@ -283,29 +287,29 @@ class HealthLog:
 
 def remove_replaced(admin: Connection) -> None:
     """Remove each OSD whose machine has a new one, once no object depends on it."""
-    for node in admin.monitor("osd tree")["nodes"]:
+    for node in admin.monitor_command("osd tree")["nodes"]:
         if node["type"] != "osd" or node["status"] != "down" or node["crush_weight"]:
             continue
-        if admin.manager("osd safe-to-destroy", ids=[str(node["id"])])["safe_to_destroy"]:
-            admin.monitor("osd purge-actual", id=node["id"], yes_i_really_mean_it=True)
+        if admin.manager_command("osd safe-to-destroy", ids=[str(node["id"])])["safe_to_destroy"]:
+            admin.monitor_command("osd purge-actual", id=node["id"], yes_i_really_mean_it=True)
             _say(f"Removed {node['name']}, whose disk was replaced")
 
 
 def _hosts(admin: Connection) -> dict[int, str]:
-    nodes = admin.monitor("osd tree")["nodes"]
+    nodes = admin.monitor_command("osd tree")["nodes"]
     machines = (node for node in nodes if node["type"] == "host")
     return {number: machine["name"] for machine in machines for number in machine["children"]}
 
 
 def _some_objects_wait(admin: Connection) -> bool:
     """Whether a placement group has too few OSDs to serve."""
-    states = admin.monitor("status")["pgmap"]["pgs_by_state"]
+    states = admin.monitor_command("status")["pgmap"]["pgs_by_state"]
     found = {word for each in states for word in each["state_name"].split("+")}
     return bool(found & {"down", "incomplete", "peered"})
 
 
 def _fence_lengths(admin: Connection) -> dict[int, int]:
-    found = admin.monitor("config-key dump", key=_FENCES)
+    found = admin.monitor_command("config-key dump", key=_FENCES)
     return {int(key.removeprefix(_FENCES)): int(seconds) for key, seconds in found.items()}
 
 

@@ -31,7 +31,7 @@ import typer
 
 from deploy.etcd_disk import Disk, Testimony, Verdict, judge
 from skyfacet.certificates import Keys
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 
 log = logging.getLogger("etcd launcher")
 
@@ -137,7 +137,7 @@ class Member:
             *SETTINGS,
             *options,
         ]
-        return subprocess.Popen(tethered(command), **popen)
+        return subprocess.Popen(command_that_dies_with_parent(command), **popen)
 
     def identity(self, peer_urls: Sequence[str]) -> list[str]:
         """The flags that name this member and its cluster, to etcd or to etcdctl."""

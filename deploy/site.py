@@ -27,7 +27,7 @@ from deploy.etcd import STOP_SECONDS, Member
 from deploy.seaweed_site import SeaweedSite
 from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import BadInputError, SkyfacetError
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 
 RESTART_SECONDS = 1.0
 
@@ -127,7 +127,7 @@ class Server:
             return
         print(f"Starting {self.role}", file=sys.stderr)
         command = [sys.executable, "-m", *map(str, self.launcher), *options]
-        self.process = subprocess.Popen(tethered(command))
+        self.process = subprocess.Popen(command_that_dies_with_parent(command))
 
     def stop(self) -> None:
         if self.process:

@@ -19,7 +19,23 @@ renamed. The class that says how an image is cut into facets was called `Lattice
 - Replacing only a docstring's first sentence left about 55 that said the same thing twice. A random
   sample showed it, and a search for similar sentences found the rest.
 
-**What is left.** No reader without sight of the code has yet scored a random sample. The scheduler,
-coordinator, workers, runtime, store and node have new docstrings but their old names, and so do the
-records that they share, such as `Ticket`, `Standing` and `Live`. Comments and messages were not reviewed.
-A search for repeated code found only shared signatures, imports and lists of fields.
+**The first blind review.** At d8ba40b, a reader with no sight of the code explained 30 of 30 random
+docstrings correctly, but only 25 of 30 random qualified names, where the target is nine in ten. The
+reader misread `GainShard.fold`, `Pass._attempt`, `Faceting.cells`, `RowLimit.at_width` and
+`FacetWorker.probe`, and half understood `reference.error` and `InvertSchedule.saved`. Most are single
+words with another everyday meaning, or properties that do not say what they count.
+
+**The second round of renames.** About 330 more names were changed, most of them in the scheduler,
+coordinator, workers, node, runtime and store. A class now says what kind of thing it is (`Speeds`
+became `SlowWorkerDetector`), a method that is told of an event starts with `on_`, and a property
+says what it counts. Stored names, HTTP names, the client and `skyfacet.reference` kept their names.
+
+A script made the changes from the syntax trees. Its first version took other libraries' methods
+for ours, such as a histogram's `observe`, and also renamed unrelated type aliases of the same
+name. Running mypy over the tests and benchmarks found these before they were committed. The
+simulation's digest includes the names of the workers' methods, so renaming `FacetWorker.probe` changed
+it. With that one old name put back, the digest for seed 1 with 300 faults was the same as before.
+
+**What is left.** The new names have not been scored yet. Many short private names remain. Comments
+and messages were not reviewed. A search for repeated code found only shared signatures, imports and
+lists of fields.

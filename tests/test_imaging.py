@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from skyfacet import imaging, reference
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options, planner
+from skyfacet.planning import PlanOptions, planner
 from skyfacet.transform import Unit, _native
 from tests.support.geometries import examples, problems
 from tests.support.samples import (
@@ -56,7 +56,10 @@ def test_fields(degrees):
 
 @pytest.mark.parametrize("facets", [1, 4, 9, 16, 25, 36, 49, 64])
 def test_facets(facets):
-    samples, options = Samples.scattered(geometry(250, 10), 300, band(3)), Options(facets=facets)
+    samples, options = (
+        Samples.scattered(geometry(250, 10), 300, band(3)),
+        PlanOptions(facets=facets),
+    )
     assert samples.plan(options).layout.facet_count == facets
     assert_within(samples.errors(options))
     assert_within(samples.seam_errors(options))
@@ -64,7 +67,7 @@ def test_facets(facets):
 
 def test_64_facets_and_1024_subgrids():
     samples = Samples.scattered(geometry(1024, 2), 5000, band(1), w_depth=0.2)
-    options = Options(facets=64, subgrids=50**2)  # folding leaves half of them empty
+    options = PlanOptions(facets=64, subgrids=50**2)  # folding leaves half of them empty
     assert (
         len(Unit(samples.plan(options).layout, [samples.chunk().sampling], "invert").subgrids)
         >= 1024
@@ -78,17 +81,17 @@ def test_one_source_with_many_channels(pixel):
     """The worst case: nothing averages, and the errors of a ray's steps can add up."""
     samples = Samples.scattered(geometry(128, 10), 2000, band(256, 0.08))
     pixels = np.array(pixel[:1]), np.array(pixel[1:])
-    assert samples.sources_error(pixels, options=Options(facets=4)) <= BOUND
+    assert samples.sources_error(pixels, options=PlanOptions(facets=4)) <= BOUND
 
 
 @pytest.mark.parametrize(
     ("size", "degrees", "channels", "reach", "w_depth", "options"),
     [
-        (96, 10, 256, 0.03, 0.1, Options(1e-6, 16)),
-        (96, 10, 100, 0.003, 0.5, Options(1e-5, 36)),
-        (48, 50, 16, 0.003, 0, Options(1e-4, 4)),
-        (64, 30, 16, 0.03, 0.1, Options(1e-3, 9)),
-        (64, 2, 1, 0.03, 0.1, Options(1e-2, 36)),
+        (96, 10, 256, 0.03, 0.1, PlanOptions(1e-6, 16)),
+        (96, 10, 100, 0.003, 0.5, PlanOptions(1e-5, 36)),
+        (48, 50, 16, 0.003, 0, PlanOptions(1e-4, 4)),
+        (64, 30, 16, 0.03, 0.1, PlanOptions(1e-3, 9)),
+        (64, 2, 1, 0.03, 0.1, PlanOptions(1e-2, 36)),
     ],
 )
 @pytest.mark.usefixtures("support")
@@ -129,7 +132,7 @@ def test_samples_at_the_very_edge_of_the_grid(size, facets):
     u, v, w = np.meshgrid(*[np.union1d(places, np.negative(places))] * 2, [0, 300])
     uvw = np.stack([u, v, w], axis=-1).reshape(-1, 3)
     samples = Samples(ImageGeometry(size, 2.0**-12), uvw, np.array([SPEED_OF_LIGHT]))
-    assert_within(samples.errors(Options(facets=facets)))
+    assert_within(samples.errors(PlanOptions(facets=facets)))
     predicted = samples.predict(noise(size, size).real)[:, 0]
     np.testing.assert_array_equal(predicted == 0, np.abs(uvw[:, :2]).max(axis=1) >= edge)
 
@@ -142,7 +145,7 @@ def test_a_chunk_wholly_in_the_last_half_cell(size, facets, side):
     edge = 2.0**11
     uvw = np.array([[*side, 0.1]]) * edge * np.array([[1 - 1e-4], [1 - 2e-4]])
     samples = Samples(ImageGeometry(size, 2.0**-12), uvw, np.array([SPEED_OF_LIGHT]))
-    options = Options(facets=facets)
+    options = PlanOptions(facets=facets)
     assert samples.invert_error(options=options) <= BOUND
     assert samples.sources_error((np.array([0]), np.array([0])), options=options) <= BOUND
 
@@ -327,7 +330,7 @@ def _spoilt(array, value):
         ({"weights": _spoilt(np.ones(SMALL.shape), -1)}, "not negative"),
         ({"weights": np.ones(200)}, r"\[row, 1\]"),
         ({"weights": np.zeros(SMALL.shape)}, "No sample with weight"),
-        ({"options": Options(accuracy=float("nan"))}, "ask for"),
+        ({"options": PlanOptions(accuracy=float("nan"))}, "ask for"),
     ],
 )
 def test_bad_input_is_told_what_to_do(changes, advice):

@@ -11,7 +11,7 @@ from matplotlib.patches import Rectangle
 
 from skyfacet.data.chunks import fold_signs
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.planning import Options, Resources, make_plan
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.transform import FacetAccumulator, Subgrid, Unit, cut_contributions
 from skyfacet.transform.layout import MARGIN_QUANTA
@@ -21,8 +21,8 @@ SUBGRID_CORNER = 25, -60  # roughly, in bins
 SUBGRID_COLOUR, FACET_COLOUR = "#3d8bff", "#3cf08c"
 
 simulation = Simulation("demo", 1, dumps=12)
-size, resources = simulation.image.size, Resources(1, 1, 2**32, 2**32)
-options = Options(facets=16, subgrids=100)
+size, resources = simulation.image.size, WorkerResources(1, 1, 2**32, 2**32)
+options = PlanOptions(facets=16, subgrids=100)
 layout = make_plan(simulation.image, simulation.footprints(), resources, options).layout
 indices = range(simulation.chunk_count)
 unit = Unit(layout, map(simulation.sampling, indices), "invert")
@@ -82,7 +82,12 @@ def draw() -> None:
     margin = MARGIN_QUANTA * layout.quantum
 
     samplings = map(simulation.sampling, range(simulation.chunk_count))
-    to_bins = layout.cells_per_wavelength[:2] * layout.padded_size / layout.cells / SPEED_OF_LIGHT
+    to_bins = (
+        layout.cells_per_wavelength[:2]
+        * layout.padded_size
+        / layout.grid_cells_across
+        / SPEED_OF_LIGHT
+    )
     u, v = np.hstack(
         [
             np.kron((s.uvw[:, :2] * fold_signs(s.uvw)[:, None] * to_bins).T, s.frequencies)
@@ -96,7 +101,7 @@ def draw() -> None:
     for other in unit.subgrids:
         outline(panels["a"], bins_of(other), "white", 0.5, alpha=0.6)
 
-    covered = (-margin, 2 * layout.middle + margin) * 2
+    covered = (-margin, 2 * layout.centre_pixel + margin) * 2
     title = f"2  One subgrid's image: {subgrid_image.shape[1]} x {len(subgrid_image)} points"
     show(panels["b"], title, np.abs(subgrid_image), covered, PowerNorm(0.6))
     outline(panels["b"], pixels_of(FACET, margin), FACET_COLOUR, linestyle="--")

@@ -10,7 +10,7 @@ from skyfacet.data import chunks, ordering
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform import (
     FacetAccumulator,
@@ -23,7 +23,7 @@ from skyfacet.transform import (
 
 DEFAULT_MEMORY = 8 * 2**30
 
-_DEFAULTS = Options()
+_DEFAULTS = PlanOptions()
 _SORTED_PIXELS = 1024  # a smaller image is done in one or two units, whatever the rows' order
 
 
@@ -33,7 +33,7 @@ def invert(
     visibilities: ArrayLike,
     weights: ArrayLike | None,
     image: ImageGeometry,
-    options: Options = _DEFAULTS,
+    options: PlanOptions = _DEFAULTS,
     memory: int = DEFAULT_MEMORY,
 ) -> NDArray[np.float32]:
     """Make a dirty image from visibilities, in this process.
@@ -78,7 +78,7 @@ def predict(
     frequencies: ArrayLike,
     model: NDArray[np.floating],
     pixel: float,
-    options: Options = _DEFAULTS,
+    options: PlanOptions = _DEFAULTS,
     memory: int = DEFAULT_MEMORY,
 ) -> NDArray[np.complex64]:
     """Predict visibilities from a model image, in this process.
@@ -146,7 +146,11 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
 
 
 def _plan(
-    whole: Sampling, image: ImageGeometry, options: Options, memory: int, data: Chunk | None = None
+    whole: Sampling,
+    image: ImageGeometry,
+    options: PlanOptions,
+    memory: int,
+    data: Chunk | None = None,
 ) -> tuple[list[_ChunkSlices], Plan]:
     blocks = ordering.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
@@ -155,7 +159,7 @@ def _plan(
     pieces = [_ChunkSlices(rows, block) for rows in groups for block in blocks]
     chunk = (lambda index: pieces[index].chunk(data)) if data else None
     footprints = trim_outlier_rows(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
-    plan = make_plan(image, footprints, Resources(1, 1, memory // 2, memory // 2), options)
+    plan = make_plan(image, footprints, WorkerResources(1, 1, memory // 2, memory // 2), options)
     return pieces, plan
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from skyfacet.data.chunks import Sampling, footprints
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.planning import Options, Resources, make_plan
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.transform.units import Unit
 from tests.audit import pushes, sky
 from tests.audit.outsider import Outsider
@@ -19,8 +19,8 @@ from tests.audit.users import Line, Load, Record
 def test_the_first_chunk_goes_through_a_lattice_and_the_second_along_rays() -> None:
     chunks = pushes.sender_file(1, 0)[:2]
     boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in chunks])
-    image, resources = ImageGeometry(sky.SIZE, sky.PIXEL), Resources(3, 3, 2**30, 2**31)
-    layout = make_plan(image, boxes, resources, Options()).layout
+    image, resources = ImageGeometry(sky.SIZE, sky.PIXEL), WorkerResources(3, 3, 2**30, 2**31)
+    layout = make_plan(image, boxes, resources, PlanOptions()).layout
     samplings = (Sampling(each.uvw, each.frequencies, each.rows) for each in chunks)
     first, second = (Unit(layout, [each], "invert")._merged for each in samplings)
     assert first.sum() > len(chunks[0].rows) / 2

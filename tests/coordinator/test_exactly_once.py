@@ -24,11 +24,28 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
-from skyfacet.scheduler.dispatch import choose
-from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
-from skyfacet.scheduler.messages import Delivery, Gridded, Incarnation, Offer, Spent, Worker
-from skyfacet.scheduler.placement import place
-from skyfacet.scheduler.schedule import Attempt, Fail, Load, Release
+from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.invert import (
+    FinishFacetOrder,
+    InvertSchedule,
+    SaveCheckpointOrder,
+    SendOffersOrder,
+)
+from skyfacet.scheduler.messages import (
+    DeliveryReport,
+    FacetIncarnation,
+    UnitCoreTime,
+    UnitGriddedReport,
+    UnitOffer,
+    Worker,
+)
+from skyfacet.scheduler.placement import assign_facets_to_workers
+from skyfacet.scheduler.schedule import (
+    FailRunOrder,
+    LoadFacetOrder,
+    ReleaseAttemptOrder,
+    UnitAttempt,
+)
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.checkpoints import read_checkpoint
@@ -102,7 +119,7 @@ class Epoch:
         self.names = count()
         self.gridders = [self.worker() for _ in range(2)]
         self.hosts = [self.worker() for _ in range(2)]
-        self.facets: dict[Incarnation, ResidentFacet] = {}
+        self.facets: dict[FacetIncarnation, ResidentFacet] = {}
         self.outbox: set[int] = set()
         self.schedule: InvertSchedule | None = None
         self.committing = False
@@ -126,26 +143,26 @@ class Epoch:
                 self.activities.append(activity)
         if schedule := self.schedule:
             schedule.tick(self.now)
-            schedule.place(place(schedule.demand(self.now), (), self.hosts))
+            schedule.place(assign_facets_to_workers(schedule.demand(self.now), (), self.hosts))
             for gridder in self.gridders:
-                if choice := choose(gridder, [schedule], len(self.gridders), self.now):
+                if choice := choose_run_and_unit(gridder, [schedule], len(self.gridders), self.now):
                     self.activities.append(self.grid(schedule.begin(choice[1], gridder, self.now)))
             while schedule.actions:
                 self.perform(schedule.actions.popleft())
 
     def perform(self, action: object) -> None:
         match action:
-            case Load(incarnation):
+            case LoadFacetOrder(incarnation):
                 self.activities.append(self.load(incarnation))
-            case Collect(host):
+            case SendOffersOrder(host):
                 self.activities.append(self.collect(host))
-            case Save(incarnation):
+            case SaveCheckpointOrder(incarnation):
                 self.activities.append(self.save(incarnation))
-            case Finish(incarnation):
+            case FinishFacetOrder(incarnation):
                 self.activities.append(self.finish(incarnation))
-            case Release(attempt):
+            case ReleaseAttemptOrder(attempt):
                 self.outbox.discard(attempt.id)
-            case Fail(reason):
+            case FailRunOrder(reason):
                 raise AssertionError(f"Outside faults failed the run: {reason}")
 
     def commit(self, step: Callable, *arguments: object):
@@ -169,30 +186,32 @@ class Epoch:
         )
         self.schedule = InvertSchedule(PLAN, run.checkpoints, 1.5, self.now)
 
-    def grid(self, attempt: Attempt) -> Activity:
+    def grid(self, attempt: UnitAttempt) -> Activity:
         self.outbox.add(attempt.id)
         yield
-        self.schedule.gridded(attempt, Gridded(PLAN.unit_image_bytes, 1, 1, 1, Spent()), self.now)
+        self.schedule.on_unit_gridded(
+            attempt, UnitGriddedReport(PLAN.unit_image_bytes, 1, 1, 1, UnitCoreTime()), self.now
+        )
 
     def collect(self, host: Worker) -> Activity:
         while self.schedule.backlog[host]:
             self.activities += [self.take(host, each) for each in self.schedule.take_offers(host)]
             yield
 
-    def take(self, host: Worker, offer: Offer) -> Activity:
-        delivery = Delivery(offer)
+    def take(self, host: Worker, offer: UnitOffer) -> Activity:
+        delivery = DeliveryReport(offer)
         for incarnation in offer.facets:
             if offer.gridding in self.outbox:
                 self.apply(offer.unit, incarnation)
                 delivery.applied.append(incarnation)
                 yield
         if host in self.hosts:
-            self.schedule.delivered(host, delivery, self.now)
+            self.schedule.on_offer_delivered(host, delivery, self.now)
 
-    def apply(self, unit: int, incarnation: Incarnation) -> None:
+    def apply(self, unit: int, incarnation: FacetIncarnation) -> None:
         self.facets[incarnation].apply(unit, *gridded(unit, incarnation.facet))
 
-    def load(self, incarnation: Incarnation) -> Activity:
+    def load(self, incarnation: FacetIncarnation) -> Activity:
         yield from self.turn()
         named = self.fenced.run.checkpoints.get(incarnation.facet)
         yield
@@ -205,24 +224,24 @@ class Epoch:
             yield from self.commit(self.fenced.discard_copy, incarnation.facet, copy, FACETS)
         self.facets[incarnation], ledger = facet, facet.ledger.units.copy()
         yield
-        self.schedule.loaded(incarnation, ledger)
+        self.schedule.on_facet_loaded(incarnation, ledger)
 
-    def save(self, incarnation: Incarnation) -> Activity:
+    def save(self, incarnation: FacetIncarnation) -> Activity:
         copies, ledger = self.facets[incarnation].snapshot().save()
         yield
         yield from self.turn()
         garbage = copies
-        if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
+        if checkpoint := self.schedule.checkpoint_to_commit(incarnation, copies, ledger):
             arguments = incarnation.facet, checkpoint, FACETS
             garbage = yield from self.commit(self.fenced.name_checkpoint, *arguments)
         yield
         self.fenced.delete(garbage)
-        self.schedule.saved(incarnation, self.now)
+        self.schedule.on_checkpoint_save_ended(incarnation, self.now)
 
-    def finish(self, incarnation: Incarnation) -> Activity:
+    def finish(self, incarnation: FacetIncarnation) -> Activity:
         tile, tally = self.facets[incarnation].finish()
         yield
-        self.schedule.finished(incarnation, tile, tally)
+        self.schedule.on_facet_finished(incarnation, tile, tally)
         if self.schedule.done:
             observation, layout = self.fenced.run.observation, PLAN.layout
             tiles, tallies = zip(*map(self.schedule.tiles.get, range(FACETS)), strict=True)
@@ -238,7 +257,7 @@ class Epoch:
         workers.append(self.worker())
         if self.schedule:
             self.schedule.worker_lost(lost, self.now)
-            self.schedule.quarantine.outside_fault()
+            self.schedule.quarantine.on_unrelated_worker_death()
 
 
 class ExactlyOnce(RuleBasedStateMachine):
@@ -284,7 +303,9 @@ class ExactlyOnce(RuleBasedStateMachine):
     def move_facets(self, pick: int) -> None:
         epoch = self.epochs[-1]
         if not epoch.schedule.facets.away:
-            epoch.schedule.move(epoch.schedule.facets.on(epoch.hosts[pick % 2]), epoch.now)
+            epoch.schedule.move_facets_off_workers(
+                epoch.schedule.facets.on(epoch.hosts[pick % 2]), epoch.now
+            )
 
     @precondition(lambda self: self.epochs[-1].facets)
     @rule(pick=picks)
@@ -331,7 +352,7 @@ class ExactlyOnce(RuleBasedStateMachine):
             if sound := [ref for ref in checkpoint.copies if ref.key not in self.damaged]:
                 ledger, pixels = read_checkpoint(self.store, sound[-1])
                 units = tuple(np.flatnonzero(ledger.units).tolist())
-                assert_close(pixels, summed(facet, units).fold())
+                assert_close(pixels, summed(facet, units).current_pixels())
                 assert ledger.tally == sum((gridded(unit, facet)[0] for unit in units), Tally())
                 durable += len(units) / UNITS / FACETS
         if not (self.destroyed or run.finished):

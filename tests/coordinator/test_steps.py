@@ -149,7 +149,7 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
         victims = [cluster.process(cluster.leader().node, role) for role in roles]
         for victim in victims:
             victim.kill()
-        assert run.worth(0) < run.progress < run.worth(1)
+        assert run.overall_progress(0) < run.progress < run.overall_progress(1)
         with pytest.raises(ConflictError):
             runs.manifest(run)
         if "facet_worker" in roles:
@@ -191,7 +191,10 @@ def test_a_damaged_tile_of_density_is_named_and_never_used(cluster, client, runs
     job = Job("", id, run.observation, plan.layout, 1, 1, 0, 0, operation_of(run.step))
     with pytest.raises(DamagedError, match=key):
         list(
-            map(job.operation.preparation(job, runs.store), map(SKY.chunk, range(SKY.chunk_count)))
+            map(
+                job.operation.chunk_preparer(job, runs.store),
+                map(SKY.chunk, range(SKY.chunk_count)),
+            )
         )
 
 

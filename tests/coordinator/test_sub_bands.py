@@ -9,7 +9,7 @@ from skyfacet import reference
 from skyfacet.api.schemas import NewInvert
 from skyfacet.client import Client, Selection
 from skyfacet.client.models import Model
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.workflows import WorkflowBuilder
@@ -62,7 +62,7 @@ def test_sub_bands_with_unlike_facets_are_averaged_whatever_is_killed(cluster):
     facets = iter([9, 4, 16])
 
     def plan_for(source, image, duties, _):
-        resources, options = Resources(2, 2, 2**30, 2**30), Options(facets=next(facets))
+        resources, options = WorkerResources(2, 2, 2**30, 2**30), PlanOptions(facets=next(facets))
         options = replace(options, duties=duties)
         return make_plan(image, source.footprints(), resources, options), resources
 

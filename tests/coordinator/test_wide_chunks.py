@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.parts import ChunkPart
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.parts import SplitChunks
 from tests.support.clusters import local_cluster
 from tests.support.passes import LONG, Service
@@ -29,7 +29,7 @@ def scattered_plan() -> Plan:
     limit = np.median(whole["rows"] * whole["channels"]) / 3
     split = SplitChunks.cut(whole, simulation.sampling, lambda f: f["rows"] * f["channels"] > limit)
     plan = make_plan(
-        simulation.image, split.footprints, Resources(2, 2, GIB, GIB), Options(facets=4)
+        simulation.image, split.footprints, WorkerResources(2, 2, GIB, GIB), PlanOptions(facets=4)
     )
     order, units = np.random.default_rng(0).permutation(plan.chunks), 60
     edges = np.linspace(0, len(order), units + 1).astype(np.int64)
@@ -60,7 +60,7 @@ def test_a_receipt_in_the_catalog_is_small_however_many_chunks_it_has(service: S
 def test_a_predicted_chunk_is_absent_until_all_its_parts_are_written(service: Service) -> None:
     plan = scattered_plan()
     run = service.checked(service.submit("predict", plan=plan))
-    lost = next(each for each in plan.members(0) if isinstance(each, ChunkPart)).chunk
+    lost = next(each for each in plan.unit_chunks_and_parts(0) if isinstance(each, ChunkPart)).chunk
     [first, *_] = service.cluster.catalog.scan(f"predicted/{run.id}/")
     service.cluster.catalog.commit({}, {}, [first])  # as before that unit was committed
     everything = set(range(run.observation.accepted.chunks))

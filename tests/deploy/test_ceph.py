@@ -50,7 +50,7 @@ def wait_for_more(acknowledged: list[Ref]) -> None:
 
 def is_whole_without(ceph: Ceph, lost: int) -> bool:
     """Whether every placement group is clean on the OSDs that remain."""
-    groups = ceph.admin.manager("pg dump", dumpcontents=["pgs_brief"])["pg_stats"]
+    groups = ceph.admin.manager_command("pg dump", dumpcontents=["pgs_brief"])["pg_stats"]
     return all("clean" in group["state"] and lost not in group["acting"] for group in groups)
 
 
@@ -139,12 +139,12 @@ def test_a_client_with_one_request_hears_that_its_osd_is_down_before_the_deadlin
         keyring, monitors = ceph_keys.node_keyring(ceph.keys), ceph.site.monitor_addresses
         store = CephStore(monitors, "skyfacet", "", "skyfacet", keyring, timeout=9)
         store.put("key", b"x")
-        place = ceph.admin.monitor("osd map", pool="skyfacet-index", object=_shard("key"))
+        place = ceph.admin.monitor_command("osd map", pool="skyfacet-index", object=_shard("key"))
         [silent] = (osd for osd in ceph.osds if ceph.number_of(osd) == place["acting_primary"])
         with silent.paused():
             put = threads.submit(store.put, "key", b"x")
             time.sleep(0.5)
-            ceph.admin.monitor("osd down", ids=[str(place["acting_primary"])])
+            ceph.admin.monitor_command("osd down", ids=[str(place["acting_primary"])])
             put.result()
 
 
@@ -166,7 +166,7 @@ def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_pat
 def test_a_machine_that_is_catching_up_after_a_restart_is_not_fenced(monkeypatch):
     fenced, osds = [], [{"osd": number, "up": 1, "up_from": 1} for number in range(4)]
     answers = {"osd dump": {"osds": osds}, "osd tree": {"nodes": []}, "config-key dump": {}}
-    admin = SimpleNamespace(monitor=lambda prefix, **_: answers[prefix])
+    admin = SimpleNamespace(monitor_command=lambda prefix, **_: answers[prefix])
     clock, prober = SimpleNamespace(now=0.0), ceph_watch.Prober(admin, "a", 0)
     monkeypatch.setattr(ceph_watch, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monkeypatch.setattr(ceph_watch, "fence", lambda _, number: fenced.append(clock.now))

@@ -12,7 +12,7 @@ import numpy as np
 from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options, Resources, make_plan
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 
 FIELD = 0.2  # radians
 FREQUENCIES = np.linspace(1.0e9, 1.05e9, 16)
@@ -50,10 +50,10 @@ def tight_cap(shape: Shape, nodes: int) -> int:
     """
     samplings = [chunk.sampling for chunk in observe(shape, np.random.default_rng(0))]
     boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
-    options = [Options(facets=facets, subgrids=shape.subgrids) for facets in shape.facets]
+    options = [PlanOptions(facets=facets, subgrids=shape.subgrids) for facets in shape.facets]
 
     def suffices(mebibytes: int) -> bool:
-        resources = Resources(nodes, nodes, 2**30, mebibytes * 2**20)
+        resources = WorkerResources(nodes, nodes, 2**30, mebibytes * 2**20)
         try:
             return all(make_plan(shape.image, boxes, resources, o).slots >= 3 for o in options)
         except BadInputError:

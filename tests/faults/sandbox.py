@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 
 _INSIDE = "SKYFACET_FAULTS_SANDBOX"
 _PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
@@ -34,7 +34,7 @@ def enter() -> None:
         return
     if reason := obstacle():
         sys.exit(f"This needs a sandbox, but {reason}.")
-    command = tethered(_sandboxed(sys.executable, *sys.orig_argv[1:]))
+    command = command_that_dies_with_parent(_sandboxed(sys.executable, *sys.orig_argv[1:]))
     sys.exit(subprocess.call(command, env=os.environ | {_INSIDE: "1", "PATH": _PATH}))
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 from tests.faults.network import CLIENTS, Host
 from tests.support.clusters import await_end, signal_all, tree
 from tests.support.servers import REPOSITORY
@@ -44,7 +44,7 @@ class Server:
             if self._process is None or self._process.poll() is not None:
                 self._process = _parent.submit(
                     subprocess.Popen,
-                    tethered(["/usr/bin/env", *command]),
+                    command_that_dies_with_parent(["/usr/bin/env", *command]),
                     cwd=REPOSITORY,
                     env={**os.environ, **self.environment, **environment},
                     stdin=subprocess.DEVNULL,

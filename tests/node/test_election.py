@@ -11,26 +11,26 @@ from skyfacet.node.election import (
     LEASE_SECONDS,
     RELUCTANT_SECONDS,
     Election,
-    Health,
-    Proposal,
-    View,
+    LeaderRecords,
+    LeadershipFitness,
+    LeadershipProposal,
     choose_standbys,
     should_give_way,
 )
 from skyfacet.state.records import Leader, Node
 
-WELL, UNFIT = Health(), Health(unfit=True)
+WELL, UNFIT = LeadershipFitness(), LeadershipFitness(unfit=True)
 
 
 class World:
     """The two keys under compare-and-swap, a clock, and some nodes."""
 
     def __init__(self, names: str = "ab") -> None:
-        self.view = View()
+        self.view = LeaderRecords()
         self.now = 0.0
         self.nodes = {name: Election(name, f"{name}:1") for name in names}
 
-    def commit(self, proposal: Proposal | None) -> None:
+    def commit(self, proposal: LeadershipProposal | None) -> None:
         if proposal is None or proposal.seen != self.view:
             return
         version = self.view.lease_version + 1
@@ -38,10 +38,10 @@ class World:
         if proposal.leader:
             self.view = replace(self.view, leader=proposal.leader, fence=version)
 
-    def step(self, name: str, health: Health = WELL) -> Proposal | None:
+    def step(self, name: str, health: LeadershipFitness = WELL) -> LeadershipProposal | None:
         return self.nodes[name].step(self.view, self.now, health)
 
-    def run(self, names: str, seconds: float, **health: Health) -> None:
+    def run(self, names: str, seconds: float, **health: LeadershipFitness) -> None:
         for _ in range(int(seconds)):
             self.now += 1
             for name in names:
@@ -85,21 +85,21 @@ def test_a_paused_follower_does_not_count_the_pause(world):
 
 def test_an_outage_of_the_catalog_starts_the_count_again(world):
     world.run("b", LEASE_SECONDS - 1)
-    world.nodes["b"].lost_contact()
+    world.nodes["b"].on_catalog_failure()
     world.run("b", LEASE_SECONDS - 1)
     assert world.leaders() == ["a"]
 
 
 def test_a_node_that_may_not_lead_never_claims():
     election = Election("a", "a:1", may_lead=False)
-    assert not any(election.step(View(), now, WELL) for now in range(100))
+    assert not any(election.step(LeaderRecords(), now, WELL) for now in range(100))
 
 
 def test_a_claim_that_lands_late_is_recognised(world):
     world.run("b", LEASE_SECONDS - 1)
     world.now += 1
     delayed = world.step("b")
-    world.nodes["b"].lost_contact()
+    world.nodes["b"].on_catalog_failure()
     assert world.step("b") is None
     world.commit(delayed)
     assert world.leaders() == ["b"]
@@ -126,15 +126,15 @@ def test_a_released_lease_is_taken_at_once(world):
 
 
 def test_a_lost_head_means_one_new_epoch(world):
-    world.run("ab", 5, a=Health(spent_epoch=1))
+    world.run("ab", 5, a=LeadershipFitness(spent_epoch=1))
     assert (world.leaders(), world.view.leader.epoch) == (["a"], 2)
 
 
 def test_a_lost_coordinator_is_fenced_off_within_the_epoch(world):
     before = world.view
-    world.run("ab", 1, a=Health(spent_fence=before.fence))
+    world.run("ab", 1, a=LeadershipFitness(spent_fence=before.fence))
     fence = world.view.fence
-    world.run("ab", 5, a=Health(spent_fence=before.fence))
+    world.run("ab", 5, a=LeadershipFitness(spent_fence=before.fence))
     assert world.view.leader == before.leader
     assert world.view.fence == fence != before.fence
 
@@ -157,11 +157,11 @@ def test_a_leader_that_gave_way_returns_for_longer_if_nobody_steps_in(world):
 def with_standby() -> World:
     """Node a leads epoch 1, b is a plain follower, and c is the standby."""
     world = World("abc")
-    world.run("abc", 3, a=Health(standbys=("c",)))
+    world.run("abc", 3, a=LeadershipFitness(standbys=("c",)))
     return world
 
 
-WARM = Health(holds_epoch=1)
+WARM = LeadershipFitness(holds_epoch=1)
 
 
 def test_a_standby_wins_the_election_and_keeps_the_session(with_standby):
@@ -169,7 +169,7 @@ def test_a_standby_wins_the_election_and_keeps_the_session(with_standby):
     assert with_standby.view.leader == Leader(2, "c", "c:1", session=1, deposed="a")
 
 
-@pytest.mark.parametrize("health", [WELL, Health(holds_epoch=0)])
+@pytest.mark.parametrize("health", [WELL, LeadershipFitness(holds_epoch=0)])
 def test_a_node_without_the_present_state_waits_and_then_starts_cold(with_standby, health):
     with_standby.run("b", LEASE_SECONDS + HEAD_START_SECONDS - 1, b=health)
     assert with_standby.leaders() == ["a"]
@@ -184,10 +184,12 @@ def test_a_restarted_leader_leaves_the_lease_to_its_standby(with_standby):
 
 
 def test_a_leader_replaces_its_own_head_only_if_it_still_has_the_state(with_standby):
-    with_standby.run("abc", 1, a=Health(spent_epoch=1, holds_epoch=1), c=WARM)
+    with_standby.run("abc", 1, a=LeadershipFitness(spent_epoch=1, holds_epoch=1), c=WARM)
     assert with_standby.view.leader == Leader(2, "a", "a:1", session=1)
-    with_standby.run("abc", 1, a=Health(standbys=("c",)))
-    with_standby.run("abc", 1, a=Health(spent_epoch=2), c=Health(holds_epoch=2))
+    with_standby.run("abc", 1, a=LeadershipFitness(standbys=("c",)))
+    with_standby.run(
+        "abc", 1, a=LeadershipFitness(spent_epoch=2), c=LeadershipFitness(holds_epoch=2)
+    )
     assert with_standby.view.leader == Leader(3, "c", "c:1", session=1)
 
 
@@ -241,13 +243,13 @@ class AnySchedule(RuleBasedStateMachine):
     def __init__(self) -> None:
         super().__init__()
         self.world = World("abc")
-        self.in_flight: list[Proposal] = []
+        self.in_flight: list[LeadershipProposal] = []
         self.holders: dict[int, Election] = {}
         self.epoch = 0
 
     @rule(name=names, beats=st.integers(1, 35), fault=st.sampled_from(["", "head", "unfit"]))
     def look(self, name, beats, fault):
-        health = Health(self.epoch if fault == "head" else None, unfit=fault == "unfit")
+        health = LeadershipFitness(self.epoch if fault == "head" else None, unfit=fault == "unfit")
         for _ in range(beats):
             self.world.now += 1
             proposal = self.world.step(name, health)
@@ -284,7 +286,7 @@ TestAnySchedule.settings = settings(deadline=None)
 
 
 def test_a_drained_leader_stands_down_only_for_its_present_coordinator(world):
-    world.run("ab", 3, a=Health(relieved_fence=world.view.fence - 1))
+    world.run("ab", 3, a=LeadershipFitness(relieved_fence=world.view.fence - 1))
     assert world.leaders() == ["a"]
-    world.run("ab", 1, a=Health(relieved_fence=world.view.fence))
+    world.run("ab", 1, a=LeadershipFitness(relieved_fence=world.view.fence))
     assert world.leaders() == ["b"]

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
-from skyfacet.planning import Duties, Options, Resources, make_plan, memory
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.density import DensityUnit
 from skyfacet.science.weighting.weight_grid import WeightGrid
@@ -40,7 +40,7 @@ def peak_bytes(work: Callable[[], object]) -> int:
 @pytest.fixture(scope="module", params=SHRUNKEN)
 def planned(request):
     simulation = Simulation(request.param, 1, **SHRUNKEN[request.param])
-    resources = Resources(4, 2, 650 * 2**20, GIB)
+    resources = WorkerResources(4, 2, 650 * 2**20, GIB)
     return simulation, make_plan(simulation.image, simulation.footprints(), resources)
 
 
@@ -80,7 +80,9 @@ def test_the_density_fits_where_the_images_and_facets_would(planned):
 
 def test_a_facet_that_subtracts_stays_within_its_figure():
     samples = Samples.scattered(geometry(4096, 2), 40, band(1), w_depth=40)
-    plan = samples.plan(Options(facets=16, subgrids=1024, duties=Duties(subtracting=True)))
+    plan = samples.plan(
+        PlanOptions(facets=16, subgrids=1024, duties=ExtraPassWork(subtracting=True))
+    )
     layout = plan.layout
     subgrids = Unit(layout, [samples.chunk().sampling], "invert").subgrids
 
@@ -89,7 +91,7 @@ def test_a_facet_that_subtracts_stays_within_its_figure():
         facet = FacetAccumulator(layout, 0, plan.slots)
         for subgrid in subgrids:
             facet.add([subgrid], model.extract([subgrid]))
-        return facet.fold().copy()
+        return facet.current_pixels().copy()
 
     scratch = memory.overhead_bytes(credit=0)
     assert 0.7 * plan.facet_bytes <= peak_bytes(subtract) <= plan.facet_bytes + scratch
@@ -99,7 +101,7 @@ def test_a_facet_that_subtracts_stays_within_its_figure():
 def large():
     """4,096 pixels in 64 facets, with every plane visited."""
     samples = Samples.scattered(geometry(4096, 2), 40, band(1), w_depth=40)
-    return samples.chunk(), samples.plan(Options(facets=64, subgrids=1024))
+    return samples.chunk(), samples.plan(PlanOptions(facets=64, subgrids=1024))
 
 
 def test_a_facet_stays_within_its_figure(large):
@@ -111,7 +113,7 @@ def test_a_facet_stays_within_its_figure(large):
     def accumulate():
         facet = FacetAccumulator(layout, 0, plan.slots)
         facet.add(subgrids, contributions)
-        return facet.fold().copy(), facet.add(subgrids, contributions)
+        return facet.current_pixels().copy(), facet.add(subgrids, contributions)
 
     def extract():
         facet = FacetModel(layout, 0, np.ones((layout.facet_size,) * 2), plan.slots)

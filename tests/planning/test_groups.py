@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 
 from skyfacet.data.parts import ChunkPart
-from skyfacet.planning import Duties, Options, Resources, groups, make_plan, parts
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, make_plan, parts
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit
 
-RESOURCES = Resources(64, 16, 2**31, 2**32)
+RESOURCES = WorkerResources(64, 16, 2**31, 2**32)
 
 
 @pytest.fixture
@@ -51,11 +51,11 @@ def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simul
         )
 
 
-@pytest.mark.parametrize("duties", [Duties(), Duties(True, True, True)])
+@pytest.mark.parametrize("duties", [ExtraPassWork(), ExtraPassWork(True, True, True)])
 @pytest.mark.parametrize(("antennas", "dumps"), [(200, 16), (400, 4)])
 def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, duties):
     simulation = Simulation("karoo", 1, antennas=antennas, dumps=dumps)
-    resources, options = Resources(256, 64, 4 * 2**30, 12 * 2**30), Options(duties=duties)
+    resources, options = WorkerResources(256, 64, 4 * 2**30, 12 * 2**30), PlanOptions(duties=duties)
     sampling = partial(sampling_of, simulation)
     plan = parts.plan_with_parts(
         simulation.image, pages_of(simulation), resources, options, sampling
@@ -63,18 +63,21 @@ def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, d
     assert 12 * plan.visibilities >= 60e9
     assert len(plan.parts) < len(plan.chunks) / (5 if duties.subtracting else 50)
     for unit in range(0, plan.unit_count, plan.unit_count // 30):
-        assert image_bytes(plan, map(sampling, plan.members(unit))) <= plan.unit_image_bytes
+        assert (
+            image_bytes(plan, map(sampling, plan.unit_chunks_and_parts(unit)))
+            <= plan.unit_image_bytes
+        )
 
 
 @pytest.mark.parametrize(("antennas", "dumps"), [(60, 4), (100, 2)])
 def test_chunks_of_dumps_that_are_hours_apart_do_not_make_facets_fold_for_ever(antennas, dumps):
     simulation = Simulation("karoo", 1, antennas=antennas, dumps=dumps)
     resources, sampling = (
-        Resources(128, 32, 4 * 2**30, 12 * 2**30),
+        WorkerResources(128, 32, 4 * 2**30, 12 * 2**30),
         partial(sampling_of, simulation),
     )
     pages = pages_of(simulation)
-    plan = parts.plan_with_parts(simulation.image, pages, resources, Options(), sampling)
+    plan = parts.plan_with_parts(simulation.image, pages, resources, PlanOptions(), sampling)
     assert plan.fold_seconds < 2 * plan.costs.sum()
 
 
@@ -96,7 +99,7 @@ def test_the_table_is_never_held_whole(simulation):
             given.append(weakref.ref(page := page.copy()))
             yield page
 
-    parts.plan_with_parts(simulation.image, pages(), RESOURCES, Options(), simulation.sampling)
+    parts.plan_with_parts(simulation.image, pages(), RESOURCES, PlanOptions(), simulation.sampling)
     assert len(given) == 8
 
 
@@ -107,11 +110,11 @@ def test_chunks_of_every_batch_can_be_cut_into_parts(simulation, monkeypatch):
 
     sampling = partial(sampling_of, simulation)
     pages = pages_of(simulation)
-    plan = parts.plan_with_parts(simulation.image, pages, RESOURCES, Options(), sampling)
+    plan = parts.plan_with_parts(simulation.image, pages, RESOURCES, PlanOptions(), sampling)
     assert np.ptp(plan.parts["chunk"]) > 3 * groups.CHUNKS_AT_ONCE
     samples = np.zeros(len(footprints), int)
     for unit in range(plan.unit_count):
-        samplings = [sampling(member) for member in plan.members(unit)]
+        samplings = [sampling(member) for member in plan.unit_chunks_and_parts(unit)]
         np.add.at(samples, plan.unit(unit), [np.prod(each.shape) for each in samplings])
         assert sum(np.prod(each.shape) for each in samplings) == pytest.approx(
             plan.sizes[unit], rel=1e-3

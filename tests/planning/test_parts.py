@@ -7,7 +7,7 @@ from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options, Plan, Resources, parts
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, parts
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from tests.support.encoded_chunks import labelled, noise_chunk
 
@@ -84,8 +84,8 @@ def plan_for(image: ImageGeometry, samplings: list[Sampling]) -> Plan:
             return member.sampling(samplings[member.chunk])
         return samplings[member]
 
-    resources = Resources(64, 64, 4 * GIB, 24 * GIB)
-    return plan_with_parts(image, footprints_of(samplings), resources, Options(), sampling)
+    resources = WorkerResources(64, 64, 4 * GIB, 24 * GIB)
+    return plan_with_parts(image, footprints_of(samplings), resources, PlanOptions(), sampling)
 
 
 @pytest.mark.parametrize(("rows", "channels"), [(262, 16_000), (2**14, 4), (1, 2**16)])
@@ -94,7 +94,7 @@ def test_chunks_that_span_the_users_whole_grid_are_planned_on_small_gridders(row
     plan = Plan.decode(plan_for(image, samplings).encode())
     counts = [np.zeros(each.shape, np.uint8) for each in samplings]
     for unit in range(plan.unit_count):
-        for chunk, member in zip(plan.unit(unit), plan.members(unit), strict=True):
+        for chunk, member in zip(plan.unit(unit), plan.unit_chunks_and_parts(unit), strict=True):
             whole = not isinstance(member, ChunkPart)
             counts[chunk][... if whole else member.select(samplings[chunk])] += 1
     assert all((each == 1).all() for each in counts)

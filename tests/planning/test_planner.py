@@ -9,13 +9,13 @@ from hypothesis import strategies as st
 
 from skyfacet.data import chunks, ordering
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options, Plan, Resources, make_plan, memory
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.simulate import Simulation
 from tests.support.geometries import examples
 from tests.support.samples import GIB, Samples, band, geometry
 
 MIB = 2**20
-CLUSTER = Resources(16, 4, GIB, 4 * GIB)
+CLUSTER = WorkerResources(16, 4, GIB, 4 * GIB)
 PRESETS = ["demo", "standin", "cored", "wide"]
 
 
@@ -38,7 +38,7 @@ def test_a_plan_is_the_same_each_time_and_survives_storage(preset):
 @given(
     st.sampled_from(PRESETS),
     st.builds(
-        Resources,
+        WorkerResources,
         st.integers(1, 600),
         st.integers(1, 80),
         st.integers(600 * MIB, 3 * GIB),
@@ -94,28 +94,28 @@ def test_gridders_finish_together_under_skew(preset):
 def test_suggested_counts_of_facets_work(size, degrees, facets):
     samples = Samples.scattered(geometry(size, degrees), 10, band(1))
     with pytest.raises(BadInputError) as refusal:
-        samples.plan(Options(facets=facets))
+        samples.plan(PlanOptions(facets=facets))
     suggested = re.findall(r"\d+", str(refusal.value).partition("use ")[2])
     assert suggested
     for count in suggested:
-        samples.plan(Options(facets=int(count)))
+        samples.plan(PlanOptions(facets=int(count)))
 
 
 def test_suggested_counts_of_subgrids_work():
     samples = Samples.scattered(geometry(256, 1), 10, band(1))
     with pytest.raises(BadInputError, match="use 9 or 16"):
-        samples.plan(Options(subgrids=10))
+        samples.plan(PlanOptions(subgrids=10))
     for count in (9, 16):
-        samples.plan(Options(subgrids=count))
+        samples.plan(PlanOptions(subgrids=count))
 
 
 @pytest.mark.parametrize("accuracy", [0, -1, 1e-9, 0.5])
 def test_suggested_accuracies_work(accuracy):
     samples = Samples.scattered(geometry(64, 1), 10, band(1))
     with pytest.raises(BadInputError) as refusal:
-        samples.plan(Options(accuracy))
+        samples.plan(PlanOptions(accuracy))
     for limit in re.findall(r"ask for (\S+) to (\S+)\.$", str(refusal.value))[0]:
-        samples.plan(Options(float(limit)))
+        samples.plan(PlanOptions(float(limit)))
 
 
 @pytest.mark.parametrize("size", [32, 34, 100, 1000])
@@ -136,7 +136,7 @@ def test_a_small_wide_image_gets_no_more_facets_than_the_horizon_requires():
 def test_a_pass_that_would_keep_folding_its_planes_is_refused_with_the_memory_that_it_needs():
     simulation = Simulation("karoo", 1, antennas=400, dumps=6)
     image, footprints = simulation.image, simulation.footprints()
-    cramped = Resources(256, 32, 6 * GIB, 5632 * MIB)
+    cramped = WorkerResources(256, 32, 6 * GIB, 5632 * MIB)
     with pytest.raises(BadInputError, match="again and again") as refusal:
         make_plan(image, footprints, cramped)
     (advised,) = re.findall(r"at least ([\d,]+) MiB", str(refusal.value))
@@ -148,7 +148,7 @@ def test_a_pass_that_would_keep_folding_its_planes_is_refused_with_the_memory_th
 def test_a_crowd_of_gridders_finishes_together_although_units_go_plane_by_plane():
     simulation = Simulation("karoo", 1, antennas=1000, dumps=6)
     plan = make_plan(
-        simulation.image, simulation.footprints(), Resources(500, 64, 4 * GIB, 8 * GIB)
+        simulation.image, simulation.footprints(), WorkerResources(500, 64, 4 * GIB, 8 * GIB)
     )
     busy = np.zeros(500)
     for cost in plan.costs:
@@ -173,7 +173,7 @@ def test_a_facet_worker_with_little_room_gets_fewer_planes_instead_of_a_refusal(
     boxes = np.concatenate(
         [chunks.footprints(samples.uvw[g], [samples.frequencies]) for g in groups]
     )
-    ample = make_plan(samples.image, boxes, Resources(2, 1, GIB, GIB), Options(facets=4))
+    ample = make_plan(samples.image, boxes, WorkerResources(2, 1, GIB, GIB), PlanOptions(facets=4))
     cap = ample.facet_worker_bytes - 4 * memory.spectrum_bytes(ample.layout)
-    tight = Resources(2, 1, GIB, round(cap / memory.SLACK))
-    assert make_plan(samples.image, boxes, tight, Options(facets=4)).slots < ample.slots
+    tight = WorkerResources(2, 1, GIB, round(cap / memory.SLACK))
+    assert make_plan(samples.image, boxes, tight, PlanOptions(facets=4)).slots < ample.slots

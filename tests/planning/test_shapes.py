@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from skyfacet.data.chunks import Sampling, footprints
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.planning import Options, Resources, make_plan, memory
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.planning.boxes import chunk_boxes
 from skyfacet.transform import Unit
 from tests.support.geometries import examples
@@ -42,8 +42,8 @@ def test_images_are_bounded_for_any_sector_of_the_plane(
     samplings = [Sampling(uvw[own], frequencies, own) for own in chunks]
 
     found = np.concatenate([footprints(each.uvw, [frequencies]) for each in samplings])
-    options = Options(facets=facets, subgrids=subgrids, support=support)
-    layout = make_plan(image, found, Resources(1, 1, 500 * GIB, 500 * GIB), options).layout
+    options = PlanOptions(facets=facets, subgrids=subgrids, support=support)
+    layout = make_plan(image, found, WorkerResources(1, 1, 500 * GIB, 500 * GIB), options).layout
     unit = chunk_boxes(layout, found).merged(np.arange(len(found)), np.array([0]))
     towers = Unit(layout, samplings, "predict").subgrids
     real = sum(16 * math.prod(layout.image_shape(subgrid)) for subgrid in towers)

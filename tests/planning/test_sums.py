@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Duties, Options, Resources, make_plan, memory
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.gain_sums import UnitGainSums
 from skyfacet.simulate import Simulation
@@ -16,7 +16,7 @@ GIB = 2**30
 def test_a_rows_terms_stay_within_their_figure(bands):
     simulation = Simulation("standin", 1, antennas=12, channels=300, dumps=2, size=64)
     solving = GainSolveSetup.of(Calibration(bands=bands), [simulation.contents])
-    figure = memory.term_bytes(simulation.footprints(), Duties(solving=solving.intervals))
+    figure = memory.term_bytes(simulation.footprints(), ExtraPassWork(solving=solving.intervals))
     found = []
     for chunk in map(simulation.chunk, range(simulation.chunk_count)):
         sums = UnitGainSums(solving, 4)
@@ -28,11 +28,11 @@ def test_a_rows_terms_stay_within_their_figure(bands):
 def test_sums_that_the_cluster_cannot_hold_are_refused_plainly():
     simulation = Simulation("karoo", 1, channels=512, dumps=2, size=2048)
     solving = GainSolveSetup.of(Calibration(bands=512), [simulation.contents])
-    options = Options(duties=Duties(subtracting=True, solving=solving.intervals))
+    options = PlanOptions(duties=ExtraPassWork(subtracting=True, solving=solving.intervals))
     arguments = simulation.image, simulation.footprints()
     with pytest.raises(
         BadInputError, match=r"49\.2 GB of sums for 1,024 intervals.*fewer intervals"
     ):
-        make_plan(*arguments, Resources(16, 4, 4 * GIB, 8 * GIB), options)
-    plan = make_plan(*arguments, Resources(72, 36, 4 * GIB, 8 * GIB), options)
+        make_plan(*arguments, WorkerResources(16, 4, 4 * GIB, 8 * GIB), options)
+    plan = make_plan(*arguments, WorkerResources(72, 36, 4 * GIB, 8 * GIB), options)
     assert 2 * 49.1e9 / 36 < plan.facet_worker_bytes < 8 * GIB

@@ -8,7 +8,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.runtime import (
     FencedError,
     FencedWorker,
-    OpenCalls,
+    PendingCalls,
     TransportError,
     name_of_process,
     name_this_process,
@@ -43,7 +43,7 @@ def test_a_stale_roster_dismisses_no_worker_that_was_started_after_it():
 
 
 def test_calls_to_a_retired_worker_fail_at_once():
-    calls = OpenCalls()
+    calls = PendingCalls()
     waiting, other = calls.begin("lost"), calls.begin("well")
     calls.give_up(["lost"])
     calls.settle(waiting, "too late", None)

@@ -7,8 +7,8 @@ from skyfacet.scheduler.links import (
     FIRST_HOLD,
     LONGEST_SECONDS,
     SAMPLES,
-    Links,
-    Timing,
+    LinkTiming,
+    SlowLinkDetector,
 )
 
 QUICK, SLOW = 0.01, LONGEST_SECONDS
@@ -18,7 +18,7 @@ class Network:
     """Some nodes, each of which has made several exchanges that took `seconds`."""
 
     def __init__(self, nodes: str, seconds: float = QUICK) -> None:
-        self.links, self.now = Links(), 0.0
+        self.links, self.now = SlowLinkDetector(), 0.0
         self.rates, self._carried = Counter[str](), Counter[str]()
         for node in nodes * SAMPLES:
             assert not self.exchange(node, seconds)
@@ -27,7 +27,7 @@ class Network:
         """It comes a second after the last."""
         self.now += 1
         self._carried += self.rates
-        return self.links.record(node, peer, Timing(seconds, self._carried[node]), self.now)
+        return self.links.record(node, peer, LinkTiming(seconds, self._carried[node]), self.now)
 
     def alarms(self, node: str, exchanges: int = SAMPLES, peer: str = "c") -> int:
         return sum(self.exchange(node, SLOW, peer) for _ in range(exchanges))
@@ -37,7 +37,7 @@ def test_a_node_is_slow_only_when_every_recent_exchange_is():
     network = Network("abc")
     for seconds in ([SLOW] * (SAMPLES - 1) + [QUICK]) * 5 + [SLOW] * (SAMPLES - 1):
         assert not network.exchange("a", seconds)
-    assert network.links.in_doubt("a") and network.exchange("a", SLOW)
+    assert network.links.needs_retiming("a") and network.exchange("a", SLOW)
     assert list(network.links.slow) == ["a"]
 
 

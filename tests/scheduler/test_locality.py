@@ -9,9 +9,9 @@ import pytest
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
 from skyfacet.scheduler import locality
-from skyfacet.scheduler.dispatch import choose
+from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.locality import ChunkHolders
-from skyfacet.scheduler.messages import Predicted, Spent, Worker
+from skyfacet.scheduler.messages import UnitCoreTime, UnitPredictedReport, Worker
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.artifacts import Receipt
 from tests.support.plans import GIB, plan_of
@@ -44,13 +44,13 @@ class Cluster:
         schedule, now, found, self.order = PredictSchedule(plan, (), 0.0), 0.0, 0, []
         schedule.place({GRIDDERS[0]: [0, 1, 2, 3]})
         for incarnation in schedule.facets.current.values():
-            schedule.loaded(incarnation)
-        schedule.prefer(self.holders.homes(plan, NODES))
+            schedule.on_facet_loaded(incarnation)
+        schedule.set_preferred_nodes(self.holders.homes(plan, NODES))
         pace = {each: slowness if each.node == "node0" else 1 for each in GRIDDERS}
         free_at, ends = {each: 0.0 for each in GRIDDERS if each.node != absent}, []
         while not schedule.all_written:
             for gridder in 2 * list(free_at):
-                if choice := choose(gridder, [schedule], len(free_at), now):
+                if choice := choose_run_and_unit(gridder, [schedule], len(free_at), now):
                     attempt = schedule.begin(choice[1], gridder, now)
                     seconds = plan.costs[attempt.unit] * pace[gridder]
                     free_at[gridder] = max(now, free_at[gridder]) + seconds
@@ -61,7 +61,9 @@ class Cluster:
             found += self.cached[node][chunks].sum()
             self.cached[node][chunks] = True
             self.holders.record(chunks, node, True)
-            schedule.predicted(attempt, Predicted(Spent(), 1, {}), Receipt(Tally()), now)
+            schedule.on_unit_predicted(
+                attempt, UnitPredictedReport(UnitCoreTime(), 1, {}), Receipt(Tally()), now
+            )
         return found / CHUNKS, now * sum(1 / pace[each] for each in free_at) / plan.costs.sum()
 
 

@@ -4,10 +4,16 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from skyfacet.planning import Options, Resources, make_plan
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, facet_worker_bytes
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.placement import MAX_RUNS, Demand, admit, place, spared
+from skyfacet.scheduler.placement import (
+    MAX_RUNS,
+    FacetMemoryDemand,
+    admit_runs,
+    assign_facets_to_workers,
+    leader_worker_to_spare,
+)
 from skyfacet.simulate import Simulation
 
 
@@ -15,8 +21,8 @@ def worker(name: str, room: int) -> Worker:
     return Worker(name, name, PROCESS_BYTES + room)
 
 
-def wanting(facets: int, held: dict[Worker, int] | None = None) -> Demand:
-    return Demand(10, 5, range(facets), held or {})
+def wanting(facets: int, held: dict[Worker, int] | None = None) -> FacetMemoryDemand:
+    return FacetMemoryDemand(10, 5, range(facets), held or {})
 
 
 A, B = worker("a", 45), worker("b", 45)
@@ -27,7 +33,7 @@ def test_facets_are_placed_in_blocks_within_caps_whenever_they_fit(rooms, facets
     workers = [worker(str(index), room) for index, room in enumerate(rooms)]
     other = wanting(0, dict.fromkeys(workers[:1], taken))
     free = {each: each.memory - PROCESS_BYTES - other.bytes_on(each) for each in workers}
-    homes = place(wanting(facets), [other], workers)
+    homes = assign_facets_to_workers(wanting(facets), [other], workers)
     assert (homes is not None) == (sum(max(0, (n - 5) // 10) for n in free.values()) >= facets)
     if homes:
         assert [facet for block in homes.values() for facet in block] == list(range(facets))
@@ -35,55 +41,58 @@ def test_facets_are_placed_in_blocks_within_caps_whenever_they_fit(rooms, facets
 
 
 def test_lost_facets_go_to_the_emptiest_worker() -> None:
-    assert place(wanting(2), [], [A, B]) == {A: range(1), B: range(1, 2)}
-    assert place(wanting(2, {A: 2}), [], [A, B]) == {B: range(2)}
+    assert assign_facets_to_workers(wanting(2), [], [A, B]) == {A: range(1), B: range(1, 2)}
+    assert assign_facets_to_workers(wanting(2, {A: 2}), [], [A, B]) == {B: range(2)}
 
 
 def test_a_shunned_worker_is_the_last_resort() -> None:
-    assert place(Demand(10, 5, range(5), {}, {A}), [], [A, B]) == {A: range(1), B: range(1, 5)}
+    assert assign_facets_to_workers(FacetMemoryDemand(10, 5, range(5), {}, {A}), [], [A, B]) == {
+        A: range(1),
+        B: range(1, 5),
+    }
 
 
 def test_nothing_overtakes_a_run_that_waits_for_memory() -> None:
     queue = {"first": wanting(4), "large": wanting(8), "small": wanting(1)}
-    assert list(admit(queue, [A, B]).homes) == ["first"]
+    assert list(admit_runs(queue, [A, B]).homes) == ["first"]
 
 
 def test_nothing_waits_behind_a_run_that_can_never_fit() -> None:
-    assert list(admit({"vast": wanting(9), "small": wanting(1)}, [A, B]).homes) == ["small"]
+    assert list(admit_runs({"vast": wanting(9), "small": wanting(1)}, [A, B]).homes) == ["small"]
 
 
 def test_only_so_many_runs_are_active() -> None:
     queue = {str(index): replace(wanting(1), owner=str(index)) for index in range(MAX_RUNS + 3)}
-    assert len(admit(queue, [worker("vast", 10**6)]).homes) == MAX_RUNS
+    assert len(admit_runs(queue, [worker("vast", 10**6)]).homes) == MAX_RUNS
 
 
 def test_each_owner_leaves_places_for_the_next() -> None:
     runs = [(owner, index) for owner in "abcd" for index in range(MAX_RUNS)]
     queue = {f"{owner}{index}": replace(wanting(1), owner=owner) for owner, index in runs}
-    assert "".join(run[0] for run in admit(queue, [worker("vast", 10**6)]).homes) == "aaaabbcd"
+    assert "".join(run[0] for run in admit_runs(queue, [worker("vast", 10**6)]).homes) == "aaaabbcd"
 
 
 def test_runs_that_hold_each_others_memory_do_not_wait_for_ever() -> None:
     queue = {"old": wanting(3, {A: 3}), "new": wanting(3, {B: 3})}
-    assert admit(queue, [A, B]).suspend is None
-    assert admit(queue, [A, B], overdue=queue).suspend == "new"
+    assert admit_runs(queue, [A, B]).suspend is None
+    assert admit_runs(queue, [A, B], overdue=queue).suspend == "new"
 
 
 def test_a_run_that_no_longer_fits_keeps_its_facets_until_another_waits() -> None:
     stranded = {"stranded": wanting(4, {A: 4})}
-    assert admit(stranded, [A], overdue=stranded).suspend is None
-    assert admit(stranded | {"next": wanting(1)}, [A], overdue=stranded).suspend == "stranded"
+    assert admit_runs(stranded, [A], overdue=stranded).suspend is None
+    assert admit_runs(stranded | {"next": wanting(1)}, [A], overdue=stranded).suspend == "stranded"
 
 
 def test_a_run_that_has_lost_a_worker_is_not_kept_behind_one_that_waits_for_it() -> None:
     queue = {"early": wanting(8), "hurt": wanting(2, {A: 2})}
-    assert admit(queue, [A, B]).homes == {"hurt": {B: range(2)}}
+    assert admit_runs(queue, [A, B]).homes == {"hurt": {B: range(2)}}
 
 
 def test_an_overdue_run_with_none_behind_it_gives_up_its_outboxes() -> None:
     queue = {"whole": wanting(0, {A: 2}), "hurt": wanting(2, {A: 1})}
-    assert admit(queue, [A]).suspend is None
-    assert admit(queue, [A], overdue=["hurt"]).suspend == "hurt"
+    assert admit_runs(queue, [A]).suspend is None
+    assert admit_runs(queue, [A], overdue=["hurt"]).suspend == "hurt"
 
 
 @given(
@@ -103,7 +112,7 @@ def test_every_run_that_fits_alone_ends(runs, survivors) -> None:
         if kept:
             active.add(name)
     for _ in range(100):
-        admission = admit(queue, workers, {name for name in active if queue[name].homeless})
+        admission = admit_runs(queue, workers, {name for name in active if queue[name].homeless})
         for name, homes in admission.homes.items():
             queue[name] = queue[name].housed(homes)
             active.add(name)
@@ -112,13 +121,15 @@ def test_every_run_that_fits_alone_ends(runs, survivors) -> None:
             active.remove(name)
         elif active and not any(queue[name].homeless for name in active):
             del queue[active.pop()]
-    assert not any(place(wanting(sizes[name]), (), workers) for name in queue)
+    assert not any(assign_facets_to_workers(wanting(sizes[name]), (), workers) for name in queue)
 
 
-def placed_alone(demand: Demand, nodes: int, cap: int) -> tuple[int, bool]:
+def placed_alone(demand: FacetMemoryDemand, nodes: int, cap: int) -> tuple[int, bool]:
     """Return the bytes of the busiest worker, and whether the leader was given facets."""
     workers = [Worker(str(index), str(index), cap) for index in range(nodes)]
-    homes = place(replace(demand, shunned=spared(demand, workers, "0")), [], workers)
+    homes = assign_facets_to_workers(
+        replace(demand, shunned=leader_worker_to_spare(demand, workers, "0")), [], workers
+    )
     assert homes
     return PROCESS_BYTES + max(map(demand.housed(homes).bytes_on, workers)), workers[0] in homes
 
@@ -126,14 +137,14 @@ def placed_alone(demand: Demand, nodes: int, cap: int) -> tuple[int, bool]:
 @given(st.integers(1, 70), st.integers(1, 100), st.integers(0, 100))
 def test_the_plan_counts_the_facets_that_sparing_the_leader_gives_to_others(nodes, facets, spare):
     cap = PROCESS_BYTES + (1 + -(-facets // nodes) * 10 + spare) * MIB
-    busiest, _ = placed_alone(Demand(10 * MIB, MIB, range(facets), {}), nodes, cap)
-    assert busiest == facet_worker_bytes(facets, Resources(1, nodes, cap, cap), 10 * MIB, MIB)
+    busiest, _ = placed_alone(FacetMemoryDemand(10 * MIB, MIB, range(facets), {}), nodes, cap)
+    assert busiest == facet_worker_bytes(facets, WorkerResources(1, nodes, cap, cap), 10 * MIB, MIB)
 
 
 @pytest.mark.parametrize(("size", "leader_has_facets"), [(65536, True), (8192, False)])
 def test_64_facets_on_32_nodes_stay_within_their_plan(size, leader_has_facets):
     simulation = Simulation("karoo", 7, antennas=64, dumps=2, hours=0.001, channels=64, size=size)
-    resources = Resources(128, 32, 64_000 * MIB, 9500 * MIB)
-    plan = make_plan(simulation.image, simulation.footprints(), resources, Options(facets=64))
-    demand = Demand(plan.facet_bytes, plan.overhead_bytes, range(64), {})
+    resources = WorkerResources(128, 32, 64_000 * MIB, 9500 * MIB)
+    plan = make_plan(simulation.image, simulation.footprints(), resources, PlanOptions(facets=64))
+    demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, range(64), {})
     assert placed_alone(demand, 32, 9500 * MIB) == (plan.facet_worker_bytes, leader_has_facets)

@@ -4,7 +4,7 @@ from itertools import accumulate, count
 
 import pytest
 
-from skyfacet.scheduler.run_quarantine import STRIKES, RunQuarantine, Tenant
+from skyfacet.scheduler.run_quarantine import STRIKES, RunProgressAtCrash, RunQuarantine
 from skyfacet.scheduler.unit_quarantine import TRIALS
 
 RESTART_SECONDS = 3.0
@@ -15,7 +15,9 @@ def is_convicted(kills: Iterable[float]) -> bool:
     deaths, admitted = RunQuarantine(), 0.0
     for now in kills:
         resting = deaths.is_resting("run", now)
-        suspects = deaths.record({} if resting else {"run": Tenant(0.5, now - admitted)}, now)
+        suspects = deaths.record(
+            {} if resting else {"run": RunProgressAtCrash(0.5, now - admitted)}, now
+        )
         if any(map(deaths.is_guilty, suspects)):
             return True
         admitted = next(at for at in count(now) if not deaths.is_resting("run", at))
@@ -28,7 +30,7 @@ def test_a_run_that_kills_all_its_workers_whenever_it_runs_is_convicted() -> Non
         while deaths.is_resting("run", now):
             now += 1
         now += 5
-        suspects = deaths.record({"run": Tenant(0.5, 5)}, now)
+        suspects = deaths.record({"run": RunProgressAtCrash(0.5, 5)}, now)
         assert suspects == (["run"] if death >= STRIKES else [])
         assert deaths.is_guilty("run") == (death == STRIKES + TRIALS)
         assert deaths.record({}, now + 1) == []  # another of its workers, noticed later
@@ -48,7 +50,7 @@ def test_spells_of_random_kills_seldom_convict() -> None:
 
 
 def test_deaths_in_company_make_suspects_but_no_verdict() -> None:
-    deaths, both = RunQuarantine(), {"a": Tenant(0, 1), "b": Tenant(0, 1)}
+    deaths, both = RunQuarantine(), {"a": RunProgressAtCrash(0, 1), "b": RunProgressAtCrash(0, 1)}
     suspects = [deaths.record(both, 1000.0 * death) for death in range(20)]
     assert suspects[-1] == ["a", "b"]
     assert not any(deaths.is_guilty(run) or deaths.is_resting(run, 19_000) for run in both)
@@ -56,4 +58,6 @@ def test_deaths_in_company_make_suspects_but_no_verdict() -> None:
 
 def test_a_run_that_gets_further_is_no_suspect() -> None:
     deaths = RunQuarantine()
-    assert not any(deaths.record({"run": Tenant(step / 20, 1)}, 10.0 * step) for step in range(20))
+    assert not any(
+        deaths.record({"run": RunProgressAtCrash(step / 20, 1)}, 10.0 * step) for step in range(20)
+    )

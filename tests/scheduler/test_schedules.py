@@ -4,21 +4,32 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Tally
-from skyfacet.scheduler.dispatch import choose
-from skyfacet.scheduler.draining import occupied_nodes, vacate
-from skyfacet.scheduler.invert import Finish, InvertSchedule, Save, Trim
+from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.draining import move_work_off_nodes, occupied_nodes
+from skyfacet.scheduler.invert import (
+    FinishFacetOrder,
+    InvertSchedule,
+    SaveCheckpointOrder,
+    TrimLogOrder,
+)
 from skyfacet.scheduler.messages import (
     MAX_WRITING,
-    Delivery,
-    Gridded,
-    Incarnation,
-    Predicted,
-    Spent,
+    DeliveryReport,
+    FacetIncarnation,
+    UnitCoreTime,
+    UnitGriddedReport,
+    UnitPredictedReport,
     Worker,
 )
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.residual import ResidualSchedule
-from skyfacet.scheduler.schedule import Attempt, Drop, Fail, Release, Schedule
+from skyfacet.scheduler.schedule import (
+    DropFacetOrder,
+    FailRunOrder,
+    ReleaseAttemptOrder,
+    Schedule,
+    UnitAttempt,
+)
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
 from skyfacet.store import Ref
@@ -39,7 +50,7 @@ def inverting(
     schedule = kind(plan(units), (), checkpoint_seconds, 0.0)
     schedule.place({A: [0, 1], B: [2, 3]})
     for incarnation in schedule.facets.current.values():
-        schedule.loaded(incarnation, np.zeros(units, bool))
+        schedule.on_facet_loaded(incarnation, np.zeros(units, bool))
     return schedule
 
 
@@ -47,33 +58,33 @@ def predicting(units: int, committed=()) -> PredictSchedule:
     schedule = PredictSchedule(plan(units), committed, 0.0)
     schedule.place({A: [0, 1], B: [2, 3]})
     for incarnation in schedule.facets.current.values():
-        schedule.loaded(incarnation)
+        schedule.on_facet_loaded(incarnation)
     return schedule
 
 
-def feed(schedule: Schedule, gridder: Worker, now: float = 0.0) -> Attempt | None:
-    choice = choose(gridder, [schedule], 2, now)
+def feed(schedule: Schedule, gridder: Worker, now: float = 0.0) -> UnitAttempt | None:
+    choice = choose_run_and_unit(gridder, [schedule], 2, now)
     return schedule.begin(choice[1], gridder, now) if choice else None
 
 
-def finish(schedule: InvertSchedule, attempt: Attempt, now: float = 0.0) -> Attempt:
-    schedule.gridded(attempt, Gridded(IMAGES, 10, 1, 1, Spent()), now)
+def finish(schedule: InvertSchedule, attempt: UnitAttempt, now: float = 0.0) -> UnitAttempt:
+    schedule.on_unit_gridded(attempt, UnitGriddedReport(IMAGES, 10, 1, 1, UnitCoreTime()), now)
     return attempt
 
 
-def grid(schedule: InvertSchedule, gridder: Worker, now: float = 0.0) -> Attempt:
+def grid(schedule: InvertSchedule, gridder: Worker, now: float = 0.0) -> UnitAttempt:
     return finish(schedule, feed(schedule, gridder, now), now)
 
 
 def deliver(schedule: InvertSchedule, *hosts: Worker, now: float = 0.0) -> None:
     for host in hosts:
         for offer in schedule.take_offers(host):
-            schedule.delivered(host, Delivery(offer, list(offer.facets)), now)
+            schedule.on_offer_delivered(host, DeliveryReport(offer, list(offer.facets)), now)
 
 
 def cut(schedule: InvertSchedule, host: Worker) -> None:
     for offer in schedule.take_offers(host):
-        schedule.delivered(host, Delivery(offer, unreachable=True), 0.0)
+        schedule.on_offer_delivered(host, DeliveryReport(offer, unreachable=True), 0.0)
 
 
 def taken(schedule: Schedule, kind: type) -> list:
@@ -86,13 +97,17 @@ def receipt(unit: int) -> Receipt:
     return Receipt(Tally(1, 10), REF)
 
 
-def write(schedule: PredictSchedule, attempt: Attempt, now: float = 0.0) -> None:
-    schedule.predicted(attempt, Predicted(Spent(), 1, {}), receipt(attempt.unit), now)
+def write(schedule: PredictSchedule, attempt: UnitAttempt, now: float = 0.0) -> None:
+    schedule.on_unit_predicted(
+        attempt, UnitPredictedReport(UnitCoreTime(), 1, {}), receipt(attempt.unit), now
+    )
 
 
-def grid_and_log(schedule: InvertSchedule, gridder: Worker) -> Attempt:
+def grid_and_log(schedule: InvertSchedule, gridder: Worker) -> UnitAttempt:
     attempt = feed(schedule, gridder)
-    schedule.gridded(attempt, Gridded(IMAGES, 10, 1, 1, Spent(), logged=True), 0.0)
+    schedule.on_unit_gridded(
+        attempt, UnitGriddedReport(IMAGES, 10, 1, 1, UnitCoreTime(), logged=True), 0.0
+    )
     deliver(schedule, A, B)
     return attempt
 
@@ -103,7 +118,9 @@ def lose_and_reload(schedule: InvertSchedule, *workers: Worker) -> None:
         schedule.worker_lost(worker, 0.0)
     schedule.place({A: [2, 3]})
     for facet in (2, 3):
-        schedule.loaded(schedule.facets.current[facet], np.zeros(schedule.plan.unit_count, bool))
+        schedule.on_facet_loaded(
+            schedule.facets.current[facet], np.zeros(schedule.plan.unit_count, bool)
+        )
 
 
 class TestUnitLogs:
@@ -123,7 +140,7 @@ class TestUnitLogs:
         lose_and_reload(schedule)
         assert feed(schedule, G2) is None
         for offer in schedule.take_offers(A):
-            schedule.delivered(A, Delivery(offer), 0.0)
+            schedule.on_offer_delivered(A, DeliveryReport(offer), 0.0)
         assert schedule.take_offers(A) == [] and feed(schedule, G2).unit == attempt.unit
 
     def test_a_unit_leaves_the_log_once_every_facet_has_saved_it(self) -> None:
@@ -131,16 +148,16 @@ class TestUnitLogs:
         attempt, ledger = grid_and_log(schedule, G1), np.zeros(2, bool)
         ledger[attempt.unit] = True
         for incarnation in schedule.facets.current.values():
-            assert taken(schedule, Trim) == []
-            schedule.checkpoint(incarnation, (REF,), ledger)
-        assert taken(schedule, Trim) == [Trim(attempt)]
+            assert taken(schedule, TrimLogOrder) == []
+            schedule.checkpoint_to_commit(incarnation, (REF,), ledger)
+        assert taken(schedule, TrimLogOrder) == [TrimLogOrder(attempt)]
 
 
 class TestAdoption:
     def adopted(self) -> InvertSchedule:
         schedule = InvertSchedule(plan(3), (), 10.0, 0.0)
         for facet in range(4):
-            schedule.adopt(Incarnation(facet, 7, A))
+            schedule.adopt(FacetIncarnation(facet, 7, A))
         return schedule
 
     def test_only_what_the_ledgers_lack_is_gridded_and_only_once(self) -> None:
@@ -148,15 +165,15 @@ class TestAdoption:
         schedule.begin(1, G1, 0.0, id=99)
         assert feed(schedule, G2) is None
         for incarnation in schedule.facets.current.values():
-            schedule.loaded(incarnation, np.array([True, False, False]))
+            schedule.on_facet_loaded(incarnation, np.array([True, False, False]))
         assert feed(schedule, G2).unit == 2 and feed(schedule, G3) is None
 
     def test_an_adopted_facet_is_not_taken_to_be_saved(self) -> None:
         schedule = self.adopted()
         for incarnation in schedule.facets.current.values():
-            schedule.loaded(incarnation, np.array([True, False, False]))
+            schedule.on_facet_loaded(incarnation, np.array([True, False, False]))
         schedule.tick(10.0)
-        assert taken(schedule, Save) and not schedule.at_rest
+        assert taken(schedule, SaveCheckpointOrder) and not schedule.can_suspend_without_loss
 
 
 class TestInvert:
@@ -164,9 +181,9 @@ class TestInvert:
         schedule = inverting()
         attempt = grid(schedule, G1)
         deliver(schedule, A)
-        assert taken(schedule, Release) == []
+        assert taken(schedule, ReleaseAttemptOrder) == []
         deliver(schedule, B)
-        assert taken(schedule, Release) == [Release(attempt)]
+        assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(attempt)]
 
     def test_a_full_outbox_holds_its_gridder_back(self) -> None:
         schedule = inverting()
@@ -184,8 +201,8 @@ class TestInvert:
             deliver(schedule, A, B)
         schedule.worker_lost(B, 0.0)
         schedule.place({A: [2, 3]})
-        schedule.loaded(schedule.facets.current[2], np.arange(20) < 3)
-        schedule.loaded(schedule.facets.current[3], np.arange(20) < 2)
+        schedule.on_facet_loaded(schedule.facets.current[2], np.arange(20) < 3)
+        schedule.on_facet_loaded(schedule.facets.current[3], np.arange(20) < 2)
         assert grid(schedule, G1).unit == 2
         assert [[each.facet for each in o.facets] for o in schedule.take_offers(A)] == [[3]]
         assert grid(schedule, G1).unit == 3
@@ -197,10 +214,10 @@ class TestInvert:
         deliver(schedule, A)
         schedule.place({A: [2, 3]})
         for facet in (2, 3):
-            assert taken(schedule, Release) == []
-            schedule.loaded(schedule.facets.current[facet], np.zeros(20, bool))
+            assert taken(schedule, ReleaseAttemptOrder) == []
+            schedule.on_facet_loaded(schedule.facets.current[facet], np.zeros(20, bool))
             deliver(schedule, A)
-        assert taken(schedule, Release) == [Release(attempt)]
+        assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(attempt)]
         assert feed(schedule, G1).unit == 1
 
     def test_a_resumed_pass_grids_only_what_its_checkpoints_lack(self) -> None:
@@ -208,18 +225,18 @@ class TestInvert:
         schedule.place({A: range(4)})
         assert feed(schedule, G1) is None
         for facet in range(4):
-            schedule.loaded(schedule.facets.current[facet], np.arange(20) < 15 + facet)
+            schedule.on_facet_loaded(schedule.facets.current[facet], np.arange(20) < 15 + facet)
         assert feed(schedule, G1).unit == 15
 
     def test_a_zombie_is_not_believed(self) -> None:
         schedule = inverting(units=1)
         grid(schedule, G1)
         (offer,), zombie = schedule.take_offers(B), schedule.facets.current[2]
-        schedule.evict(zombie)
-        schedule.delivered(B, Delivery(offer, list(offer.facets)), 0.0)
-        assert taken(schedule, Finish) == [Finish(schedule.facets.current[3])]
-        assert schedule.checkpoint(zombie, (REF,), np.ones(1, bool)) is None
-        schedule.finished(zombie, REF, Tally())
+        schedule.evict_facet(zombie)
+        schedule.on_offer_delivered(B, DeliveryReport(offer, list(offer.facets)), 0.0)
+        assert taken(schedule, FinishFacetOrder) == [FinishFacetOrder(schedule.facets.current[3])]
+        assert schedule.checkpoint_to_commit(zombie, (REF,), np.ones(1, bool)) is None
+        schedule.on_facet_finished(zombie, REF, Tally())
         assert not schedule.tiles
 
     def test_checkpoints_are_staggered_and_only_of_new_work(self) -> None:
@@ -229,17 +246,17 @@ class TestInvert:
         times = {}
         for now in range(200):
             schedule.tick(now)
-            for action in taken(schedule, Save):
+            for action in taken(schedule, SaveCheckpointOrder):
                 assert times.setdefault(action.incarnation.facet, now) == now
-                schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
-                schedule.saved(action.incarnation, now)
+                schedule.checkpoint_to_commit(action.incarnation, (REF,), np.arange(20) < 1)
+                schedule.on_checkpoint_save_ended(action.incarnation, now)
         assert times == {0: 30, 1: 40, 2: 50, 3: 60}
 
     def test_slow_checkpoints_leave_most_of_the_time_to_the_stream(self) -> None:
         schedule, begun = inverting(100, checkpoint_seconds=1), []
         for now in range(1, 62, 5):  # each save takes one round
-            for action in taken(schedule, Save):
-                schedule.saved(action.incarnation, now)
+            for action in taken(schedule, SaveCheckpointOrder):
+                schedule.on_checkpoint_save_ended(action.incarnation, now)
                 begun += [action.incarnation.facet] * (action.incarnation.host == A)
             grid(schedule, G1)
             deliver(schedule, A, B)
@@ -253,8 +270,8 @@ class TestInvert:
         deliver(schedule, A, B)
         for now in range(10, 40, 10):
             schedule.tick(now)
-            [save] = taken(schedule, Save)
-            schedule.saved(save.incarnation, now + 1)
+            [save] = taken(schedule, SaveCheckpointOrder)
+            schedule.on_checkpoint_save_ended(save.incarnation, now + 1)
             begun.append(save.incarnation.facet)
         assert begun == [0, 1, 2]
 
@@ -264,7 +281,7 @@ class TestInvert:
         finish(schedule, feed(schedule, G2), 1.0)
         assert feed(schedule, G2, 1.0) is None
         assert grid(schedule, G2, 10.0).unit == slow.unit
-        assert taken(schedule, Release) == [Release(slow)]
+        assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(slow)]
         finish(schedule, slow, 11.0)
         assert [offer.gridder for offer in schedule.take_offers(A)] == [G2, G2]
 
@@ -273,7 +290,7 @@ class TestInvert:
         unit = grid(schedule, G1).unit
         deliver(schedule, A)
         cut(schedule, B)
-        schedule.relieve_straggler([], {A, B}, 3, 0.0)
+        schedule.move_facets_off_slow_worker([], {A, B}, 3, 0.0)
         assert feed(schedule, G1) is None
         assert grid(schedule, G2).unit == unit
         assert not schedule.take_offers(A)
@@ -283,7 +300,7 @@ class TestInvert:
         schedule = inverting()
         grid(schedule, G1), grid(schedule, G2)
         cut(schedule, B)
-        schedule.relieve_straggler([], {A, B}, 3, 0.0)
+        schedule.move_facets_off_slow_worker([], {A, B}, 3, 0.0)
         assert schedule.facets.homeless == {2, 3}
         assert feed(schedule, G1)
 
@@ -297,11 +314,13 @@ class TestInvert:
         for now in range(7):
             deliver(schedule, *working)
             schedule.tick(now)
-            schedule.relieve_straggler([], {A, B}, 2, now)
-        assert {action.incarnation.facet for action in taken(schedule, Save)} == moved
+            schedule.move_facets_off_slow_worker([], {A, B}, 2, now)
+        assert {
+            action.incarnation.facet for action in taken(schedule, SaveCheckpointOrder)
+        } == moved
         assert not schedule.facets.homeless
         schedule.tick(20.0)  # no checkpoint came, and by now a replay is cheaper
-        assert {action.incarnation.facet for action in taken(schedule, Drop)} == moved
+        assert {action.incarnation.facet for action in taken(schedule, DropFacetOrder)} == moved
 
 
 class TestMoving:
@@ -319,9 +338,9 @@ class TestMoving:
         deliver(schedule, A, B)
         schedule.rebalance([], {A, B, self.C, self.D}, 10.0)
         assert not schedule.facets.homeless
-        for action in taken(schedule, Save):
-            schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
-            schedule.saved(action.incarnation, 11.0)
+        for action in taken(schedule, SaveCheckpointOrder):
+            schedule.checkpoint_to_commit(action.incarnation, (REF,), np.arange(20) < 1)
+            schedule.on_checkpoint_save_ended(action.incarnation, 11.0)
         assert schedule.facets.homeless == {1, 3}
 
     def test_the_heir_of_a_lost_facet_is_no_laggard_for_being_the_only_one_at_work(self) -> None:
@@ -332,12 +351,12 @@ class TestMoving:
         schedule.worker_lost(B, 0.0)
         schedule.place({self.C: [2, 3]})
         for facet in (2, 3):
-            schedule.loaded(schedule.facets.current[facet], np.zeros(20, bool))
+            schedule.on_facet_loaded(schedule.facets.current[facet], np.zeros(20, bool))
         for now in range(6):
             deliver(schedule, self.C)
             grid(schedule, G1, now), grid(schedule, G2, now)
             schedule.tick(now)
-            schedule.relieve_straggler([], {A, self.C}, 2, now)
+            schedule.move_facets_off_slow_worker([], {A, self.C}, 2, now)
         assert not schedule.facets.away
 
     def test_facets_stay_if_the_new_workers_have_no_room(self) -> None:
@@ -347,19 +366,19 @@ class TestMoving:
 
     def test_probes_cannot_crowd_the_facets_onto_ever_fewer_workers(self) -> None:
         schedule, workers = predicting(4), {A, B, self.C, self.D}
-        schedule.relieve_straggler([], workers, 2, 0.0, sluggish={B})
+        schedule.move_facets_off_slow_worker([], workers, 2, 0.0, sluggish={B})
         schedule.place({self.C: [2, 3]})
         for facet in (2, 3):
-            schedule.loaded(schedule.facets.current[facet])
-        schedule.relieve_straggler([], workers, 2, 1.0, sluggish={self.C})
+            schedule.on_facet_loaded(schedule.facets.current[facet])
+        schedule.move_facets_off_slow_worker([], workers, 2, 1.0, sluggish={self.C})
         assert not schedule.facets.homeless
 
     def test_a_sluggish_worker_is_relieved_and_not_soon_used_again(self) -> None:
         schedule = predicting(4)
-        schedule.relieve_straggler([], {A, B}, 2, 0.0, sluggish={B})
+        schedule.move_facets_off_slow_worker([], {A, B}, 2, 0.0, sluggish={B})
         schedule.place({A: [2, 3]})
         for facet in (2, 3):
-            schedule.loaded(schedule.facets.current[facet])
+            schedule.on_facet_loaded(schedule.facets.current[facet])
         schedule.rebalance([], {A, B}, 100.0)
         assert not schedule.facets.homeless
         schedule.rebalance([], {A, B}, 130.0)
@@ -367,7 +386,7 @@ class TestMoving:
 
 
 class TestFailingUnits:
-    def run(self, outside_faults: bool, died: bool) -> list[Fail]:
+    def run(self, outside_faults: bool, died: bool) -> list[FailRunOrder]:
         """Unit 0 is on every gridder that dies."""
         schedule = inverting(units=1)
         for now in range(2000):
@@ -375,14 +394,14 @@ class TestFailingUnits:
             if attempt := feed(schedule, gridder, now):
                 schedule.failed(attempt, "It breaks.", now, died)
             elif outside_faults:
-                schedule.quarantine.outside_fault()
-            if failures := taken(schedule, Fail):
+                schedule.quarantine.on_unrelated_worker_death()
+            if failures := taken(schedule, FailRunOrder):
                 return failures
         return []
 
     @pytest.mark.parametrize("died", [False, True])
     def test_a_unit_that_fails_every_time_fails_the_run(self, died: bool) -> None:
-        assert self.run(False, died) == [Fail("Unit 0 fails every time. It breaks.")]
+        assert self.run(False, died) == [FailRunOrder("Unit 0 fails every time. It breaks.")]
 
     def test_deaths_prove_nothing_while_other_workers_die_too(self) -> None:
         assert self.run(outside_faults=True, died=True) == []
@@ -397,7 +416,7 @@ class TestFailingUnits:
             schedule.worker_lost(gridder, 0.0)
         trial = feed(schedule, G3)
         assert trial.trial
-        assert choose(G3, [schedule, other], 2, 0.0) is None
+        assert choose_run_and_unit(G3, [schedule, other], 2, 0.0) is None
         assert feed(schedule, G1) is None
         finish(schedule, trial)
         assert not feed(schedule, G1).trial
@@ -409,27 +428,27 @@ class TestResidual:
         schedule = inverting(1, kind=ResidualSchedule)
         grid(schedule, G1)
         deliver(schedule, A)
-        for action in taken(schedule, Finish):
-            schedule.finished(action.incarnation, REF, Tally())
+        for action in taken(schedule, FinishFacetOrder):
+            schedule.on_facet_finished(action.incarnation, REF, Tally())
         return schedule
 
     def test_a_replay_waits_for_the_models_of_finished_facets_too(self) -> None:
         schedule = self.half_finished()
-        assert taken(schedule, Drop) == []
+        assert taken(schedule, DropFacetOrder) == []
         for worker in (G1, A):
             schedule.worker_lost(worker, 0.0)
         assert feed(schedule, G2) is None
         schedule.take_offers(B)
         schedule.place({B: [0, 1]})
         for facet in (0, 1):
-            schedule.loaded(schedule.facets.current[facet], np.zeros(1, bool))
+            schedule.on_facet_loaded(schedule.facets.current[facet], np.zeros(1, bool))
         grid(schedule, G2)
         deliver(schedule, B)
-        assert [action.incarnation.facet for action in taken(schedule, Finish)] == [2, 3]
+        assert [action.incarnation.facet for action in taken(schedule, FinishFacetOrder)] == [2, 3]
 
     def test_a_finished_facet_can_leave_a_worker_that_is_cut_off(self) -> None:
         schedule = self.half_finished()
-        schedule.move(schedule.facets.on(A), 0.0)
+        schedule.move_facets_off_workers(schedule.facets.on(A), 0.0)
         assert schedule.demand(0.0).homeless == [0, 1]
 
 
@@ -437,11 +456,11 @@ def test_a_facet_that_dies_while_it_is_being_moved_counts_as_restored() -> None:
     schedule = inverting()
     grid(schedule, G1)
     deliver(schedule, A, B)
-    schedule.move(schedule.facets.on(A), 1.0)
+    schedule.move_facets_off_workers(schedule.facets.on(A), 1.0)
     schedule.worker_lost(A, 1.0)
     schedule.place({B: [0, 1]})
     for facet in (0, 1):
-        schedule.loaded(schedule.facets.current[facet], np.arange(20) == 0)
+        schedule.on_facet_loaded(schedule.facets.current[facet], np.arange(20) == 0)
     assert schedule.counts["facets_restored"] == 2
 
 
@@ -452,8 +471,12 @@ class TestPredict:
             attempt = feed(schedule, G1)
             assert attempt.unit == unit
             write(schedule, attempt)
-        assert (schedule.share_with([]), schedule.streamed, schedule.done) == (0.5, 1, False)
-        schedule.committed(schedule.batch())
+        assert (schedule.durable_fraction_with([]), schedule.fraction_processed, schedule.done) == (
+            0.5,
+            1,
+            False,
+        )
+        schedule.on_receipts_committed(schedule.receipts_to_commit())
         assert (schedule.tally, schedule.done) == (Tally(4, 40), True)
 
     def test_the_first_receipt_wins(self) -> None:
@@ -461,30 +484,34 @@ class TestPredict:
         slow = feed(schedule, G1)
         write(schedule, feed(schedule, G2), 1.0)
         write(schedule, feed(schedule, G2, 10.0), 10.0)
-        schedule.committed(schedule.batch())
+        schedule.on_receipts_committed(schedule.receipts_to_commit())
         write(schedule, slow, 11.0)
         assert (schedule.tally, schedule.done) == (Tally(2, 20), True)
 
     def test_units_that_only_write_leave_the_core_to_others_up_to_a_bound(self) -> None:
         schedule, writing = predicting(MAX_WRITING + 1), []
         while attempt := feed(schedule, G1):
-            schedule.computed(attempt)
+            schedule.on_attempt_computed(attempt)
             writing.append(attempt)
-        assert (len(writing), schedule.on_cores, schedule.streamed) == (MAX_WRITING, 0, 0)
-        assert not schedule.at_rest and "g1" in occupied_nodes(schedule)
+        assert (len(writing), schedule.active_attempt_count, schedule.fraction_processed) == (
+            MAX_WRITING,
+            0,
+            0,
+        )
+        assert not schedule.can_suspend_without_loss and "g1" in occupied_nodes(schedule)
         write(schedule, writing[0])
         assert feed(schedule, G1).unit == MAX_WRITING
 
     def test_a_unit_whose_gridder_dies_before_its_receipt_is_predicted_again(self) -> None:
         schedule = predicting(1)
-        schedule.computed(attempt := feed(schedule, G1))
+        schedule.on_attempt_computed(attempt := feed(schedule, G1))
         schedule.worker_lost(G1, 0.0)
         write(schedule, attempt)
-        assert (schedule.batch(), feed(schedule, G2).unit) == ({}, attempt.unit)
+        assert (schedule.receipts_to_commit(), feed(schedule, G2).unit) == ({}, attempt.unit)
 
     def test_a_unit_whose_writes_hang_is_repeated_by_another_gridder(self) -> None:
         schedule = predicting(2)
-        schedule.computed(stuck := feed(schedule, G1))
+        schedule.on_attempt_computed(stuck := feed(schedule, G1))
         write(schedule, feed(schedule, G2), 1.0)
         assert feed(schedule, G1, 10.0) is None
         assert feed(schedule, G2, 10.0).unit == stuck.unit
@@ -493,17 +520,17 @@ class TestPredict:
         schedule = predicting(150)
         while attempt := feed(schedule, G1):
             write(schedule, attempt)
-        assert len(schedule.batch()) == MAX_RECEIPTS
+        assert len(schedule.receipts_to_commit()) == MAX_RECEIPTS
 
     def test_units_wait_while_a_facet_is_reloaded(self) -> None:
         schedule = predicting(4)
         attempt = feed(schedule, G1)
         schedule.worker_lost(B, 0.0)
-        schedule.unreachable(attempt, B, 0.0)
+        schedule.on_facet_worker_unreachable(attempt, B, 0.0)
         schedule.place({A: [2, 3]})
         for facet in (2, 3):
             assert feed(schedule, G1) is None
-            schedule.loaded(schedule.facets.current[facet])
+            schedule.on_facet_loaded(schedule.facets.current[facet])
         assert feed(schedule, G1).unit == attempt.unit
 
 
@@ -511,16 +538,16 @@ class TestSharing:
     def test_a_new_run_gets_the_next_free_place(self) -> None:
         large, small = inverting(1000), inverting(4)
         feed(large, G1), feed(large, G2), feed(large, G2)
-        assert choose(G2, [large, small], 2, 0.0) is None
-        assert choose(G1, [large, small], 2, 0.0) == (small, 0)
+        assert choose_run_and_unit(G2, [large, small], 2, 0.0) is None
+        assert choose_run_and_unit(G1, [large, small], 2, 0.0) == (small, 0)
 
     def test_outboxes_of_different_runs_share_the_cap(self) -> None:
         first, second = inverting(), inverting()
         snug = Worker("snug", "snug", first.plan.gridder_bytes)
         grid(first, snug), grid(first, snug), grid(second, snug)
-        assert choose(snug, [first, second], 2, 0.0) is None
+        assert choose_run_and_unit(snug, [first, second], 2, 0.0) is None
         deliver(first, A, B)
-        assert choose(snug, [first, second], 2, 0.0)
+        assert choose_run_and_unit(snug, [first, second], 2, 0.0)
 
     def test_the_last_unit_is_not_queued_behind_another(self) -> None:
         schedule = inverting(units=2)
@@ -538,7 +565,7 @@ class TestSharing:
     def test_a_small_runs_last_unit_does_not_wait_for_a_long_run_to_end(self) -> None:
         long, small = inverting(units=20), inverting(units=1)
         assert feed(long, G1)
-        assert choose(G1, [long, small], 2, 0.0) == (small, 0)
+        assert choose_run_and_unit(G1, [long, small], 2, 0.0) == (small, 0)
 
 
 @pytest.mark.parametrize(("slots", "wanted"), [(100, [1, 3, 2, 4, 0, 5]), (0, [0, 1, 2, 3, 4, 5])])
@@ -558,17 +585,17 @@ class TestDraining:
         schedule, leaving = inverting(), {G1.node, B.node}
         attempt = feed(schedule, G1)
         for step in (lambda: finish(schedule, attempt), lambda: deliver(schedule, A, B)):
-            vacate(schedule, leaving, 10.0)
+            move_work_off_nodes(schedule, leaving, 10.0)
             assert not schedule.facets.away and leaving <= occupied_nodes(schedule)
             step()
-        vacate(schedule, leaving, 10.0)
-        vacate(schedule, leaving, 10.0)
-        saves = taken(schedule, Save)
+        move_work_off_nodes(schedule, leaving, 10.0)
+        move_work_off_nodes(schedule, leaving, 10.0)
+        saves = taken(schedule, SaveCheckpointOrder)
         assert [each.incarnation.facet for each in saves] == [2, 3]
         for action in saves:
             assert occupied_nodes(schedule) == {A.node, B.node}
-            schedule.checkpoint(action.incarnation, (REF,), np.arange(20) < 1)
-            schedule.saved(action.incarnation, 11.0)
+            schedule.checkpoint_to_commit(action.incarnation, (REF,), np.arange(20) < 1)
+            schedule.on_checkpoint_save_ended(action.incarnation, 11.0)
         assert (occupied_nodes(schedule), schedule.counts["facets_moved"]) == ({A.node}, 2)
 
     def test_an_outbox_that_is_kept_for_a_homeless_facet_holds_up_no_drain(self) -> None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skyfacet.coordinator.passes.report import Report
+from skyfacet.coordinator.passes.report import PassProgressReport
 from skyfacet.scheduler.placement import MAX_RUNS
 from skyfacet.scheduler.preemption import SLICE
 from tests.support.simulated_cluster import SimulatedCluster
@@ -34,7 +34,7 @@ class TestFairShare:
     def test_a_run_says_when_it_is_its_share_that_holds_it_back(self, cluster):
         def waiting_for(run):
             cluster.advance(10.5)
-            report = Report(cluster.active[run], cluster.now)
+            report = PassProgressReport(cluster.active[run], cluster.now)
             return report.live(cluster.gridders, cluster.now).waiting_for
 
         run = cluster.submit("ann", **DAY_LONG)

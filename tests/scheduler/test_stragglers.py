@@ -1,12 +1,12 @@
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.stragglers import PROBES, Speeds, Stranding
+from skyfacet.scheduler.stragglers import PROBES, SlowWorkerDetector, StoreCutOffDetector
 
 WORKERS = [Worker(name, name, 1) for name in "abcd"]
 LAST = WORKERS[-1]
 
 
-def probed(*rounds: tuple[float, ...]) -> Speeds:
-    speeds = Speeds()
+def probed(*rounds: tuple[float, ...]) -> SlowWorkerDetector:
+    speeds = SlowWorkerDetector()
     for seconds in rounds:
         for worker, each in zip(WORKERS, seconds, strict=True):
             speeds.record(worker, each)
@@ -15,7 +15,7 @@ def probed(*rounds: tuple[float, ...]) -> Speeds:
 
 def test_a_worker_is_sluggish_only_while_it_is_slow_every_time() -> None:
     slow, sound = (1, 1, 1, 10), (1, 1, 1, 1)
-    assert probed(slow).in_doubt(LAST)
+    assert probed(slow).needs_retiming(LAST)
     assert probed(*[slow] * PROBES).sluggish == {LAST}
     assert not probed(*[slow] * PROBES, sound).sluggish
     assert not probed(*[slow, sound] * PROBES, slow).sluggish
@@ -26,7 +26,7 @@ def test_nobody_is_sluggish_when_all_slow_down() -> None:
 
 
 def test_only_a_few_nodes_without_the_store_are_stranded_and_only_after_a_while():
-    stranding, fine = Stranding(), dict.fromkeys("abcd", True)
+    stranding, fine = StoreCutOffDetector(), dict.fromkeys("abcd", True)
     assert not stranding.update(fine | {"a": False}, 0)  # the first to notice an outage
     for now in (5, 100):
         assert not stranding.update(dict.fromkeys(fine, False), now)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.centring import centred
+from skyfacet.science.calibration.centring import gains_for_shifted_model
 from skyfacet.science.calibration.stefcal import SolveStatistics, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, referred, sums_of
@@ -39,7 +39,7 @@ def test_a_displaced_model_still_gives_the_true_phases(mode):
     solutions, shift = solved(simulation, mode)
     np.testing.assert_allclose(np.divide(shift, simulation.image.pixel), SHIFT, rtol=0.05)
     plain, true = solutions["gain"], referred(simulation.gains()[:, 0], 3)
-    moved = centred(plain, solutions["place"], shift)
+    moved = gains_for_shifted_model(plain, solutions["place"], shift)
     assert np.angle(moved / true).std() < 0.005 and np.angle(plain / true).std() > 0.05
     assert not np.angle(moved[:, 3]).round(6).any()
 

@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
-from skyfacet.science.deconvolution.minor_cycles import Box, BoxImages
+from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
 
 SIDE = 64
 PSF = np.exp(-np.sum((np.mgrid[:SIDE, :SIDE] - SIDE // 2) ** 2, axis=0) / 8).astype(np.float32)
@@ -18,7 +18,7 @@ def blurred() -> BoxImages:
     model = np.zeros_like(PSF)
     model[20, 40:42] = 0.8, 0.2
     here, beside = (np.roll(PSF, (-12, shift), axis=(0, 1)) for shift in (8, 9))
-    box = Box.around((slice(0, SIDE), slice(0, SIDE)), SIDE)
+    box = CleaningBox.around((slice(0, SIDE), slice(0, SIDE)), SIDE)
     return BoxImages(box, 0.2 * (here - beside), model, None, beam=4.7)
 
 

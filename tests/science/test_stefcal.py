@@ -184,7 +184,10 @@ def test_correcting_restores_the_sky_in_each_band_and_drops_what_has_no_solution
     ).intervals
     table = GainTable(intervals, solutions.reshape(-1, 30).__getitem__)
     for chunk, model in chunks_and_models(simulation):
-        corrected, dumps = table.correct(chunk).multiplied(), chunk.sampling.rows // 435
+        corrected, dumps = (
+            table.correct(chunk).with_gain_factors_applied(),
+            chunk.sampling.rows // 435,
+        )
         kept = np.outer(dumps < 7, [True, True, True, False])
         kept[(dumps == 2) & (chunk.sampling.antennas == 5).any(axis=1), 1] = False
         assert np.array_equal(corrected.weights, kept)

@@ -16,14 +16,14 @@ from skyfacet.science.deconvolution import (
     minor_cycles,
 )
 from skyfacet.science.deconvolution.beam import fit_beam
-from skyfacet.science.deconvolution.minor_cycles import Box, BoxImages
+from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
 from skyfacet.science.deconvolution.restoring import find_sources, restore
 
 SIDE, MIDDLE, NOISE = 64, 32, 1e-4
 V, U = np.meshgrid(*[np.fft.fftfreq(SIDE)] * 2, indexing="ij")
 COVERAGE = (np.hypot(U, V) < 0.31) * np.exp(-(U**2 + V**2) / 0.08)
-WHOLE = Box.around((slice(0, SIDE), slice(0, SIDE)), SIDE)
-HALVES = [Box.around((slice(0, SIDE), slice(x, x + MIDDLE)), SIDE) for x in (0, MIDDLE)]
+WHOLE = CleaningBox.around((slice(0, SIDE), slice(0, SIDE)), SIDE)
+HALVES = [CleaningBox.around((slice(0, SIDE), slice(x, x + MIDDLE)), SIDE) for x in (0, MIDDLE)]
 
 
 def dirty(y, x, model=None):
@@ -88,7 +88,7 @@ def test_refits_in_boxes_below_the_threshold_do_not_overspend_the_iterations(nit
     points = [(15.4, 14.4, 1), (47.3, 48.4, 0.7), (14.3, 47.6, 0.5), (46.4, 15.3, 0.5)]
     sky = sum(flux * dirty(y, x) for y, x, flux in points) + thermal_noise()
     sides = slice(0, MIDDLE), slice(MIDDLE, SIDE)
-    boxes = [Box.around(core, SIDE) for core in product(sides, sides)]
+    boxes = [CleaningBox.around(core, SIDE) for core in product(sides, sides)]
     cleaning, spent = replace(FINAL_CLEANING, niter=niter, gain=0.1), 0
     scene = BoxImages(WHOLE, sky, np.zeros_like(PSF), None, BEAM.major)
     for _ in range(8):

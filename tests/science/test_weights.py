@@ -22,7 +22,7 @@ def summed(grid: WeightGrid, weighting: Weighting, chunks: list) -> Density:
     for unit in (DensityUnit(grid, weighting, chunks[first::2]) for first in range(2)):
         for index, shard in enumerate(shards):
             shard.add([], [unit.cut(index)])
-    tiles = np.concatenate([shard.fold() for shard in shards])
+    tiles = np.concatenate([shard.current_sums() for shard in shards])
     return Density((tiles**2).sum() / tiles.sum(), tiles.astype(np.float32).__getitem__)
 
 
@@ -42,7 +42,7 @@ def test_weights_are_those_of_a_whole_grid(size, coarser, shards, weighting) -> 
     density = summed(grid, weighting, CHUNKS) if weighting.needs_density else None
     wanted = reference.weighted(blocks_of(SIMULATION), size, grid.image.pixel, **vars(weighting))
     factors = WeightFactors(weighting, grid, density, cache_bytes=3 * 4 * grid.tile_cells)
-    out = np.concatenate([factors.weigh(chunk).ravel() for chunk in CHUNKS])
+    out = np.concatenate([factors.imaging_weights(chunk).ravel() for chunk in CHUNKS])
     assert 0 < np.count_nonzero(out) < len(out)
     true = np.concatenate([block[3].ravel() for block in wanted])
     np.testing.assert_allclose(out, true, rtol=2e-7, atol=1e-37)
@@ -53,5 +53,5 @@ def test_a_chunk_wants_only_the_tiles_under_it() -> None:
     density, asked = summed(grid, uniform, CHUNKS), set()
     watched = density._replace(tile=lambda index: asked.add(index) or density.tile(index))
     shortest = min(CHUNKS, key=lambda chunk: np.abs(chunk.sampling.uvw).max())
-    WeightFactors(uniform, grid, watched).weigh(shortest)
+    WeightFactors(uniform, grid, watched).imaging_weights(shortest)
     assert 0 < len(asked) <= 8 < grid.tile_count / 8

@@ -53,9 +53,9 @@ def test_nothing_goes_while_a_run_needs_it_and_all_can_go_after(service, client)
         client.runs() == client.runs(recent=True) == client.observations() == client.models() == []
     )
     deletion = Deletion(service.catalog, service.store)
-    for place in deletion.trash():
+    for place in deletion.list_deleted_folders():
         deletion.empty(place)
-    assert (list(service.store.keys("")), deletion.trash()) == ([], [])
+    assert (list(service.store.keys("")), deletion.list_deleted_folders()) == ([], [])
 
 
 def test_a_run_of_several_steps_holds_every_observation_in_it_and_its_model(service, client):
@@ -120,11 +120,11 @@ def test_emptying_that_is_cut_short_shows_nothing_and_is_taken_up(service, clien
 
     with monkeypatch.context() as patch, pytest.raises(UnavailableError):
         patch.setattr(service.store, "delete", once)
-        deletion.empty(*deletion.trash())
+        deletion.empty(*deletion.list_deleted_folders())
     with pytest.raises(NotFoundError):
         client.chunk("obs", 1)
     assert list(service.store.keys(""))
-    deletion.empty(*deletion.trash())
+    deletion.empty(*deletion.list_deleted_folders())
     assert not list(service.store.keys(""))
 
 

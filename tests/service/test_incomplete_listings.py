@@ -35,7 +35,7 @@ def upload(service):
 
 def left_after_emptying_the_trash(service):
     deletion = Deletion(service.catalog, service.store)
-    for place in deletion.trash():
+    for place in deletion.list_deleted_folders():
         deletion.empty(place)
     return list(service.store.inner.keys(""))
 

@@ -3,7 +3,7 @@ from functools import partial
 
 from skyfacet.api.schemas import NewInvert
 from skyfacet.catalog import MAX_KEYS
-from skyfacet.state.records import Standing, encode
+from skyfacet.state.records import QueueState, encode
 from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
 
@@ -16,7 +16,7 @@ def test_a_listing_shows_each_change_at_once_whoever_made_it(service):
     client, elsewhere = service.client, Runs(service.catalog, service.store)
 
     def rank(*waiting):
-        service.catalog.commit({}, {"standing": encode(Standing(waiting=waiting))})
+        service.catalog.commit({}, {"standing": encode(QueueState(waiting=waiting))})
 
     for change, places in [
         (partial(client.submit, "a", INVERT), [None]),

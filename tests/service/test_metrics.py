@@ -9,7 +9,7 @@ from skyfacet.service.server import serving
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import Leader, Lease, Live, encode
+from skyfacet.state.records import Leader, Lease, LivePassProgress, encode
 from skyfacet.state.runs import Runs
 from tests.support.metrics import samples
 from tests.support.service import NEW, SIMULATION, TOKEN
@@ -43,7 +43,7 @@ def test_the_queue_the_runs_and_the_nodes_are_shown(service):
     service.client.pause(paused.id), service.client.cancel(ended.id)
     fenced = FencedRun(runs, runs.get(running.id), fence)
     fenced.start()
-    fenced.publish(Live(0.25, 1e6, 0, "the store", 0.0))
+    fenced.publish(LivePassProgress(0.25, 1e6, 0, "the store", 0.0))
     text = service.http.get("/metrics").text
     found = samples(text)
     assert (

@@ -20,9 +20,14 @@ from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.killable import ForkServer, StoppedError
 from skyfacet.node import dismissals, engine, membership, processes, supervisor
-from skyfacet.node.processes import Launch
+from skyfacet.node.processes import LaunchSpec
 from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
-from skyfacet.runtime.simulated.actors import Head, HeadState, Relay, SimulatedRuntime
+from skyfacet.runtime.simulated.actors import (
+    HeadState,
+    SimulatedRayHead,
+    SimulatedRelay,
+    SimulatedRuntime,
+)
 from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
 from skyfacet.runtime.simulated.library import EventLoop, simulated_library
 from skyfacet.runtime.simulated.network import Network
@@ -53,7 +58,7 @@ class Node:
     processes: dict[str, Process] = field(default_factory=dict)  # the latest, by keeper's name
     api: Context | None = None
     cache: "_CacheDisk" = field(default_factory=lambda: _CacheDisk())
-    relay: Relay = field(default_factory=Relay)
+    relay: SimulatedRelay = field(default_factory=SimulatedRelay)
     redis: HeadState = field(default_factory=HeadState)  # what its latest Redis holds
     primary: str | None = None  # the node whose Redis that one replicates
 
@@ -74,7 +79,7 @@ class Cluster:
         self.nodes = {f"node{index}": _node(f"node{index}", cores) for index in range(nodes)}
         self.fences: dict[Process, int] = {}
         """For each coordinator, the version of `leader` that it was started with."""
-        self._heads: dict[int, Head] = {}  # by epoch
+        self._heads: dict[int, SimulatedRayHead] = {}  # by epoch
         for node in self.nodes.values():
             node.cache.chunk_seconds = chunk_seconds
         self._redis_server = world.random.choice(["redis"] * 5 + [None])
@@ -86,17 +91,21 @@ class Cluster:
         replacements = [
             patch.dict(os.environ, {API_TOKEN: "simulated", ENGINE_TLS: "off"}),
             patch.object(supervisor, "ManagedProcess", self._keeper_class()),
-            patch.object(supervisor, "kill_strays", _nothing),
+            patch.object(supervisor, "kill_unmanaged_children", _nothing),
             patch.object(engine, "raylet_command", lambda *_: []),  # slow, and never run
             patch.object(engine, "resubscribe_raylet", lambda *_: True),
-            patch.object(supervisor, "Relay", lambda _: self._own_node().relay),
+            patch.object(supervisor, "RayHeadRelay", lambda _: self._own_node().relay),
             patch.object(supervisor, "RedisServer", lambda *_: _Redis(self, self._own_node())),
             patch.object(supervisor, "redis_server", lambda: self._redis_server),
             patch.object(membership, "redis_server", lambda: self._redis_server),
             patch.multiple(dismissals, children_of=_children_of, name_of_process=_name, kill=_kill),
-            patch.object(supervisor.MemoryCaps, "enforce", _nothing),
+            patch.object(supervisor.MemoryLimitEnforcer, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
-            patch.object(FacetWorker, "probe", runtime.served_by("control")(_named_probe())),
+            patch.object(
+                FacetWorker,
+                "time_test_calculation",
+                runtime.served_by_thread_pool("control")(_named_probe()),
+            ),
             patch.multiple(allocator, **dict.fromkeys(_ALLOCATOR, _nothing)),
             patch("psutil.virtual_memory", lambda: memory),
             patch("os.getloadavg", lambda: (0.0, 0.0, 0.0)),
@@ -105,7 +114,7 @@ class Cluster:
             patch.object(gridder, "node_disk", lambda: self._own_node().cache),
             patch.object(unit_log, "FIRST_SECONDS", float("inf")),  # these are real seconds
             patch.multiple(
-                unit_log, Segment=_Segment, log_folder=lambda: "log", has_room=_has_room
+                unit_log, LogSegment=_Segment, log_folder=lambda: "log", has_room=_has_room
             ),
             patch("skyfacet.scheduler.links.PAYLOAD_BYTES", 0),  # a delay stands for a slow link
         ]
@@ -128,7 +137,7 @@ class Cluster:
     def processes(self) -> list[Process]:
         """Return every living process of every node."""
         supervisors = (node.supervisor for node in self.nodes.values() if node.supervisor.alive)
-        return [process for each in supervisors for process in each.family()]
+        return [process for each in supervisors for process in each.with_descendants()]
 
     def request(self, work: Callable[[Context], T]) -> T:
         """Have the API of a random node do some work, or raise `UnavailableError`."""
@@ -165,7 +174,7 @@ class Cluster:
 
     def _supervise(self, node: Node) -> None:
         nowhere = Path("/nonexistent")
-        real = supervisor.Supervisor(node.settings, engine.Folders(nowhere, nowhere, nowhere))
+        real = supervisor.Supervisor(node.settings, engine.RayFolders(nowhere, nowhere, nowhere))
         member = membership.Membership(node.settings, self.catalog, self._open_store()).__enter__()
         while True:
             member.condition = real.tend(member.term)
@@ -177,7 +186,7 @@ class Cluster:
         class ManagedProcess(processes.ManagedProcess):
             """The real rules for restarting, over simulated processes."""
 
-            def _start(self, launch: processes.Launch) -> None:
+            def _start(self, launch: processes.LaunchSpec) -> None:
                 process, self._health_check = cluster._launch(self.name, launch)
                 self._process = SimpleNamespace(
                     pid=process.pid,
@@ -190,7 +199,7 @@ class Cluster:
 
         return ManagedProcess
 
-    def _launch(self, name: str, launch: Launch) -> tuple[Process, Callable[[], bool]]:
+    def _launch(self, name: str, launch: LaunchSpec) -> tuple[Process, Callable[[], bool]]:
         """Start one of the calling supervisor's children. Return it and its health check."""
         parent, term = this_thread().process, launch.term
         node = self.nodes[parent.machine.name]
@@ -199,7 +208,7 @@ class Cluster:
             node.api = Context(self.catalog, self._open_store(), Limits())
         elif name == "head":
             on_redis = any("redis" in flag for flag in launch.command[1:])
-            self._heads[term] = Head(process, node.redis if on_redis else HeadState())
+            self._heads[term] = SimulatedRayHead(process, node.redis if on_redis else HeadState())
         elif name == "redis":
             node.redis, node.primary = HeadState(), None
         elif name == "raylet":
@@ -320,7 +329,9 @@ def _has_room(*_: object) -> bool:
 
 def _relative(pid: int) -> Process | None:
     """Return the calling process's living descendant with this id."""
-    return next((each for each in this_thread().process.family() if each.pid == pid), None)
+    return next(
+        (each for each in this_thread().process.with_descendants() if each.pid == pid), None
+    )
 
 
 def _children_of(pid: int) -> list[int]:
@@ -362,11 +373,11 @@ def _node(name: str, cores: int) -> Node:
 
 
 def _named_probe() -> Callable[[FacetWorker], float]:
-    def probe(_: FacetWorker) -> float:
+    def time_test_calculation(_: FacetWorker) -> float:
         """The real one spends 20 ms of real time."""
         return 0.02
 
-    return probe
+    return time_test_calculation
 
 
 def _nothing(*_: object) -> int:

@@ -238,7 +238,7 @@ class Faults:
     def _pause_node(self, machine: Machine) -> None:
         seconds = self._duration(LONGEST_FAULT)
         self._count(f"{_length(seconds)} pause", f"all of {machine.name} for {seconds:.1f} s")
-        for process in self._cluster.nodes[machine.name].supervisor.family():
+        for process in self._cluster.nodes[machine.name].supervisor.with_descendants():
             process.pause(seconds)
 
     def _cut(self, side: list[Machine], other_side: list[Machine], longest: float) -> None:

@@ -153,7 +153,7 @@ class Judge:
             self._counts[f"runs {run.state}"] += 1
             self._saved[id] = 1.0 if run.state == "complete" else self._saved[id]
         else:
-            self._saved[id] = run.worth(self._share_saved(run))
+            self._saved[id] = run.overall_progress(self._share_saved(run))
         self.require_saved(id, run.progress)
 
     def _objects_of(self, run: Run) -> Iterator[tuple[Ref, int]]:

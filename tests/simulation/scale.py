@@ -84,7 +84,9 @@ def rehearse(size: Size) -> dict[str, Any]:
     Judge(cluster, Counter())
     greenlet.settrace(meter.switched)
     gc.disable()  # a collection would be charged to whichever thread it interrupted
-    halve_all = patch.object(units.Cutter, "_worth_halving", lambda _, seconds, *__: seconds > 0)
+    halve_all = patch.object(
+        units.WorkUnitCutter, "_worth_halving", lambda _, seconds, *__: seconds > 0
+    )
     open_member = ChunkSource.open_member
 
     def open_slowly(source: ChunkSource, member: int) -> object:
@@ -132,7 +134,11 @@ def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
     ask(lambda api: admission.submit(api, "run", request, CLUSTER))
     plan = ask(lambda api: api.runs.plan(api.runs.get("run")))
     meter.on, began = True, cluster.world.now
-    while not (status := ask(lambda api: views.run_status(*api.runs.glance("run")[:2]))).ended:
+    while not (
+        status := ask(
+            lambda api: views.run_status(*api.runs.read_run_progress_and_queue("run")[:2])
+        )
+    ).ended:
         time.sleep(0.5)
     meter.on, seconds = False, cluster.world.now - began
 

@@ -215,7 +215,9 @@ class User:
         self._ask(lambda api: api.deletion.delete_run(id, CLUSTER))
 
     def _status(self, id: str) -> RunStatus:
-        status = self._ask(lambda api: views.run_status(*api.runs.glance(id)[:2]))
+        status = self._ask(
+            lambda api: views.run_status(*api.runs.read_run_progress_and_queue(id)[:2])
+        )
         self._judge.require_saved(id, status.progress)
         return status
 

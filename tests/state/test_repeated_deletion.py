@@ -41,6 +41,6 @@ def test_a_repeat_that_the_first_attempt_overtakes_succeeds(thing: str) -> None:
 
     catalog.meanwhile = delete
     delete()
-    assert len(deletion.trash()) == 1
+    assert len(deletion.list_deleted_folders()) == 1
     with pytest.raises(NotFoundError):
         deletion.delete_run("another", CLUSTER)

@@ -12,14 +12,14 @@ from skyfacet.state.artifacts import ChunkIndex, ChunkRange, Manifest, Receipt, 
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.predictions import read_index
-from skyfacet.state.records import Checkpoint, Live, Run, encode
+from skyfacet.state.records import Checkpoint, LivePassProgress, Run, encode
 from skyfacet.state.runs import Runs
 from skyfacet.store import Ref, write
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
 
 PLAN = plan_of(units=2)
-LIVE = Live(0.5, 1.0, 1, "the gridders", 0.0)
+LIVE = LivePassProgress(0.5, 1.0, 1, "the gridders", 0.0)
 
 
 @pytest.fixture

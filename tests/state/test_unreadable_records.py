@@ -12,7 +12,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import all_drains
 from skyfacet.state.models import Models
 from skyfacet.state.nodes import all_nodes
-from skyfacet.state.records import Live, Standing, Ticket, encode
+from skyfacet.state.records import LivePassProgress, QueueEntry, QueueState, encode
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
@@ -44,10 +44,10 @@ def end_step(runs, statistics):
 @pytest.mark.parametrize(
     "record",
     [
-        Ticket(priority="never"),
-        Standing({"ann": math.inf}),
-        Live(math.nan, 0.0, 0, "", 0.0),
-        Ticket(owner="\ud800"),
+        QueueEntry(priority="never"),
+        QueueState({"ann": math.inf}),
+        LivePassProgress(math.nan, 0.0, 0, "", 0.0),
+        QueueEntry(owner="\ud800"),
     ],
     ids=["a wrong word", "infinity", "not a number", "half a character"],
 )

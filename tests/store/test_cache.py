@@ -27,7 +27,9 @@ def roomy_and_patient(monkeypatch: pytest.MonkeyPatch) -> None:
         monkeypatch.setattr(cache, name, value)
 
 
-def hits(disk: cache.Disk | ChunkCache, chunks: int = 3, name: str = "a", seed: int = 0) -> float:
+def hits(
+    disk: cache.CacheDisk | ChunkCache, chunks: int = 3, name: str = "a", seed: int = 0
+) -> float:
     """Read an observation, check every byte, and return how many chunks came from the cache."""
     store = MemoryStore()
     reader = CountingReader(disk if isinstance(disk, ChunkCache) else ChunkCache(disk, 2))

@@ -15,7 +15,7 @@ from skyfacet.state.backends import open_store
 from skyfacet.store import ceph as backend
 from skyfacet.store import ceph_placement, checksum
 from skyfacet.store.ceph import STRIPE_BYTES, CephStore
-from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Placement, Table
+from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Osd, Table
 from skyfacet.store.rados import Pool
 from tests.support.ceph import Ceph
 from tests.support.servers import wait_until
@@ -72,12 +72,16 @@ def test_what_a_crashed_writer_left_is_absent_but_listed_and_can_be_deleted(ceph
 
 @pytest.mark.parametrize("deleter_crashes", [False, True])
 def test_a_put_that_a_delete_overtakes_is_not_acknowledged(ceph, monkeypatch, deleter_crashes):
-    store, write, discard = plain_store(ceph), Pool.write, backend._discard
+    store, write, discard = plain_store(ceph), Pool.write, backend._delete_superseded_uploads
 
     def write_and_be_deleted(pool, name, data):
         write(pool, name, data)
         with monkeypatch.context() as patch:
-            patch.setattr(backend, "_discard", (lambda *_: None) if deleter_crashes else discard)
+            patch.setattr(
+                backend,
+                "_delete_superseded_uploads",
+                (lambda *_: None) if deleter_crashes else discard,
+            )
             store.delete("overtaken")
 
     monkeypatch.setattr(Pool, "write", write_and_be_deleted)
@@ -101,7 +105,7 @@ def test_stripes_go_where_the_writer_means_them_to(ceph, monkeypatch):
         for number in range(40):
             store.put(f"placed{number}", bytes(5000))
         places = (
-            ceph.admin.monitor("osd map", pool="skyfacet", object=name)
+            ceph.admin.monitor_command("osd map", pool="skyfacet", object=name)
             for name in stripes(ceph, prefix)
         )
         assert {place["acting_primary"] for place in places} == primaries
@@ -110,7 +114,7 @@ def test_stripes_go_where_the_writer_means_them_to(ceph, monkeypatch):
 def test_names_avoid_slow_machines_first_and_crowded_ones_next(monkeypatch):
     monkeypatch.setattr(ceph_placement, "_is_local", "0".__eq__)
     osds = {number: Osd(f"host{number}", str(number), number == 5) for number in range(6)}
-    placement = Placement(Table(osds, [*map(list, itertools.permutations(osds, 3))]), True)
+    placement = ObjectNameChooser(Table(osds, [*map(list, itertools.permutations(osds, 3))]), True)
 
     def used(avoid=()) -> Counter[int]:
         drawn = itertools.count()
@@ -142,4 +146,4 @@ def test_the_nodes_key_cannot_administer_the_cluster(ceph):
     node = backend.connect(ceph.site.monitor_addresses, "skyfacet", keyring, 10)
     for command, arguments in (("auth ls", {}), ("osd down", {"ids": ["0"]})):
         with pytest.raises(PermissionError):
-            node.monitor(command, **arguments)
+            node.monitor_command(command, **arguments)

@@ -64,7 +64,7 @@ class Ceph:
         return int((osd.directory / "data" / "whoami").read_text())
 
     def osd_states(self) -> dict[int, list[str]]:
-        return {osd["osd"]: osd["state"] for osd in self.admin.monitor("osd dump")["osds"]}
+        return {osd["osd"]: osd["state"] for osd in self.admin.monitor_command("osd dump")["osds"]}
 
     def wait_until_whole(self) -> None:
         wait_until(lambda: not self.site.problems(self.keys))

@@ -23,7 +23,7 @@ def sums_of(pairs, solving: GainSolveSetup, shards=3):
     for chunk, model in pairs:
         unit.add(chunk, model)
     sums = []
-    for index, own in enumerate(intervals.dealt(shards)):
+    for index, own in enumerate(intervals.ranges_for_shards(shards)):
         shard = GainShard(solving, len(own))
         shard.add(unit.cut(index))
         sums += [shard.interval(each) for each in range(len(own))]

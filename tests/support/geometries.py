@@ -10,7 +10,7 @@ from hypothesis import HealthCheck, assume, settings
 from hypothesis import strategies as st
 
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Options
+from skyfacet.planning import PlanOptions
 from tests.support.samples import Samples, band, geometry
 
 
@@ -51,10 +51,10 @@ def samples(draw: st.DrawFn, largest: int = 200) -> Samples:
 
 
 @st.composite
-def problems(draw: st.DrawFn, largest: int = 200) -> tuple[Samples, Options]:
+def problems(draw: st.DrawFn, largest: int = 200) -> tuple[Samples, PlanOptions]:
     """With options that the planner accepts."""
     found = draw(samples(largest))
-    options = Options(
+    options = PlanOptions(
         draw(st.just(1e-6) | powers_of_ten(3e-7, 1e-2)),
         draw(st.sampled_from([None, 1, 4, 9, 16, 25])),
         draw(st.sampled_from([None, 1, 4, 25, 64])),

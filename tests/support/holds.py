@@ -88,7 +88,11 @@ def install() -> None:
     from skyfacet.workers.facet_worker import FacetWorker
     from skyfacet.workers.gridder import Gridder
 
-    folder, attempt, probe = Path(os.environ[FOLDER]), Gridder._attempt, FacetWorker.probe
+    folder, attempt, probe = (
+        Path(os.environ[FOLDER]),
+        Gridder._attempt,
+        FacetWorker.time_test_calculation,
+    )
     began: dict[str, float] = {}
 
     @contextmanager
@@ -119,4 +123,8 @@ def install() -> None:
         return open_job(self, job)
 
     open_job = FacetWorker._open
-    Gridder._attempt, FacetWorker.probe, FacetWorker._open = held_attempt, steady_probe, gated_open
+    Gridder._attempt, FacetWorker.time_test_calculation, FacetWorker._open = (
+        held_attempt,
+        steady_probe,
+        gated_open,
+    )

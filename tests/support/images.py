@@ -7,7 +7,7 @@ from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import Agenda, Observation, Run, Step, encode
-from skyfacet.state.runs import Runs, changes, ended, folder, write_document
+from skyfacet.state.runs import Runs, catalog_changes_for, folder, with_final_state, write_document
 
 POINTING = Pointing(0.01, -0.9, 1.2e9, 3e8)  # a wide field straddles 0 hours
 
@@ -30,4 +30,4 @@ def name_as_result(runs: Runs, run_id: str, image: StoredImage) -> None:
     step = Step("image", "image", observation, manifest, {}, ("image",), manifest=manifest)
     agenda = Agenda((step,), done=1)
     run = Run(run_id, "tester", "invert", observation, 300.0, manifest, agenda, now, progress=1.0)
-    runs.catalog.commit({}, *changes(ended(run, "complete")))
+    runs.catalog.commit({}, *catalog_changes_for(with_final_state(run, "complete")))

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from skyfacet.catalog import Catalog
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.observations import Observations
@@ -30,8 +30,10 @@ def simulation_of(recipe: SimulationSpec) -> Simulation:
 def plan_of(recipe: SimulationSpec = TINY, units: int | None = None, facets: int = 4) -> Plan:
     """With this many units of equal cost, or else one for each chunk."""
     simulation = simulation_of(recipe)
-    resources = Resources(2, 2, GIB, GIB)
-    plan = make_plan(simulation.image, simulation.footprints(), resources, Options(facets=facets))
+    resources = WorkerResources(2, 2, GIB, GIB)
+    plan = make_plan(
+        simulation.image, simulation.footprints(), resources, PlanOptions(facets=facets)
+    )
     units = units or simulation.chunk_count
     edges = np.linspace(0, simulation.chunk_count, units + 1).astype(np.int64)
     return replace(plan, edges=edges, costs=np.ones(units), sizes=np.ones(units, np.int64))

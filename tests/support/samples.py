@@ -12,14 +12,14 @@ from skyfacet import imaging, reference
 from skyfacet.data import chunks
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.planning import Options, Plan, Resources, make_plan
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.transform import Layout, Unit
 
 BOUND = 5e-7
 """The promised 1e-6, with a margin of 2."""
 
 GIB = 2**30
-DEFAULTS = Options()
+DEFAULTS = PlanOptions()
 
 Pixels = tuple[NDArray[np.int64], NDArray[np.int64]]  # (y, x)
 
@@ -64,7 +64,7 @@ class Samples:
         seed: int = 0,
     ) -> Self:
         """Evenly over `reach` of the grid, and over w up to max|w (n - 1)| = `w_depth`."""
-        extent = [reach / 2 / image.pixel] * 2 + [w_depth / image.depth]
+        extent = [reach / 2 / image.pixel] * 2 + [w_depth / image.max_abs_n_minus_one]
         wavelengths = np.random.default_rng(seed).uniform(-1, 1, (rows, 3)) * extent
         return cls(image, wavelengths * SPEED_OF_LIGHT / frequencies.max(), frequencies)
 
@@ -80,14 +80,14 @@ class Samples:
             np.ones((len(self.uvw), 1), np.float32),
         )
 
-    def plan(self, options: Options = DEFAULTS, facet_workers: int = 1) -> Plan:
+    def plan(self, options: PlanOptions = DEFAULTS, facet_workers: int = 1) -> Plan:
         """For `chunk`."""
         footprints = chunks.footprints(self.uvw, [self.frequencies])
         return make_plan(
-            self.image, footprints, Resources(1, facet_workers, 4 * GIB, 4 * GIB), options
+            self.image, footprints, WorkerResources(1, facet_workers, 4 * GIB, 4 * GIB), options
         )
 
-    def seams(self, options: Options = DEFAULTS) -> Pixels:
+    def seams(self, options: PlanOptions = DEFAULTS) -> Pixels:
         """The four corner pixels of every facet."""
         layout = self.plan(options).layout
         regions = [layout.facet_region(facet)[1] for facet in range(layout.facets_per_axis)]
@@ -138,7 +138,7 @@ class Samples:
         wanted = reference.predict(self.uvw, self.frequencies, model, self.image.pixel)
         return reference.error(self.predict(model, **settings), wanted)
 
-    def errors(self, options: Options = DEFAULTS, **settings: object) -> dict[str, float]:
+    def errors(self, options: PlanOptions = DEFAULTS, **settings: object) -> dict[str, float]:
         """Every kind of error that matters, for an image small enough for the whole reference."""
         settings["options"] = options
         corner = np.array([0]), np.array([0])
@@ -149,7 +149,7 @@ class Samples:
             "predict corner": self.sources_error(corner, **settings),
         }
 
-    def seam_errors(self, options: Options = DEFAULTS) -> dict[str, float]:
+    def seam_errors(self, options: PlanOptions = DEFAULTS) -> dict[str, float]:
         """By direct sum on facets' corners, which are the worst pixels, at any size."""
         seams = self.seams(options)
         return {

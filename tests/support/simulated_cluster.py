@@ -9,13 +9,18 @@ import numpy as np
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
-from skyfacet.scheduler.dispatch import choose
-from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save
-from skyfacet.scheduler.messages import Delivery, Gridded, Spent, Worker
-from skyfacet.scheduler.placement import Demand
-from skyfacet.scheduler.schedule import Load, Release
-from skyfacet.scheduler.sharing import Sharing
-from skyfacet.state.records import Standing, Ticket
+from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.invert import (
+    FinishFacetOrder,
+    InvertSchedule,
+    SaveCheckpointOrder,
+    SendOffersOrder,
+)
+from skyfacet.scheduler.messages import DeliveryReport, UnitCoreTime, UnitGriddedReport, Worker
+from skyfacet.scheduler.placement import FacetMemoryDemand
+from skyfacet.scheduler.schedule import LoadFacetOrder, ReleaseAttemptOrder
+from skyfacet.scheduler.sharing import ClusterSharingPolicy
+from skyfacet.state.records import QueueEntry, QueueState
 from skyfacet.store import Ref
 from tests.support.plans import GIB, plan_of
 
@@ -44,7 +49,7 @@ class SimulatedCluster:
 
     def __init__(self, gridders: int = 4) -> None:
         self.now = 0.0
-        self.sharing = Sharing(Standing(), self.now)
+        self.sharing = ClusterSharingPolicy(QueueState(), self.now)
         self.tickets = self.sharing.tickets = {}
         self.jobs: dict[str, Job] = {}
         self.core_seconds = Counter()  # by owner
@@ -57,7 +62,7 @@ class SimulatedCluster:
         plan = replace(_template(), costs=costs, facet_bytes=memory, overhead_bytes=0)
         run = f"{owner}-{len(self.jobs)}"
         self.jobs[run] = Job(plan, self.now, steps)
-        self.tickets[run] = Ticket(owner, priority, effort=costs.sum(), accepted=len(self.jobs))
+        self.tickets[run] = QueueEntry(owner, priority, effort=costs.sum(), accepted=len(self.jobs))
         return run
 
     def amend(self, run, **wishes) -> None:
@@ -65,7 +70,7 @@ class SimulatedCluster:
 
     def change_leader(self) -> None:
         """Only the standing and the checkpoints outlive the old one."""
-        self.sharing = Sharing(self.sharing.standing(self.active), self.now)
+        self.sharing = ClusterSharingPolicy(self.sharing.standing(self.active), self.now)
         self.sharing.tickets = self.tickets
         self._work.clear()
         for job in self.jobs.values():
@@ -109,8 +114,8 @@ class SimulatedCluster:
         for run in self.tickets:
             plan, schedule = self.jobs[run].plan, self.jobs[run].schedule
             demand = schedule.demand(self.now) if schedule else None
-            demand = demand or Demand(plan.facet_bytes, 0, range(FACETS), {})
-            demands[run] = self.sharing.classified(run, demand, len(self.gridders))
+            demand = demand or FacetMemoryDemand(plan.facet_bytes, 0, range(FACETS), {})
+            demands[run] = self.sharing.classify_demand(run, demand, len(self.gridders))
         admission = self.sharing.admit(demands, self.active, self._hosts, (), self.now)
         for run, homes in admission.homes.items():
             job = self.jobs[run]
@@ -122,8 +127,8 @@ class SimulatedCluster:
     def _feed(self) -> None:
         runs = {schedule: run for run, schedule in self.active.items()}
         for gridder in 2 * sorted(self.gridders):
-            barred = self.sharing.backfill.barred(gridder)
-            if choice := choose(gridder, runs, len(self.gridders), self.now, barred):
+            barred = self.sharing.backfill.runs_barred_from(gridder)
+            if choice := choose_run_and_unit(gridder, runs, len(self.gridders), self.now, barred):
                 attempt = choice[0].begin(choice[1], gridder, self.now)
                 run = runs[choice[0]]
                 self._work[gridder].append([run, attempt, self.jobs[run].plan.costs[attempt.unit]])
@@ -136,30 +141,34 @@ class SimulatedCluster:
             if left <= 0:
                 del work[0]
                 self.jobs[run].units_gridded += 1
-                self.jobs[run].schedule.gridded(attempt, Gridded(0, 1, 1, 1, Spent()), self.now)
+                self.jobs[run].schedule.on_unit_gridded(
+                    attempt, UnitGriddedReport(0, 1, 1, 1, UnitCoreTime()), self.now
+                )
 
     def _perform(self, job: Job, action: object) -> None:
         schedule = job.schedule
         match action:
-            case Load(facet):
+            case LoadFacetOrder(facet):
                 empty = np.zeros(job.plan.unit_count, bool)
                 job.ledgers[facet.facet] = job.saved.get(facet.facet, empty).copy()
-                schedule.loaded(facet, job.ledgers[facet.facet].copy())
-            case Collect(host):
+                schedule.on_facet_loaded(facet, job.ledgers[facet.facet].copy())
+            case SendOffersOrder(host):
                 for offer in schedule.take_offers(host):
                     for facet in offer.facets:
                         job.ledgers[facet.facet][offer.unit] = True
-                    schedule.delivered(host, Delivery(offer, list(offer.facets)), self.now)
-            case Save(facet):
+                    schedule.on_offer_delivered(
+                        host, DeliveryReport(offer, list(offer.facets)), self.now
+                    )
+            case SaveCheckpointOrder(facet):
                 job.saved[facet.facet] = job.ledgers[facet.facet].copy()
-                schedule.checkpoint(facet, (_REF,), job.saved[facet.facet])
-                schedule.saved(facet, self.now)
-            case Finish() if job.cleans_for_ever:
+                schedule.checkpoint_to_commit(facet, (_REF,), job.saved[facet.facet])
+                schedule.on_checkpoint_save_ended(facet, self.now)
+            case FinishFacetOrder() if job.cleans_for_ever:
                 schedule.cleaning_cores = len(self.gridders)
-            case Finish(facet):
+            case FinishFacetOrder(facet):
                 assert job.ledgers[facet.facet].all()
-                schedule.finished(facet, _REF, Tally())
-            case Release(attempt):
+                schedule.on_facet_finished(facet, _REF, Tally())
+            case ReleaseAttemptOrder(attempt):
                 work = self._work[attempt.gridder]
                 work[:] = [each for each in work if each[1] is not attempt]
-                schedule.abandoned(attempt)
+                schedule.on_attempt_abandoned(attempt)

@@ -14,7 +14,7 @@ from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.records import Observation, Run, Step
 from skyfacet.store import Ref
-from skyfacet.workflows.base import History, StepOutcome, Workflow
+from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 from skyfacet.workflows.selfcal import SelfcalStage
 from tests.support.selfcal import STEP_FIGURES
 
@@ -44,7 +44,7 @@ class Stepped:
         return Run("id", "", "selfcal", _SKY, 1, REF, agenda, warnings=agenda.warnings)
 
     @cached_property
-    def history(self) -> History:
+    def history(self) -> StepHistory:
         return self.workflow.replay(self.finished)
 
     @property
@@ -67,7 +67,9 @@ class Stepped:
 
     def latest(self, kind: str) -> StepOutcome | None:
         """Return the last sound step of this kind that has finished."""
-        return next((each for each in self.history.sound[::-1] if each.kind == kind), None)
+        return next(
+            (each for each in self.history.kept_finished_steps[::-1] if each.kind == kind), None
+        )
 
     def end(self, **found: float) -> "Stepped":
         """Finish the step under way, and check what holds for every workflow."""
@@ -78,7 +80,7 @@ class Stepped:
         steps = after.run.all_steps
         assert len({each.name for each in steps}) == len(steps)
         assert after.over or abs(sum(each.share for each in steps) - 1) < 1e-9
-        assert after.over or after.run.worth(0) >= self.run.worth(0)
+        assert after.over or after.run.overall_progress(0) >= self.run.overall_progress(0)
         # A replay must give each finished step the operation that it was run with.
         replayed = after.history.outcomes[: len(after.finished)]
         ran = self.history.outcomes[: len(after.finished)]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.planning import Options
+from skyfacet.planning import PlanOptions
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
@@ -21,7 +21,7 @@ FACET = 8  # the last, which overhangs the image
 
 @pytest.fixture(scope="module")
 def layout():
-    layout = SAMPLES.plan(Options(facets=9)).layout
+    layout = SAMPLES.plan(PlanOptions(facets=9)).layout
     layout = replace(layout, plane_slabs=7, subgrid_tiles=8)
     assert layout.plane_count > 3
     return layout
@@ -66,7 +66,7 @@ def test_a_checkpoint_restores_and_the_original_goes_on(layout, shuffled):
     early, late = (list(zip(*half, strict=True)) for half in (shuffled[::2], shuffled[1::2]))
     original = FacetAccumulator(layout, FACET, 2)
     original.add(*early)
-    checkpoint = original.fold().copy()
+    checkpoint = original.current_pixels().copy()
     checkpoint.flags.writeable = False
     for accumulator in (original, FacetAccumulator(layout, FACET, 1, checkpoint)):
         assert _error(layout, accumulator) > 0.1
@@ -104,7 +104,10 @@ def test_a_contribution_does_not_depend_on_which_others_are_cut(layout, unit, gr
 def test_the_corner_facet_of_65536_pixels(degrees, w_depth):
     """Phases reach 1e5 radians. One facet is enough, as none depends on another."""
     samples = Samples.scattered(geometry(65536, degrees), 2, band(1), w_depth=w_depth)
-    layout, chunk = samples.plan(Options(facets=1024), facet_workers=1024).layout, samples.chunk()
+    layout, chunk = (
+        samples.plan(PlanOptions(facets=1024), facet_workers=1024).layout,
+        samples.chunk(),
+    )
     (unit, images), accumulator = inverted(layout, [chunk]), FacetAccumulator(layout, 0, 1)
     for i, subgrid in enumerate(unit.subgrids):
         accumulator.add([subgrid], cut_contributions(layout, subgrid, images[i], [0]))

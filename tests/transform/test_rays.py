@@ -8,7 +8,7 @@ from hypothesis import given
 
 from skyfacet import reference
 from skyfacet.data.chunks import Chunk
-from skyfacet.planning import Options
+from skyfacet.planning import PlanOptions
 from skyfacet.transform import FacetAccumulator, Unit, _native, cut_contributions
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from tests.support.geometries import examples, problems
@@ -53,7 +53,7 @@ def test_instruction_sets(name, method, facets):
     _native.use_instruction_set(name)
     try:
         with forced(method):
-            assert_within(CASES["leaving the grid"].errors(Options(facets=facets)))
+            assert_within(CASES["leaving the grid"].errors(PlanOptions(facets=facets)))
     finally:
         _native.use_instruction_set(_native.instruction_sets()[-1])
 
@@ -150,7 +150,10 @@ def test_a_chunks_factors_are_applied_as_it_is_gridded(method):
     factors = noise(len(samples.uvw), seed=2).astype(np.complex64)
     layout, chunk = samples.plan().layout, replace(samples.chunk(), factors=factors)
     with forced(method):
-        (_, images), (_, wanted) = inverted(layout, [chunk]), inverted(layout, [chunk.multiplied()])
+        (_, images), (_, wanted) = (
+            inverted(layout, [chunk]),
+            inverted(layout, [chunk.with_gain_factors_applied()]),
+        )
     for image, other in zip(images, wanted, strict=True):
         assert reference.error(image, other) <= 2e-7
 
@@ -162,7 +165,10 @@ def test_the_corner_facet_of_65536_pixels(method, degrees, w_depth):
     samples = Samples.scattered(geometry(65536, degrees), 9, band(200, 0.002), w_depth=w_depth)
     corner = np.abs(samples.uvw).max(axis=0) * [1, -0.7, 1]
     samples = replace(samples, uvw=corner + 2e-4 * samples.uvw)
-    layout, chunk = samples.plan(Options(facets=1024), facet_workers=1024).layout, samples.chunk()
+    layout, chunk = (
+        samples.plan(PlanOptions(facets=1024), facet_workers=1024).layout,
+        samples.chunk(),
+    )
     with forced(method):
         unit, images = inverted(layout, [chunk])
     assert methods_used(unit) == {method}

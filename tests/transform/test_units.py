@@ -8,7 +8,7 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError
-from skyfacet.planning import Options
+from skyfacet.planning import PlanOptions
 from skyfacet.transform import FacetAccumulator, Unit, Workspace, _native
 from tests.support.samples import Samples, band, geometry, inverted, noise
 
@@ -38,7 +38,7 @@ def test_tallies_count_what_is_off_the_grid():
 
 def test_flagged_rows_and_empty_space_get_no_subgrids():
     samples = Samples.scattered(geometry(1024, 1), 500, band(1), w_depth=0)
-    layout, chunk = samples.plan(Options(subgrids=256)).layout, samples.chunk()
+    layout, chunk = samples.plan(PlanOptions(subgrids=256)).layout, samples.chunk()
     for rows in (0, 1):
         weights = (np.arange(500) < rows).astype(np.float32)[:, None]
         unit, _ = inverted(layout, [replace(chunk, weights=weights)])

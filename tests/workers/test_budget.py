@@ -1,10 +1,10 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from skyfacet.workers.budget import Budget
+from skyfacet.workers.budget import ByteSemaphore
 
 
 def test_a_request_waits_for_room_and_an_oversized_one_for_solitude() -> None:
-    budget = Budget(10)
+    budget = ByteSemaphore(10)
     budget.take(4)
     budget.take(6)
     with ThreadPoolExecutor() as pool:

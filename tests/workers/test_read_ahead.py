@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from skyfacet.workers.read_ahead import ReadAhead
+from skyfacet.workers.read_ahead import ChunkPrefetcher
 
 
 class CacheKey:
@@ -11,7 +11,7 @@ class CacheKey:
 
     def __init__(self, readers: ThreadPoolExecutor) -> None:
         self._readers, self._begun = readers, list[int]()
-        self.ahead = ReadAhead(readers, 50)
+        self.ahead = ChunkPrefetcher(readers, 50)
 
     def read(self, index: int) -> int:
         self._begun.append(index)

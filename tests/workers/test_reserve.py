@@ -13,7 +13,7 @@ def residents(cap: int, idle: bool) -> tuple[int, int, int]:
     """The growth of a new process when it rests, when a small job comes, and after a large one."""
     layout = Samples.scattered(geometry(64, 5), 50, band(2)).plan().layout
     assert scratch_bytes(layout) < 16 * MIB
-    process, kept = psutil.Process(), reserve.Reserve(cap)
+    process, kept = psutil.Process(), reserve.GridderMemoryReserve(cap)
     start = process.memory_info().rss
     kept.restore(lambda: idle)
     resting = process.memory_info().rss - start

@@ -9,7 +9,7 @@ from skyfacet import runtime
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
 from skyfacet.runtime.ray import RayRuntime
-from skyfacet.scheduler.messages import Incarnation, UnreachableError, Worker
+from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.workers.facet import WorkerFacet
@@ -17,7 +17,7 @@ from skyfacet.workers.facet_worker import FacetWorker
 from tests.support.plans import observe, plan_of
 
 WHOLE = slice(None), slice(None)
-FIRST = Incarnation(0, 0, Worker("worker", "node", 0))
+FIRST = FacetIncarnation(0, 0, Worker("worker", "node", 0))
 
 
 class Scene:
@@ -84,7 +84,7 @@ def test_the_store_stands_in_for_a_neighbour_that_does_not_answer(scene, monkeyp
 
     def unreachable(peer, *_):
         asked.append(peer)
-        raise UnreachableError(peer)
+        raise PeerUnreachableError(peer)
 
     monkeypatch.setattr("skyfacet.workers.facet.PeerCall", unreachable)
     reader = WorkerFacet(scene.store, scene.job, 1, peers={0: FIRST.host})

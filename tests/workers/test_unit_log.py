@@ -13,10 +13,10 @@ import pytest
 
 from skyfacet.machine import UNIT_LOG
 from skyfacet.operations.base import SubgridImages
-from skyfacet.scheduler.messages import GoneError
+from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.transform import Unit, Workspace
 from skyfacet.workers import unit_log
-from skyfacet.workers.unit import cut_images
+from skyfacet.workers.unit import extract_contributions
 from skyfacet.workers.unit_log import UnitLog
 from tests.support.clusters import wait_for
 from tests.support.plans import TINY, plan_of, simulation_of
@@ -57,14 +57,17 @@ def test_a_logged_unit_is_cut_as_it_was_in_memory_until_it_is_removed(log, write
     assert log.add(5, unit, 1.0)
     settle(writer)
     log.free_memory(5)
-    logged, fresh = log.cut(5, [1, 2], 0), cut_images(unit, unit.images.__getitem__, [1, 2], 0)
+    logged, fresh = (
+        log.cut(5, [1, 2], 0),
+        extract_contributions(unit, unit.images.__getitem__, [1, 2], 0),
+    )
     assert (logged.subgrids, logged.tally, logged.last) == (fresh.subgrids, fresh.tally, fresh.last)
     assert all(map(np.array_equal, logged.contributions, fresh.contributions))
 
     assert files_in(tmp_path) and not list(tmp_path.iterdir())
     log.remove(5)
     wait_for(lambda: not files_in(tmp_path), "the file to be closed")
-    with pytest.raises(GoneError):
+    with pytest.raises(WorkAbandonedError):
         log.cut(5, [1], 0)
 
 
@@ -74,7 +77,7 @@ def test_a_damaged_unit_is_gone(log, writer, unit, tmp_path, damage):
     settle(writer)
     with files_in(tmp_path)[0].open("r+b") as file:
         file.write(b"not an image") if damage == "overwritten" else file.truncate(12)
-    with pytest.raises(GoneError):
+    with pytest.raises(WorkAbandonedError):
         log.cut(5, [1], 0)
 
 

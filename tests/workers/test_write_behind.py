@@ -9,7 +9,7 @@ import pytest
 from skyfacet.errors import UnavailableError
 from skyfacet.store import Ref, read
 from skyfacet.store.directory import DirectoryStore
-from skyfacet.workers.write_behind import OBJECT_BYTES, UnitWriter, WriteBehind
+from skyfacet.workers.write_behind import OBJECT_BYTES, BackgroundWriter, UnitWriter
 
 
 class GatedStore(DirectoryStore):
@@ -26,7 +26,7 @@ class GatedStore(DirectoryStore):
 
 def writer_for(store, writers, objects: int) -> UnitWriter:
     keys = map("chunks/{}".format, count())
-    return UnitWriter(WriteBehind(store, writers, objects * OBJECT_BYTES), keys.__next__)
+    return UnitWriter(BackgroundWriter(store, writers, objects * OBJECT_BYTES), keys.__next__)
 
 
 def test_no_chunk_is_overwritten_while_it_waits(tmp_path):
@@ -37,7 +37,7 @@ def test_no_chunk_is_overwritten_while_it_waits(tmp_path):
         writer = writer_for(store, writers, 3)
 
         def predict(index):
-            writer.room(shapes[index])[:] = index + 1j
+            writer.next_chunk_array(shapes[index])[:] = index + 1j
 
         for each in [core.submit(predict, index) for index in range(len(shapes))]:
             while not wait([each], 0.05).done:  # only once the memory is full
@@ -58,7 +58,7 @@ def test_a_failed_write_gives_its_room_and_its_memory_back(tmp_path):
     with ThreadPoolExecutor(1) as writers:
         writer = writer_for(DirectoryStore(tmp_path, create=False), writers, 1)
         for _ in range(5):
-            writer.room((OBJECT_BYTES // 8000, 1000))
+            writer.next_chunk_array((OBJECT_BYTES // 8000, 1000))
         writer.flush()
     peak = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()

@@ -153,7 +153,7 @@ def test_a_residual_far_above_the_thermal_noise_gets_a_warning(thermal, warns):
 def test_amplitudes_need_a_model_that_explains_the_data(step, growth, share, significance, applied):
     state = begun()
     while state.name != step:
-        count = sum(each.kind == "model" for each in state.history.sound)
+        count = sum(each.kind == "model" for each in state.history.kept_finished_steps)
         state = state.end(model_flux=growth**count, noise=0.5**count)
     summary = GainSummary(9, 0, 1, 0.1, 30, 0.1, 1)
     summary = replace(summary, amplitude_share=share, amplitude_significance=significance)

@@ -58,7 +58,7 @@ def test_whatever_is_found_a_run_keeps_what_it_needs_and_ends_on_all_the_data(da
         step, residual, sound = (
             state.history.forecast[0],
             state.latest("image"),
-            state.history.sound,
+            state.history.kept_finished_steps,
         )
         thin, psf = step.data.thin, step.operation.inputs["psf"]
         assert not any(each and each.expired for each in (residual, state.latest("model")))
@@ -73,7 +73,11 @@ def test_whatever_is_found_a_run_keeps_what_it_needs_and_ends_on_all_the_data(da
         found["nothing_to_gain"] &= bool(last) and not (thin or last.data.thin)
         state = state.end(**found)  # which checks that progress never falls, and adds up to 1
         going = {each.series for each in state.history.forecast}
-        ended = [each for each in state.history.sound if each.series not in {*going, "final"}]
+        ended = [
+            each
+            for each in state.history.kept_finished_steps
+            if each.series not in {*going, "final"}
+        ]
         branched |= {*{(each.series, each.kind): each.name for each in ended}.values()}
         assert branched <= set(state.run.products)
     assert not state.latest("image").data.thin and not state.run.step.thin

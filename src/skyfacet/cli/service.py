@@ -17,7 +17,7 @@ from skyfacet.client import Address, Client
 from skyfacet.client.address import default_home
 from skyfacet.client.display import aside
 from skyfacet.errors import ConflictError
-from skyfacet.node.processes import in_use, sole_use
+from skyfacet.node.processes import in_use, lock_folder
 
 _TEMPORARY = "temporary"
 """The folder that is locked while the local cluster is a temporary one, started by a command."""
@@ -91,7 +91,7 @@ def _serve_api_locally(home: Path) -> Iterator[Address]:
     with serving(create_app(catalog, objects, token)) as url:
         yield Address((url,), token)
     deletion = Deletion(catalog, objects)
-    for place in deletion.trash():  # no coordinator may ever come to do it
+    for place in deletion.list_deleted_folders():  # no coordinator may ever come to do it
         deletion.empty(place)
 
 
@@ -114,7 +114,9 @@ class _TemporaryCluster(ExitStack):
         self.close()
         nodes = min(max(usable_cores() // _CORES_PER_NODE, 1), _MAX_NODES)
         with suppress(ConflictError), ExitStack() as starting:
-            starting.enter_context(sole_use(self._home / _TEMPORARY, "Another command came first."))
+            starting.enter_context(
+                lock_folder(self._home / _TEMPORARY, "Another command came first.")
+            )
             aside("Starting a local cluster for this command; `skyfacet up` keeps one running.")
             starting.enter_context(temporary_cluster(self._home, nodes=nodes))
             self.push(starting.pop_all())

@@ -9,16 +9,16 @@ import logging
 from collections.abc import Collection, Iterable
 
 from skyfacet.catalog import Catalog
-from skyfacet.scheduler.draining import occupied_nodes, vacate
+from skyfacet.scheduler.draining import move_work_off_nodes, occupied_nodes
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import Schedule
-from skyfacet.state.drains import advance_drain, heirs
+from skyfacet.state.drains import advance_drain, possible_next_leaders
 from skyfacet.state.records import Drain, Node
 
 log = logging.getLogger(__name__)
 
 
-class Drainer:
+class NodeDrainer:
     """The coordinator's part in moving work off nodes that are being drained."""
 
     def __init__(self, catalog: Catalog, node: str, fence: int) -> None:
@@ -33,12 +33,12 @@ class Drainer:
 
     def heed(self, drains: dict[str, tuple[Drain, int]], live: Collection[Node]) -> None:
         self._drains = drains
-        self.handing_over = self._node in drains and bool(heirs(live, drains))
+        self.handing_over = self._node in drains and bool(possible_next_leaders(live, drains))
         self.leaving = drains.keys() | {node.name for node in live if self.handing_over}
 
     def vacate(self, schedule: Schedule, now: float) -> None:
         if self.leaving:
-            vacate(schedule, self.leaving, now)
+            move_work_off_nodes(schedule, self.leaving, now)
 
     async def report(self, schedules: Iterable[Schedule]) -> None:
         """Record in the catalog which draining nodes hold no more work, given all the active

@@ -16,16 +16,16 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
-from skyfacet.coordinator.inheritance import Inheritance
+from skyfacet.coordinator.inheritance import InheritedJobs
 from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
-from skyfacet.scheduler.links import Links
+from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR, Silence
-from skyfacet.scheduler.stragglers import Speeds, Stranding
+from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR, AdaptivePingTimeout
+from skyfacet.scheduler.stragglers import SlowWorkerDetector, StoreCutOffDetector
 from skyfacet.state.commits import DeposedError
 from skyfacet.state.nodes import worker_name
 from skyfacet.state.records import Leader, Node, Roster
-from skyfacet.workers.actor import Actor
+from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 
@@ -67,7 +67,7 @@ class WorkerLostError(Exception):
     """
 
 
-class Clock:
+class PauseAwareClock:
     """A clock that stops while this process is paused, so that a pause expires no deadline."""
 
     LONGEST_STEP = 1.0
@@ -90,7 +90,7 @@ class _Member:
     pinged: float | None = None  # when it was sent a ping that it has not answered
 
 
-class Fleet:
+class WorkerFleet:
     """The set of workers that a coordinator starts, calls, watches and replaces.
 
     Use it from the coordinator's event loop only.
@@ -100,7 +100,7 @@ class Fleet:
         self,
         runtime: Runtime,
         fence: int,
-        clock: Clock,
+        clock: PauseAwareClock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
         on_loss: Callable[[Worker, bool], None],
         on_overflow: Callable[[Worker], None],
@@ -117,17 +117,17 @@ class Fleet:
         """
         self.gridders: set[Worker] = set()
         self.facet_workers: set[Worker] = set()
-        self.speeds = Speeds()
-        self.links = Links()
+        self.speeds = SlowWorkerDetector()
+        self.links = SlowLinkDetector()
         self.busy = False
         """Whether any pass is under way. Links are timed only then."""
         self.deposed = False
         """Whether this coordinator is ending, and must leave the workers to its successor."""
-        self.inheritance = Inheritance(self._end_job, clock.now())
+        self.inheritance = InheritedJobs(self._end_job, clock.now())
         self._unheard: set[str] | None = None  # inherited workers, once the raylets are known
         self._adoption_ends = math.inf
         self._unadopted: list[str] = []
-        self._stranding, self._silence = Stranding(), Silence()
+        self._stranding, self._silence = StoreCutOffDetector(), AdaptivePingTimeout()
         self._runtime, self.fence, self._clock, self._spawn = runtime, fence, clock, spawn
         self._on_loss, self._on_overflow = on_loss, on_overflow
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
@@ -147,7 +147,7 @@ class Fleet:
         self._roster_changed = asyncio.Event()
         self._unannounced: list[tuple[Worker, bool]] = []  # with whether it may have facets
 
-    def inherit(self, rosters: Mapping[str, Roster], leader: Leader | None) -> None:
+    def adopt_earlier_workers(self, rosters: Mapping[str, Roster], leader: Leader | None) -> None:
         """Adopt the live workers of earlier coordinators, except those on a leader that fell
         silent.
         """
@@ -169,7 +169,7 @@ class Fleet:
         return self._unheard != set() and self._clock.now() < self._adoption_ends
 
     @property
-    def settling(self) -> bool:
+    def is_facet_worker_starting(self) -> bool:
         """Whether a facet worker is about to be ready, so that placing facets should wait for it.
 
         Placing facets without it would crowd the rest.
@@ -179,7 +179,7 @@ class Fleet:
         return any(now < until for until in (*self._joining.values(), *replacing))
 
     @property
-    def replacing(self) -> bool:
+    def is_replacing_facet_worker(self) -> bool:
         """Whether a facet worker has died and may soon be back, even if its node seems dead.
 
         New passes wait for it. Lost facets do not, since their pass would stand still meanwhile.
@@ -193,7 +193,7 @@ class Fleet:
         behind_slow_links = (each for each in self.facet_workers if each.node in self.links.slow)
         return self.speeds.sluggish.union(behind_slow_links if self.links.slow else ())
 
-    def is_benched(self, gridder: Worker) -> bool:
+    def is_gridder_excluded(self, gridder: Worker) -> bool:
         """Return whether a gridder should get no units: its link is slow, and others can do its
         work.
         """
@@ -202,7 +202,7 @@ class Fleet:
             each.node not in slow and each.memory >= gridder.memory for each in self.gridders
         )
 
-    def reconcile(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
+    def sync_with_live_nodes(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
         """Start workers on each node that has joined Ray, and give up the workers of dead nodes."""
         working = {node.name: node for node in nodes if node.cores}
         for name in working.keys() - self._known:
@@ -224,7 +224,7 @@ class Fleet:
                 self.links.forget(name)
         for raylet in sorted(alive.keys() - self._raylets.keys()):
             if node := working.get(alive[raylet]):
-                self._staff(raylet, node, alive)
+                self._adopt_or_start_workers(raylet, node, alive)
         if self._unheard is None:
             inherited = {name: id for each in self._rosters.values() for name, id in each.items()}
             self._unheard = {name for name, id in inherited.items() if id in self._raylets}
@@ -270,13 +270,15 @@ class Fleet:
         finally:
             del member.calls[outcome]
 
-    def announce(self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs) -> None:
+    def broadcast_to_facet_workers(
+        self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
+    ) -> None:
         """Call a method on every facet worker, without waiting for replies."""
         for worker in self.facet_workers:
             self._spawn(self._tell(worker, method, *args, **kwargs))
 
     def _end_job(self, worker: Worker, job: str) -> None:
-        self._spawn(self._tell(worker, Actor.end, job))
+        self._spawn(self._tell(worker, WorkerActor.end, job))
 
     async def _tell(
         self, worker: Worker, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
@@ -317,10 +319,10 @@ class Fleet:
             if member.calls and now > min(member.calls.values()):
                 self._retire(worker, "it did not answer in time")
             elif member.pinged is not None and now > member.pinged + LATE_SECONDS:
-                self._judge_silence(worker, member.pinged, now)
-        self._announce_losses()
+                self._check_ping_timeouts(worker, member.pinged, now)
+        self._announce_lost_workers()
 
-    def _judge_silence(self, worker: Worker, since: float, now: float) -> None:
+    def _check_ping_timeouts(self, worker: Worker, since: float, now: float) -> None:
         if now > since + self._silence.limit(worker.node, WORKER_FLOOR, now):
             self._retire(worker, f"it was silent for {now - since:.1f} s")
         elif worker in self.facet_workers:
@@ -344,7 +346,7 @@ class Fleet:
             raise WorkerLostError
         sent = self._clock.now()
         member.pinged = sent if member.pinged is None else member.pinged
-        await self.call(worker, CEILING, Actor.ping)
+        await self.call(worker, CEILING, WorkerActor.ping)
         member.pinged, now = None, self._clock.now()
         self._silence.record(worker.node, now - sent, now)
 
@@ -362,13 +364,13 @@ class Fleet:
         if not any(each.node == worker.node for each in (*self.facet_workers, *self.gridders)):
             self._heard.pop(worker.node, None)
         self.speeds.forget(worker)
-        self._strike_off(worker)
+        self._remove_from_roster(worker)
         self._on_loss(worker, was_facet_worker)
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())
 
-    def _announce_losses(self) -> None:
+    def _announce_lost_workers(self) -> None:
         """Tell other workers which ones have been given up, which they would take seconds to find
         out.
         """
@@ -377,7 +379,7 @@ class Fleet:
             # Gridders call facet workers, but never each other.
             gridders = self.gridders if any(was_host for _, was_host in lost) else ()
             for worker in sorted((*self.facet_workers, *gridders)):
-                self._spawn(self._tell(worker, Actor.give_up_on, names))
+                self._spawn(self._tell(worker, WorkerActor.give_up_on, names))
 
     # Staffing
 
@@ -385,7 +387,7 @@ class Fleet:
         if node != self._not_awaited:
             self._joining[node] = self._clock.now() + SETTLE_SECONDS
 
-    def _staff(self, raylet: str, node: Node, alive: Mapping[str, str]) -> None:
+    def _adopt_or_start_workers(self, raylet: str, node: Node, alive: Mapping[str, str]) -> None:
         """Adopt the workers that a node's roster lists, and start those that the node lacks."""
         self._raylets[raylet], self._node_of[raylet] = [], node.name
         self._addresses[node.name] = node.host
@@ -401,10 +403,10 @@ class Fleet:
             if name:
                 found.remove(name)
                 self._rosters[node.name][name] = raylet
-            self._spawn(self._employ(role, raylet, node.name, memory, name))
+            self._spawn(self._keep_worker_running(role, raylet, node.name, memory, name))
         self._note_change(node.name)
 
-    def _strike_off(self, worker: Worker) -> None:
+    def _remove_from_roster(self, worker: Worker) -> None:
         self._rosters[worker.node].pop(worker.name, None)
         if self._unheard:
             self._unheard.discard(worker.name)
@@ -414,7 +416,7 @@ class Fleet:
         self._unwritten.add(node)
         self._roster_changed.set()
 
-    async def _employ(
+    async def _keep_worker_running(
         self, role: Role, raylet: str, node: str, memory: int, inherited: str | None
     ) -> None:
         """Keep one worker of this role running on a node, for as long as that node's
@@ -422,7 +424,9 @@ class Fleet:
         """
         staff = self._raylets.get(raylet)
         while staff is not None and self._raylets.get(raylet) is staff:  # not a later spell's
-            worker = Worker(inherited or self._enrol(role, raylet, node), node, memory)
+            worker = Worker(
+                inherited or self._add_worker_to_roster(role, raylet, node), node, memory
+            )
             try:
                 if inherited:
                     await asyncio.to_thread(self._runtime.adopt, worker.name)
@@ -430,15 +434,19 @@ class Fleet:
                     await asyncio.to_thread(self._runtime.start, role, worker.name, raylet, memory)
             except TransportError as error:
                 log.warning("Ray does not have %s: %s", worker.name, error)
-                self._strike_off(worker)
+                self._remove_from_roster(worker)
             else:
                 self._members[worker] = _Member(inherited=bool(inherited))
                 staff.append(worker)
                 if self._raylets.get(raylet) is not staff:
                     self._retire(worker, "its node left while it was being made")
                 with suppress(WorkerLostError):
-                    await self._welcome(role, worker, WORKER_FLOOR if inherited else START_SECONDS)
-                    await (self._watch_gridder if role is Gridder else self._watch_host)(worker)
+                    await self._make_first_call(
+                        role, worker, WORKER_FLOOR if inherited else START_SECONDS
+                    )
+                    await (self._watch_gridder if role is Gridder else self._watch_facet_worker)(
+                        worker
+                    )
                 staff.remove(worker)
                 if inherited and role is FacetWorker:
                     self._joining.pop(node, None)  # its node may have gone with the last leader
@@ -446,7 +454,7 @@ class Fleet:
             inherited = None
             await asyncio.sleep(RESTART_SECONDS)
 
-    def _enrol(self, role: Role, raylet: str, node: str) -> str:
+    def _add_worker_to_roster(self, role: Role, raylet: str, node: str) -> str:
         """Choose a new worker's name, and put it on its node's roster so that it will not be
         killed. It is on every roster from now on, so none can have it killed.
         """
@@ -456,15 +464,15 @@ class Fleet:
         self._note_change(node)
         return name
 
-    async def _welcome(self, role: Role, worker: Worker, seconds: float) -> None:
+    async def _make_first_call(self, role: Role, worker: Worker, seconds: float) -> None:
         """Make the first call to a worker, which also makes it refuse every earlier coordinator."""
         epoch, lost = self._epoch, self._unadopted
-        pid, holdings = await self.call(worker, seconds, Actor.introduce, epoch, lost)
+        pid, holdings = await self.call(worker, seconds, WorkerActor.introduce, epoch, lost)
         while holdings and not self.adopting:
             for holding in holdings:
-                await self.call(worker, CEILING, Actor.end, holding.job)
+                await self.call(worker, CEILING, WorkerActor.end, holding.job)
             # This lets it take part afresh in any of those jobs that has been adopted.
-            _, holdings = await self.call(worker, CEILING, Actor.introduce, epoch, lost)
+            _, holdings = await self.call(worker, CEILING, WorkerActor.introduce, epoch, lost)
         if worker not in self._members:
             raise WorkerLostError
         self.inheritance.add(worker, holdings)
@@ -487,7 +495,7 @@ class Fleet:
             else:
                 await self._ping(worker)
 
-    async def _watch_host(self, worker: Worker) -> None:
+    async def _watch_facet_worker(self, worker: Worker) -> None:
         """Ping a facet worker often, and now and then measure its speed, until it is lost."""
         self._spawn(self._keep_probing(worker))
         self._spawn(self._keep_timing_link(worker))
@@ -500,9 +508,9 @@ class Fleet:
         with suppress(WorkerLostError):
             for turn in count():
                 period = PROBE_SECONDS * max(1.0, len(self._members) / GRIDDER_PINGS_PER_SECOND)
-                soon = turn == 0 or self.speeds.in_doubt(worker)
+                soon = turn == 0 or self.speeds.needs_retiming(worker)
                 await asyncio.sleep(DOUBT_SECONDS if soon else period)
-                seconds = await self.call(worker, CEILING, FacetWorker.probe)
+                seconds = await self.call(worker, CEILING, FacetWorker.time_test_calculation)
                 if worker in self._members:
                     self.speeds.record(worker, seconds)
 
@@ -513,7 +521,7 @@ class Fleet:
         """
         node, turns, doubts = host.node, count(), 0
         while host in self._members:
-            doubts = doubts + 1 if self.links.in_doubt(node) else 0
+            doubts = doubts + 1 if self.links.needs_retiming(node) else 0
             period = max(LINK_SECONDS, len(self.facet_workers) / LINK_TIMINGS_PER_SECOND)
             await asyncio.sleep(0 if 0 < doubts < 2 * LINK_PEERS else period)
             if not (self.busy or node in self.links.slow) or len(self.facet_workers) < LINK_PEERS:
@@ -528,7 +536,7 @@ class Fleet:
             staff = [host, *sorted(each for each in self.gridders if each.node == node)]
             timer = staff[doubts % len(staff)]
             with suppress(WorkerLostError):
-                timing = await self.call(timer, CEILING, Actor.time_link, peer.name)
+                timing = await self.call(timer, CEILING, WorkerActor.time_link, peer.name)
                 now = self._clock.now()
                 if host in self._members and self.links.record(node, peer.node, timing, now):
                     for worker in staff:

@@ -24,14 +24,14 @@ IDLE_UPLOAD_SECONDS = 3600.0
 """An upload of a model that sends no tile for so long, or up to twice that, is given up."""
 
 
-def chores(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
+def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
     """Return the endless clean-up loops, which are separate so that a vast deletion delays no
     other.
     """
     deletion = Deletion(runs.catalog, runs.store)
     return [
         partial(_sweep, runs.unswept, deletion.sweep_run),
-        partial(_sweep, deletion.trash, deletion.empty),
+        partial(_sweep, deletion.list_deleted_folders, deletion.empty),
         partial(_trim_recent, runs),
         partial(_collect_uploads, Models(runs.catalog, runs.store)),
     ]

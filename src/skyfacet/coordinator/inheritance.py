@@ -10,8 +10,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, replace
 
-from skyfacet.scheduler.messages import Holding, Incarnation, Worker
-from skyfacet.scheduler.placement import Demand
+from skyfacet.scheduler.messages import FacetIncarnation, Worker, WorkerHoldings
+from skyfacet.scheduler.placement import FacetMemoryDemand
 from skyfacet.state.records import Run, encode
 from skyfacet.store import checksum
 
@@ -35,32 +35,32 @@ def _job_prefix(run: Run) -> str:
 @dataclass(frozen=True)
 class InheritedJob:
     id: str
-    holdings: dict[Worker, Holding]
+    holdings: dict[Worker, WorkerHoldings]
 
     @property
-    def facets(self) -> dict[int, Incarnation]:
+    def facets(self) -> dict[int, FacetIncarnation]:
         """The latest copy of each of the job's facets that is still in a worker's memory."""
         found = sorted(each for holding in self.holdings.values() for each in holding.facets)
         return {incarnation.facet: incarnation for incarnation in found}
 
-    def occupying(self, demand: Demand) -> Demand:
+    def occupied_demand(self, demand: FacetMemoryDemand) -> FacetMemoryDemand:
         """Return the part of a run's need for memory that its inherited facets already occupy."""
         hosts = Counter(incarnation.host for incarnation in self.facets.values())
         return replace(demand, homeless=(), held=hosts)
 
 
-class Inheritance:
+class InheritedJobs:
     """The jobs that earlier coordinators left on the workers, until they are adopted or ended."""
 
     def __init__(self, end: Callable[[Worker, str], None], now: float) -> None:
         """Take a function `end`, which tells a worker to end the job with some id."""
         self._end, self._deadline = end, now + CLAIM_SECONDS
-        self._jobs: defaultdict[str, dict[Worker, Holding]] = defaultdict(dict)
+        self._jobs: defaultdict[str, dict[Worker, WorkerHoldings]] = defaultdict(dict)
 
     def __bool__(self) -> bool:
         return bool(self._jobs)
 
-    def add(self, worker: Worker, holdings: Iterable[Holding]) -> None:
+    def add(self, worker: Worker, holdings: Iterable[WorkerHoldings]) -> None:
         for holding in holdings:
             self._jobs[holding.job][worker] = holding
 
@@ -73,7 +73,7 @@ class Inheritance:
             del self._jobs[best.id]
         else:
             best = None
-        self.renounce(run.id)
+        self.end_jobs_of_run(run.id)
         return best
 
     def discard(self, job: InheritedJob) -> None:
@@ -81,7 +81,7 @@ class Inheritance:
         for worker in job.holdings:
             self._end(worker, job.id)
 
-    def renounce(self, run: str) -> None:
+    def end_jobs_of_run(self, run: str) -> None:
         """End every inherited job of this run."""
         for id in [id for id in self._jobs if _run_of(id) == run]:
             self.discard(InheritedJob(id, self._jobs.pop(id)))
@@ -92,7 +92,7 @@ class Inheritance:
         """
         for run in [_run_of(id) for id in self._jobs]:
             if run not in queued or now > self._deadline:
-                self.renounce(run)
+                self.end_jobs_of_run(run)
 
 
 def _run_of(job: str) -> str:

@@ -17,22 +17,22 @@ from pathlib import Path
 from typing import Any
 
 from skyfacet.catalog import MAX_KEYS
-from skyfacet.coordinator.drainer import Drainer
-from skyfacet.coordinator.fleet import Clock, Fleet
-from skyfacet.coordinator.housekeeping import chores
+from skyfacet.coordinator.drainer import NodeDrainer
+from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet
+from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
-from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
+from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
 from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.runtime import Runtime
-from skyfacet.scheduler.dispatch import choose
-from skyfacet.scheduler.messages import Released, Worker, explain
-from skyfacet.scheduler.overflows import Overflows
-from skyfacet.scheduler.placement import Demand, Homes, spared
-from skyfacet.scheduler.run_quarantine import RunQuarantine, Tenant
-from skyfacet.scheduler.schedule import Fail
-from skyfacet.scheduler.sharing import Sharing
+from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.messages import Released, Worker, describe_error
+from skyfacet.scheduler.overflows import MemoryOverflowTracker
+from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, leader_worker_to_spare
+from skyfacet.scheduler.run_quarantine import RunProgressAtCrash, RunQuarantine
+from skyfacet.scheduler.schedule import FailRunOrder
+from skyfacet.scheduler.sharing import ClusterSharingPolicy
 from skyfacet.state.commits import (
     DeposedError,
     FencedRun,
@@ -43,7 +43,7 @@ from skyfacet.state.commits import (
 )
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_rosters, leader_of, live_nodes, write_rosters
-from skyfacet.state.records import Live, Run, Standing
+from skyfacet.state.records import LivePassProgress, QueueState, Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
 from skyfacet.store import exists
@@ -74,24 +74,26 @@ IO_THREADS = 64
 
 
 @dataclass
-class _Entry:
+class _QueuedRunState:
     """The coordinator's state for one queued run, during one of its steps."""
 
     task: asyncio.Task[None] = field(init=False)
     since: float  # when it last had all the memory that it wants, or none
-    wants: Demand | None = None  # until it is admitted, and once its plan has been read
+    wants: FacetMemoryDemand | None = None  # until it is admitted, and once its plan has been read
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
     active: Pass[Any, Any] | None = None
     active_since: float = 0.0
-    reserved: Demand | None = None  # kept from others between two steps, until `wants` is known
+    reserved: FacetMemoryDemand | None = (
+        None  # kept from others between two steps, until `wants` is known
+    )
 
-    def demand(self, now: float) -> Demand | None:
+    def demand(self, now: float) -> FacetMemoryDemand | None:
         if self.active and self.active.streaming:
             return self.active.schedule.demand(now)
         return self.wants or self.reserved
 
     @property
-    def in_transit(self) -> bool:
+    def is_starting_or_ending(self) -> bool:
         """Whether the run's pass is starting or ending, and so has work that no schedule shows."""
         return not self.active.streaming if self.active else bool(self.wants and self.wants.held)
 
@@ -101,10 +103,10 @@ class _Entry:
         if self.active is None:
             return 0.0
         schedule = self.active.schedule
-        return self.active.progress if schedule.facets.away else schedule.streamed
+        return self.active.progress if schedule.facets.away else schedule.fraction_processed
 
 
-async def _restarting(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
+async def _run_with_restarts(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
     """Run a background loop, and restart it if it fails, so that its failure stops no run."""
     while True:
         try:
@@ -123,20 +125,25 @@ class Coordinator:
         self, runs: Runs, runtime: Runtime, node: str, fence: int, heartbeat: Path | None
     ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
-        self._runtime, self._clock = runtime, Clock()
+        self._runtime, self._clock = runtime, PauseAwareClock()
         self._tasks = asyncio.TaskGroup()
         self._node = node
-        self._fleet = Fleet(
-            runtime, fence, self._clock, self._spawn, self._worker_lost, self._overflowed
+        self._fleet = WorkerFleet(
+            runtime, fence, self._clock, self._spawn, self._worker_lost, self._on_memory_overflow
         )
-        self._drainer = Drainer(runs.catalog, node, fence)
-        self._overflows, self._quarantine = Overflows(), RunQuarantine()
-        self._sharing = Sharing(Standing(), self._clock.now())
-        self._queue: dict[str, _Entry] = {}
+        self._drainer = NodeDrainer(runs.catalog, node, fence)
+        self._overflows, self._quarantine = MemoryOverflowTracker(), RunQuarantine()
+        self._sharing = ClusterSharingPolicy(QueueState(), self._clock.now())
+        self._queue: dict[str, _QueuedRunState] = {}
         self._passes: list[Pass[Any, Any]] = []
         self._released: dict[Worker, Released] = {}
-        self._context = Context(
-            runs.store, self._fleet, self._clock, self._feed, self._feed_all, self._released
+        self._context = PassContext(
+            runs.store,
+            self._fleet,
+            self._clock,
+            self._dispatch_units,
+            self._dispatch_to_all_gridders,
+            self._released,
         )
 
     async def run(self) -> None:
@@ -144,12 +151,14 @@ class Coordinator:
         coordinator.
         """
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
-        self._sharing = Sharing(await retry_until_available(self._runs.standing), self._clock.now())
+        self._sharing = ClusterSharingPolicy(
+            await retry_until_available(self._runs.standing), self._clock.now()
+        )
         async with self._tasks:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
-            for chore in (self._keep_standing, *chores(self._runs)):
-                self._spawn(_restarting(chore))
+            for chore in (self._keep_standing, *cleanup_loops(self._runs)):
+                self._spawn(_run_with_restarts(chore))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._tasks.create_task(work)
@@ -167,17 +176,17 @@ class Coordinator:
         catalog = self._runs.catalog
         leader = await retry_until_available(leader_of, catalog)
         rosters = await retry_until_available(all_rosters, catalog)
-        self._fleet.inherit(rosters, leader)
+        self._fleet.adopt_earlier_workers(rosters, leader)
         nodes = await retry_until_available(live_nodes, catalog)
         self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
         while True:
-            self._fleet.reconcile(await asyncio.to_thread(self._runtime.nodes), nodes)
+            self._fleet.sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), nodes)
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
                 await asyncio.to_thread(check_fence, catalog, self._fence)
                 nodes = await asyncio.to_thread(live_nodes, catalog)
                 self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes)
-                if not any(entry.in_transit for entry in self._queue.values()):
+                if not any(entry.is_starting_or_ending for entry in self._queue.values()):
                     await self._drainer.report([each.schedule for each in self._passes])
 
     async def _keep_rosters(self) -> None:
@@ -194,7 +203,7 @@ class Coordinator:
             waiting = self._sharing.tickets = await retry_until_available(self._runs.tickets)
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
-                self._fleet.announce(FacetWorker.forget, id)
+                self._fleet.broadcast_to_facet_workers(FacetWorker.forget, id)
                 self._overflows.forget(id)
                 self._quarantine.forget(id)
             for id in waiting:
@@ -217,13 +226,13 @@ class Coordinator:
             self._admit()
             self._move_facets()
             for each in self._passes:
-                with each.isolated():
+                with each.contain_errors():
                     each.tick()
-            self._feed_all()
+            self._dispatch_to_all_gridders()
             await asyncio.sleep(TICK_SECONDS)
 
     async def _keep_standing(self) -> None:
-        catalog, told, due = self._runs.catalog, Standing(), 0.0
+        catalog, told, due = self._runs.catalog, QueueState(), 0.0
         while True:
             users = await retry_until_available(Users(catalog).all)
             self._sharing.shares.entitled = {user.name: user.share for user in users}
@@ -235,12 +244,16 @@ class Coordinator:
 
     # The life of a run
 
-    def _enqueue(self, id: str, reserved: Demand | None = None, delay: Delay | None = None) -> None:
+    def _enqueue(
+        self, id: str, reserved: FacetMemoryDemand | None = None, delay: Delay | None = None
+    ) -> None:
         """Begin the run's present step, after awaiting `delay`, during which it holds nothing."""
-        entry = self._queue[id] = _Entry(self._clock.now(), reserved=reserved)
-        entry.task = self._spawn(self._conduct(id, entry, delay))
+        entry = self._queue[id] = _QueuedRunState(self._clock.now(), reserved=reserved)
+        entry.task = self._spawn(self._run_step_catching_errors(id, entry, delay))
 
-    async def _conduct(self, id: str, entry: _Entry, delay: Delay | None) -> None:
+    async def _run_step_catching_errors(
+        self, id: str, entry: _QueuedRunState, delay: Delay | None
+    ) -> None:
         """Carry out one run's step, catching its errors, which would end this coordinator and the
         next.
         """
@@ -255,7 +268,7 @@ class Coordinator:
             log.error("Run %s is set aside: %s", id, error, exc_info=unforeseen, extra={"run": id})
             self._enqueue(id, delay=partial(asyncio.sleep, RETRY_SECONDS))
 
-    async def _take_step(self, id: str, entry: _Entry) -> None:
+    async def _take_step(self, id: str, entry: _QueuedRunState) -> None:
         """Take a run through one step, and queue its next in the same place.
 
         For the next it asks for memory afresh, in its old place.
@@ -270,14 +283,14 @@ class Coordinator:
             except StepEndedError:
                 pass
             except MissingObjectError as error:
-                self._fleet.inheritance.renounce(id)
-                entry.reserved, delay = None, partial(self._await_object, fenced, error.key)
+                self._fleet.inheritance.end_jobs_of_run(id)
+                entry.reserved, delay = None, partial(self._await_missing_input, fenced, error.key)
             if not fenced.run.finished:
                 self._overflows.forget(id)
                 self._quarantine.forget(id)
                 self._enqueue(id, entry.reserved, delay)
 
-    async def _succeed_or_fail(self, fenced: FencedRun, entry: _Entry) -> None:
+    async def _succeed_or_fail(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
         try:
             await self._carry_out(fenced, entry)
         except (DeposedError, RunEndedError, StepEndedError, MissingObjectError):
@@ -285,15 +298,15 @@ class Coordinator:
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
-            await retry_until_available(fenced.fail, explain(error))
+            await retry_until_available(fenced.fail, describe_error(error))
 
-    async def _carry_out(self, fenced: FencedRun, entry: _Entry) -> None:
-        demand, gridder_bytes = await retry_until_available(self._needs_of, fenced.run)
+    async def _carry_out(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
+        demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)
         entry.reserved = None
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
-        inherited = await self._inherit(fenced.run)
-        entry.wants = inherited.occupying(demand) if inherited else demand
+        inherited = await self._claim_inherited_job(fenced.run)
+        entry.wants = inherited.occupied_demand(demand) if inherited else demand
         try:
             if inherited:  # it has its memory, and is given homes for any other facets later
                 entry.admitted.set_result({})
@@ -319,26 +332,26 @@ class Coordinator:
         active.schedule.place(homes)
         self._passes.append(active)
         try:
-            self._feed_all()
+            self._dispatch_to_all_gridders()
             await active.run()
         finally:
             self._passes.remove(active)
             self._admit()
 
-    async def _inherit(self, run: Run) -> InheritedJob | None:
+    async def _claim_inherited_job(self, run: Run) -> InheritedJob | None:
         """Return what the workers hold of the run's step from an earlier coordinator, if any."""
         while self._fleet.adopting:
             await asyncio.sleep(0.02)
         return self._fleet.inheritance.claim(run) if self._fleet.inheritance else None
 
-    def _needs_of(self, run: Run) -> tuple[Demand, int]:
+    def _memory_needs_of(self, run: Run) -> tuple[FacetMemoryDemand, int]:
         """Return a run's need for memory on facet workers, and on each gridder.
 
         The plan is read again on admission, because a long queue's plans would fill memory.
         """
         plan = self._runs.plan(run)
         facets = range(plan.layout.facet_count)
-        demand = Demand(plan.facet_bytes, plan.overhead_bytes, facets, {})
+        demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
         return demand, plan.gridder_bytes
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
@@ -351,7 +364,7 @@ class Coordinator:
                 told = True
             await asyncio.sleep(0.2)
 
-    async def _await_object(self, fenced: FencedRun, key: str) -> None:
+    async def _await_missing_input(self, fenced: FencedRun, key: str) -> None:
         """Keep a run suspended, with its checkpoints, while the store lacks one of its inputs."""
         warning = (
             f"The store has lost {key}, so the run was suspended with its saved work: "
@@ -375,10 +388,10 @@ class Coordinator:
 
     async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
         await retry_until_available(
-            fenced.publish, Live(fenced.run.progress, 0.0, 0, reason, time.time())
+            fenced.publish, LivePassProgress(fenced.run.progress, 0.0, 0, reason, time.time())
         )
 
-    async def _await_admission(self, fenced: FencedRun, entry: _Entry) -> Homes:
+    async def _await_admission(self, fenced: FencedRun, entry: _QueuedRunState) -> Homes:
         self._admit()
         if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
             await self._say_waiting(fenced, "memory on the facet workers, or its turn")
@@ -386,15 +399,19 @@ class Coordinator:
 
     # Sharing the workers
 
-    def _demands(self, now: float) -> dict[str, Demand]:
+    def _demands(self, now: float) -> dict[str, FacetMemoryDemand]:
         demands, sluggish = {}, self._fleet.sluggish
         usable = self._drainer.staying(self._fleet.facet_workers) - sluggish
         for id, entry in self._queue.items():
             if demand := entry.demand(now):
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._quarantine.is_suspect(id, entry.reach)
-                shunned = {*demand.shunned, *sluggish, *spared(demand, usable, self._node)}
-                demand = self._sharing.classified(id, demand, len(self._fleet.gridders))
+                shunned = {
+                    *demand.shunned,
+                    *sluggish,
+                    *leader_worker_to_spare(demand, usable, self._node),
+                }
+                demand = self._sharing.classify_demand(id, demand, len(self._fleet.gridders))
                 demands[id] = replace(demand, shunned=shunned, alone=alone)
         return demands
 
@@ -414,9 +431,13 @@ class Coordinator:
         for id, demand in demands.items():
             if not demand.homeless:
                 self._queue[id].since = now
-        if self._fleet.settling or self._fleet.inheritance or self._drainer.handing_over:
+        if (
+            self._fleet.is_facet_worker_starting
+            or self._fleet.inheritance
+            or self._drainer.handing_over
+        ):
             return
-        if self._fleet.replacing:
+        if self._fleet.is_replacing_facet_worker:
             demands = {id: each for id, each in demands.items() if id in self._admitted()}
         overdue = [
             id
@@ -428,9 +449,9 @@ class Coordinator:
         for id, homes in admission.homes.items():
             entry = self._queue[id]
             if entry.active:
-                with entry.active.isolated():
+                with entry.active.contain_errors():
                     entry.active.schedule.place(homes)
-                    entry.active.act()
+                    entry.active.start_scheduled_calls()
             else:
                 entry.wants = demands[id].housed(homes)
                 entry.admitted.set_result(homes)
@@ -448,70 +469,76 @@ class Coordinator:
         demands = {id: each for id, each in self._demands(now).items() if each.held}
         for each in self._passes:
             others = [demand for id, demand in demands.items() if id != each.job.run]
-            with each.isolated():
+            with each.contain_errors():
                 self._drainer.vacate(each.schedule, now)
-                each.schedule.relieve_straggler(others, workers, len(fleet.gridders), now, sluggish)
-                if not fleet.settling:
+                each.schedule.move_facets_off_slow_worker(
+                    others, workers, len(fleet.gridders), now, sluggish
+                )
+                if not fleet.is_facet_worker_starting:
                     usable = workers - sluggish
-                    usable -= spared(each.schedule.demand(now), usable, self._node)
+                    usable -= leader_worker_to_spare(each.schedule.demand(now), usable, self._node)
                     each.schedule.rebalance(others, usable, now)
 
-    def _feed_all(self) -> None:
+    def _dispatch_to_all_gridders(self) -> None:
         """Hand out units to all gridders in rounds, so each gets a first before any
         gets a second.
         """
         hungry = list(self._fleet.gridders) if self._passes else []
         while hungry:
-            hungry = [gridder for gridder in hungry if self._feed_one(gridder)]
+            hungry = [gridder for gridder in hungry if self._dispatch_one_unit(gridder)]
 
-    def _feed(self, gridder: Worker) -> None:
-        while gridder in self._fleet.gridders and self._feed_one(gridder):
+    def _dispatch_units(self, gridder: Worker) -> None:
+        while gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):
             pass
 
-    def _feed_one(self, gridder: Worker) -> bool:
-        if gridder.node in self._drainer.leaving or self._fleet.is_benched(gridder):
+    def _dispatch_one_unit(self, gridder: Worker) -> bool:
+        if gridder.node in self._drainer.leaving or self._fleet.is_gridder_excluded(gridder):
             return False
         passes = {each.schedule: each for each in self._passes if each.streaming}
-        barred = self._sharing.backfill.barred(gridder)
-        choice = choose(gridder, passes, len(self._fleet.gridders), self._clock.now(), barred)
+        barred = self._sharing.backfill.runs_barred_from(gridder)
+        choice = choose_run_and_unit(
+            gridder, passes, len(self._fleet.gridders), self._clock.now(), barred
+        )
         if choice:
-            with passes[choice[0]].isolated():
+            with passes[choice[0]].contain_errors():
                 passes[choice[0]].begin(choice[1], gridder)
         return choice is not None
 
     def _worker_lost(self, worker: Worker, is_facet_worker: bool) -> None:
-        suspects = self._record_death(worker, is_facet_worker)
+        suspects = self._record_worker_death(worker, is_facet_worker)
         self._released.pop(worker, None)
         schedules = [each.schedule for each in self._passes]
         on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
         for each in self._passes:
-            with each.isolated():
+            with each.contain_errors():
                 if not on_trial:
-                    each.schedule.quarantine.outside_fault()
+                    each.schedule.quarantine.on_unrelated_worker_death()
                 each.schedule.worker_lost(worker, self._clock.now())
-                each.act()
+                each.start_scheduled_calls()
         for id, active in suspects.items():
             if self._quarantine.is_guilty(id):
                 reason = "Its facet workers die every time that it runs: see the nodes' logs."
-                active.schedule.actions.append(Fail(reason))
+                active.schedule.actions.append(FailRunOrder(reason))
             else:
                 self._suspend(id, "to try it alone")
 
-    def _record_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Pass[Any, Any]]:
+    def _record_worker_death(
+        self, worker: Worker, is_facet_worker: bool
+    ) -> dict[str, Pass[Any, Any]]:
         """Record a worker's death, and return the runs that may well have caused it."""
         if not is_facet_worker:
-            self._quarantine.outside_fault()
+            self._quarantine.on_unrelated_worker_death()
             return {}
         now, tenants, passes = self._clock.now(), {}, {}
         for id, entry in self._queue.items():
             if entry.active and entry.active.schedule.facets.on(worker):
                 tenants[id], passes[id] = (
-                    Tenant(entry.reach, now - entry.active_since),
+                    RunProgressAtCrash(entry.reach, now - entry.active_since),
                     entry.active,
                 )
         return {id: passes[id] for id in self._quarantine.record(tenants, now)}
 
-    def _overflowed(self, worker: Worker) -> None:
+    def _on_memory_overflow(self, worker: Worker) -> None:
         active = {id: entry.active for id, entry in self._queue.items() if entry.active}
         tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
         for id in tenants:
@@ -521,6 +548,6 @@ class Coordinator:
                 f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
                 "raise --facet-memory, or ask for more facets."
             )
-            tenants[guilty].schedule.actions.append(Fail(reason))
+            tenants[guilty].schedule.actions.append(FailRunOrder(reason))
         for id in list(tenants)[1:]:
             self._suspend(id, "to try it alone")

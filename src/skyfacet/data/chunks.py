@@ -105,7 +105,7 @@ class Chunk:
     factors: NDArray[np.complex64] | None = None
     """Gain corrections, as [row], that are yet to be applied. Gridding applies them as it goes."""
 
-    def multiplied(self) -> "Chunk":
+    def with_gain_factors_applied(self) -> "Chunk":
         """Return the chunk with its pending gain corrections (`factors`) applied to its
         visibilities.
         """

@@ -68,7 +68,7 @@ class Contents:
         return next((window for window in self.windows if window.number == number), None)
 
 
-def band(channels: Iterable[tuple[float, float]]) -> tuple[float, float]:
+def band_centre_and_width(channels: Iterable[tuple[float, float]]) -> tuple[float, float]:
     """Return the centre and width of the band that covers channels given as (centre, width)."""
     edges = [middle + side * width / 2 for middle, width in channels for side in (-1, 1)]
     low, high = min(edges), max(edges)

@@ -38,7 +38,7 @@ class ChunkSelector:
         self._numbers = np.sort([window.number for window in contents.windows])
         self._share = cache(self._find_share)
 
-    def touches(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
+    def selected_chunks_mask(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
         """Return a mask of the chunks that hold selected samples, given their summaries."""
         shares, bands = self._selected_bands(summaries)
         return self._in_time(summaries) & (shares[0] > 0)[bands]

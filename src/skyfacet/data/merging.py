@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, replace
 
-from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band
+from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError
 
@@ -52,7 +52,7 @@ class FileSetDescription:
             dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
         )
-        middle, width = band(
+        middle, width = band_centre_and_width(
             (each.pointing.frequency, each.pointing.bandwidth) for each in (self, other)
         )
         pointing = replace(

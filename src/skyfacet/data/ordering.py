@@ -191,7 +191,7 @@ def group_edges(
     rows_within = _rows_before(keys, octaves << _OCTAVE_SHIFT)
     # The innermost octaves make one group, a half disc, for as far out as it is small enough.
     radii = _octave_start_metres(octaves)
-    small = (rows_within <= limit.at_width(math.sqrt(2) * radii)) & (radii <= largest_disc)
+    small = (rows_within <= limit.max_rows_at_width(math.sqrt(2) * radii)) & (radii <= largest_disc)
     disc = np.flatnonzero(small).max(initial=0)
     starts = [np.array([0, len(keys)])]
     cells = octaves[disc:-1] << _OCTAVE_SHIFT
@@ -199,7 +199,7 @@ def group_edges(
         span = 1 << (_OCTAVE_SHIFT - depth)
         first, stop = _rows_before(keys, cells), _rows_before(keys, cells + span)
         starts.append(first)
-        too_large = stop - first > limit.at_width(_cell_widths(cells, depth))
+        too_large = stop - first > limit.max_rows_at_width(_cell_widths(cells, depth))
         # A ring of however few rows spans the whole grid, and has rays along both axes.
         too_large |= (depth < 2) & (stop - first > _MIN_RING_ROWS)
         if not too_large.any():
@@ -233,7 +233,7 @@ class RowLimit:
     channels: int  # in the widest sub-band
     longest_baseline: float  # metres
 
-    def at_width(self, metres: NDArray[np.float64]) -> NDArray[np.float64]:
+    def max_rows_at_width(self, metres: NDArray[np.float64]) -> NDArray[np.float64]:
         share = np.minimum(metres / self.longest_baseline, 1)
         rows_times_width = _MAX_SIZE_TIMES_WIDTH / (self.channels + _ROW_SIZE)
         narrowing = np.minimum(_WIDE_SHARE_TIMES_CHANNELS / self.channels / share, 1)

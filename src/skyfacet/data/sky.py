@@ -58,7 +58,7 @@ class ImageGeometry:
             )
 
     @property
-    def depth(self) -> float:
+    def max_abs_n_minus_one(self) -> float:
         """The largest |n - 1| in the image, reached at a corner, which scales the w term."""
         radius_squared = (self.size * self.pixel) ** 2 / 2
         return radius_squared / (1 + math.sqrt(1 - radius_squared))

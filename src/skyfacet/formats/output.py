@@ -88,7 +88,10 @@ def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
     """Yield a place to build a file or folder, which becomes `path` once whole and durable."""
     path = Path(path)
     check_destination(path, replace)
-    with writing(path), TemporaryDirectory(".partial", f".{path.name}.", path.parent) as scratch:
+    with (
+        reporting_write_errors(path),
+        TemporaryDirectory(".partial", f".{path.name}.", path.parent) as scratch,
+    ):
         draft = Path(scratch, "draft")
         yield draft
         make_durable([*draft.rglob("*"), draft])
@@ -98,7 +101,7 @@ def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
 
 
 @contextmanager
-def writing(path: str | Path) -> Iterator[None]:
+def reporting_write_errors(path: str | Path) -> Iterator[None]:
     """Turn an `OSError` while writing `path` into a `BadInputError` that a user can act on."""
     try:
         yield

@@ -96,7 +96,7 @@ class ChunkedFile:
                     heads, lost = _group_file_rows(archive, setup, rows)
                     survey.add(setup, rows, lost)
                     self._add_block(setup, heads)
-        self.pointing, self.contents = survey.conclude()
+        self.pointing, self.contents = survey.finish_checks()
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
         self.fingerprint = f"ms-{survey.digest.hexdigest()}"

@@ -7,7 +7,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.contents import MAX_DUMPS, Contents, band
+from skyfacet.data.contents import MAX_DUMPS, Contents, band_centre_and_width
 from skyfacet.data.sky import Pointing, Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows, VisibilityReader
@@ -51,7 +51,7 @@ class FileSurvey:
         if len(self._dumps) > MAX_DUMPS:
             self._dumps, self._too_many_dumps = self._dumps[[0, -1]], True
 
-    def conclude(self) -> tuple[Pointing, Contents]:
+    def finish_checks(self) -> tuple[Pointing, Contents]:
         """Finish the checks, and return the file's pointing and contents.
 
         The pointing is that of the first Stokes parameter.
@@ -80,7 +80,9 @@ class FileSurvey:
             field=field.name,
             dish=min((each for each in field.diameters if 0 < each < math.inf), default=0.0),
         )
-        spectrum = band(channel for window in contents.windows for channel in window.channels)
+        spectrum = band_centre_and_width(
+            channel for window in contents.windows for channel in window.channels
+        )
         pointing = Pointing(*field.direction, *spectrum, dumps[0], field.telescope, self._stokes[0])
         return pointing, contents
 

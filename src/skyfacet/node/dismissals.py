@@ -22,7 +22,7 @@ STUCK_SECONDS = 100.0
 """A raylet that has not started a worker of the roster in so long is taken never to."""
 
 
-class Dismissals:
+class DismissedWorkerKiller:
     """The part of a supervisor that kills worker processes which are no longer on the node's
     roster.
     """

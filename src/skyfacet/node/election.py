@@ -37,7 +37,7 @@ _LONGEST_STEP = 2 * STEP_SECONDS
 
 
 @dataclass(frozen=True)
-class View:
+class LeaderRecords:
     """The catalog's records of the leader and its lease, as of one moment.
 
     A record that cannot be read is None, but has a version.
@@ -50,7 +50,7 @@ class View:
 
 
 @dataclass(frozen=True)
-class Health:
+class LeadershipFitness:
     """What a node knows about its own ability to lead."""
 
     spent_epoch: int | None = None  # its head has ended, and a head is never started twice
@@ -62,10 +62,10 @@ class Health:
 
 
 @dataclass(frozen=True)
-class Proposal:
+class LeadershipProposal:
     """A change to the leader or its lease, to commit only if neither has changed since `seen`."""
 
-    seen: View
+    seen: LeaderRecords
     lease: Lease
     leader: Leader | None = None  # None leaves the record, and so the fence, as it is
 
@@ -85,16 +85,18 @@ class Election:
         self._beat, self._since_beat = 0, 0.0
         self._may_lead = may_lead
         self._claim: Leader | None = None
-        self._last: tuple[View, float] | None = None
+        self._last: tuple[LeaderRecords, float] | None = None
         self._silence = 0.0
         self._unfit_for = 0.0
         self._tolerance = GIVE_WAY_SECONDS
         self._gave_way_in: int | None = None
 
-    def leads(self, view: View) -> bool:
+    def leads(self, view: LeaderRecords) -> bool:
         return self._claim is not None and view.leader == self._claim
 
-    def step(self, view: View, now: float, health: Health) -> Proposal | None:
+    def step(
+        self, view: LeaderRecords, now: float, health: LeadershipFitness
+    ) -> LeadershipProposal | None:
         """Return the change to the leader or the lease that this node should try to commit now, if
         any.
 
@@ -112,22 +114,24 @@ class Election:
         if not self._may_lead:
             return None
         if self._is_own_remnant(view, just_started=previous is None):
-            return self._reopen(view, health)
+            return self._propose_epoch_after_head_failure(view, health)
         return self._open_epoch(view, health) if self._is_vacant(view, health) else None
 
-    def lost_contact(self) -> None:
+    def on_catalog_failure(self) -> None:
         """Restart the leader's timeout after the catalog failed, since it could not renew its lease
         either.
         """
         self._silence = 0.0
 
-    def resign(self, view: View) -> Proposal | None:
+    def resign(self, view: LeaderRecords) -> LeadershipProposal | None:
         if not self.leads(view):
             return None
         self._claim = None
         return self._release(view)
 
-    def _lead(self, view: View, elapsed: float, health: Health) -> Proposal | None:
+    def _lead(
+        self, view: LeaderRecords, elapsed: float, health: LeadershipFitness
+    ) -> LeadershipProposal | None:
         assert view.leader is not None
         if health.unfit:
             self._unfit_for += elapsed
@@ -139,13 +143,15 @@ class Election:
             self._gave_way_in = view.leader.epoch
             return self.resign(view)
         if health.spent_epoch == view.leader.epoch:
-            return self._reopen(view, health)
+            return self._propose_epoch_after_head_failure(view, health)
         self._since_beat += elapsed
         beats, self._since_beat = divmod(self._since_beat, BEAT_SECONDS)
         lease = Lease(self._beat + int(beats), standbys=health.standbys)
-        return Proposal(view, lease, view.leader if health.spent_fence == view.fence else None)
+        return LeadershipProposal(
+            view, lease, view.leader if health.spent_fence == view.fence else None
+        )
 
-    def _is_own_remnant(self, view: View, just_started: bool) -> bool:
+    def _is_own_remnant(self, view: LeaderRecords, just_started: bool) -> bool:
         """Return whether the recorded leader is this node before a restart, or in its last epoch.
 
         A namesake that is still running is deposed only once, because only a first look counts.
@@ -155,35 +161,37 @@ class Election:
         replacing = self._claim is not None and self._claim.epoch == view.leader.epoch + 1
         return (just_started or replacing) and self._gave_way_in != view.leader.epoch
 
-    def _is_vacant(self, view: View, health: Health) -> bool:
+    def _is_vacant(self, view: LeaderRecords, health: LeadershipFitness) -> bool:
         if view.fence == ABSENT:
             return True
         if health.unfit or (view.leader and self._gave_way_in == view.leader.epoch):
             return self._silence >= RELUCTANT_SECONDS
         wait = 0.0 if view.lease and view.lease.released else LEASE_SECONDS
-        return self._silence >= wait + HEAD_START_SECONDS * self._defers(view, health)
+        return self._silence >= wait + HEAD_START_SECONDS * self._defers_to_standby(view, health)
 
-    def _defers(self, view: View, health: Health) -> bool:
+    def _defers_to_standby(self, view: LeaderRecords, health: LeadershipFitness) -> bool:
         """Return whether to leave the lead to a standby, which unlike this node could keep the
         workers.
         """
         standbys = set(view.lease.standbys if view.lease else ()) - {self._name}
         return bool(standbys) and not _is_warm(view, health)
 
-    def _reopen(self, view: View, health: Health) -> Proposal:
+    def _propose_epoch_after_head_failure(
+        self, view: LeaderRecords, health: LeadershipFitness
+    ) -> LeadershipProposal:
         """Propose a new epoch for this node's failed Ray head, or stand down if a standby has its
         state.
         """
-        if not self._defers(view, health):
+        if not self._defers_to_standby(view, health):
             return self._open_epoch(view, health)
         self._claim = None
         return self._release(view)
 
-    def _release(self, view: View) -> Proposal:
+    def _release(self, view: LeaderRecords) -> LeadershipProposal:
         standbys = view.lease.standbys if view.lease else ()
-        return Proposal(view, Lease(self._beat + 1, released=True, standbys=standbys))
+        return LeadershipProposal(view, Lease(self._beat + 1, released=True, standbys=standbys))
 
-    def _open_epoch(self, view: View, health: Health) -> Proposal:
+    def _open_epoch(self, view: LeaderRecords, health: LeadershipFitness) -> LeadershipProposal:
         last = view.leader
         # Every epoch took a commit, so the catalog's versions are a bound if the record is lost.
         epoch = 1 + (last.epoch if last else max(view.fence, view.lease_version))
@@ -191,10 +199,10 @@ class Election:
         fell_silent = last and last.node != self._name and self._silence >= LEASE_SECONDS
         deposed = last.node if last and fell_silent else None
         self._claim = Leader(epoch, self._name, self._engine, session, self._redis, deposed)
-        return Proposal(view, Lease(self._beat + 1), self._claim)
+        return LeadershipProposal(view, Lease(self._beat + 1), self._claim)
 
 
-def _is_warm(view: View, health: Health) -> bool:
+def _is_warm(view: LeaderRecords, health: LeadershipFitness) -> bool:
     return view.leader is not None and health.holds_epoch == view.leader.epoch
 
 

@@ -29,10 +29,10 @@ from skyfacet.node.settings import (
     API_TOKEN,
     ENGINE_SECRET,
     NodeSettings,
-    engine_token,
+    ray_auth_token,
     redis_password,
 )
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.runtime import NODE_LABEL
 
 _SESSION = "skyfacet"
@@ -83,7 +83,7 @@ _CONFIG = {
 
 
 @dataclass(frozen=True)
-class Folders:
+class RayFolders:
     run: Path  # empty when the supervisor starts
     sockets: Path  # the same folder, by a path that is short enough for a Unix socket
     logs: Path
@@ -105,7 +105,7 @@ class Folders:
             return False
 
 
-def environment(host: str, keys: Keys | None) -> dict[str, str]:
+def ray_environment(host: str, keys: Keys | None) -> dict[str, str]:
     """Return the environment variables for every process that speaks to Ray.
 
     Workers inherit it from their raylet.
@@ -130,17 +130,17 @@ def environment(host: str, keys: Keys | None) -> dict[str, str]:
         **{f"RAY_{name}": str(value) for name, value in _CONFIG.items()},
         **tls,
         "RAY_AUTH_MODE": "token",
-        "RAY_AUTH_TOKEN": engine_token(),
+        "RAY_AUTH_TOKEN": ray_auth_token(),
         "RAY_USAGE_STATS_ENABLED": "0",
         # Despite its name, this is what stops Ray from swapping loopback for a public address.
         "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0" if host == LOOPBACK else "1",
     }
 
 
-def head_command(node: NodeSettings, folders: Folders, redis: bool, tls: bool) -> list[str]:
+def head_command(node: NodeSettings, folders: RayFolders, redis: bool, tls: bool) -> list[str]:
     """Return the command that starts Ray's head.
 
-    With `redis`, the head keeps its state in the node's Redis, and needs `head_variables`.
+    With `redis`, the head keeps its state in the node's Redis, and needs `ray_head_environment`.
     """
     state = {"redis_address": node.host, "redis_port": node.ports.redis, "redis_enable_ssl": tls}
     flags = {
@@ -156,14 +156,14 @@ def head_command(node: NodeSettings, folders: Folders, redis: bool, tls: bool) -
     return [_ray_file("core/src/ray/gcs/gcs_server"), *_spell(flags)]
 
 
-def head_variables() -> dict[str, str]:
+def ray_head_environment() -> dict[str, str]:
     """Return the environment that gives Ray's head the Redis password, which a command line would
     show.
     """
     return {"FLAGS_redis_password": redis_password()}
 
 
-def raylet_command(node: NodeSettings, folders: Folders, head: str) -> list[str]:
+def raylet_command(node: NodeSettings, folders: RayFolders, head: str) -> list[str]:
     workers = node.cores + 1 if node.cores else 0
     # There are two places for each worker, so that a replacement need not wait for a kill.
     resources = {"CPU": workers, "gridder": 2 * node.cores, "facet_worker": 2 * min(node.cores, 1)}
@@ -204,7 +204,7 @@ def resubscribe_raylet(node: NodeSettings, keys: Keys | None) -> bool:
     """
     place = f"{'https' if keys else 'http'}://{node.host}:{node.ports.raylet}"
     headers = {"content-type": "application/grpc", "te": "trailers"}
-    headers["authorization"] = f"Bearer {engine_token()}"
+    headers["authorization"] = f"Bearer {ray_auth_token()}"
     verify = keys.client_context() if keys else False
     with (
         suppress(httpx.HTTPError),
@@ -231,7 +231,7 @@ def _worker_command(raylet: dict[str, object]) -> str:
         "webui": "",
     }
     worker = [sys.executable, _ray_file("_private/workers/default_worker.py"), *_spell(flags)]
-    python, *arguments = tethered(worker)
+    python, *arguments = command_that_dies_with_parent(worker)
     # The raylet wants this script in second place, and drops it if there is no runtime_env.
     return subprocess.list2cmdline([python, "setup_worker.py", *arguments])
 
@@ -245,7 +245,9 @@ def _become_raylet(flags: dict[str, object]) -> None:
     flags["node_id"] = secrets.token_hex(_NODE_ID_BYTES)
     flags["python_worker_command"] = _worker_command(flags)
     # The raylet insists on two agents, and dies if either ends. It never needs them to answer.
-    idler = subprocess.list2cmdline(tethered(["/bin/sh", "-c", "exec sleep infinity"]))
+    idler = subprocess.list2cmdline(
+        command_that_dies_with_parent(["/bin/sh", "-c", "exec sleep infinity"])
+    )
     flags["dashboard_agent_command"] = flags["runtime_env_agent_command"] = idler
     for name in ("raylet_socket_name", "store_socket_name"):
         Path(str(flags[name])).unlink(missing_ok=True)

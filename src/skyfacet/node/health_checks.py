@@ -16,7 +16,7 @@ GRPC_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"  # with em
 _REST_SECONDS = 2.0
 
 
-class Reply:
+class ServerReplyCheck:
     """A health check that passes when a server on this machine has answered a greeting, however
     late.
 
@@ -55,7 +55,7 @@ class Reply:
     __del__ = close
 
 
-class Touched:
+class FileModifiedCheck:
     """A health check that passes when a file's time of modification has changed, in either
     direction.
     """

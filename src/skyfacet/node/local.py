@@ -43,20 +43,20 @@ from skyfacet.machine import (
     usable_cores,
     usable_memory,
 )
-from skyfacet.node.health_checks import Reply
+from skyfacet.node.health_checks import ServerReplyCheck
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import read_view
 from skyfacet.node.processes import (
     ONE_BLAS_THREAD,
-    Launch,
+    LaunchSpec,
     ManagedProcess,
-    guardianship,
-    kill_strays,
+    adopt_and_kill_descendants,
+    kill_unmanaged_children,
+    lock_folder,
     python_module,
-    sole_use,
 )
 from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.node.tls import Tls
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
@@ -100,11 +100,11 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
     home = home.absolute()
     address_file = home / "cluster.json"
     refusal = f"A cluster is already up in {home}: use it, stop it, or set another SKYFACET_HOME."
-    with sole_use(home, refusal), ExitStack() as stack:
+    with lock_folder(home, refusal), ExitStack() as stack:
         address_file.unlink(missing_ok=True)
-        stopping = stack.enter_context(guardianship())
+        stopping = stack.enter_context(adopt_and_kill_descendants())
         catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
-        nodes = _lay_out(home, settings, catalog, catalog_url, stack)
+        nodes = _divide_machine_among_nodes(home, settings, catalog, catalog_url, stack)
         open_cluster_store(nodes[0].store, catalog).check()  # or no node would ever join
         cluster = _Supervisors(home, nodes)
         stack.callback(cluster.stop)
@@ -126,7 +126,7 @@ def temporary_cluster(home: Path, **settings: Any) -> Iterator[list[str]]:
     The keywords are the fields of `LocalSettings`.
     """
     options = encode(LocalSettings(**settings)).decode()
-    command = tethered(python_module("skyfacet.node.local", home, options))
+    command = command_that_dies_with_parent(python_module("skyfacet.node.local", home, options))
     with subprocess.Popen(
         command,
         env=os.environ | ONE_BLAS_THREAD,
@@ -165,7 +165,7 @@ class _Supervisors:
             ManagedProcess(node.name, home / "logs", environment) for node in nodes
         ]
         self._launches = [
-            Launch(python_module("skyfacet.node.supervisor", encode(node).decode()))
+            LaunchSpec(python_module("skyfacet.node.supervisor", encode(node).decode()))
             for node in nodes
         ]
         self._trimmed = time.monotonic()
@@ -173,8 +173,8 @@ class _Supervisors:
     def tend(self) -> None:
         for managed, launch in zip(self.managed_processes, self._launches, strict=True):
             with suppress(OSError):  # no room for another process: try again next time
-                managed.keep(launch)
-        kill_strays(self.managed_processes)
+                managed.match_launch_spec(launch)
+        kill_unmanaged_children(self.managed_processes)
         if time.monotonic() - self._trimmed > _TRIM_SECONDS:
             trim_logs(self.home / "logs")
             self._trimmed = time.monotonic()
@@ -192,7 +192,10 @@ def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bo
 
     Returns False if the cluster is stopped meanwhile.
     """
-    silent = [Reply(node.host, node.api_port or 0, node.greeting) for node in cluster.nodes]
+    silent = [
+        ServerReplyCheck(node.host, node.api_port or 0, node.health_check_request)
+        for node in cluster.nodes
+    ]
     give_up = time.monotonic() + _START_SECONDS
     cold_is_enough = float("inf")
     while not stopping.wait(0.05):
@@ -234,7 +237,7 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
     return catalog, stack.enter_context(serve_catalog(catalog, home / "catalog.sock"))
 
 
-def _lay_out(
+def _divide_machine_among_nodes(
     home: Path, settings: LocalSettings, catalog: Catalog, catalog_url: str, stack: ExitStack
 ) -> list[NodeSettings]:
     """Divide this machine's cores, memory and ports between the nodes of a local cluster.
@@ -253,7 +256,7 @@ def _lay_out(
 
     store = settings.store or str(home / "store")
     runs = Runs(catalog, open_cluster_store(store, catalog))  # a bad URL is refused here
-    cores, gridder_memory, facet_memory = _size_nodes(settings, runs)
+    cores, gridder_memory, facet_memory = _choose_node_resources(settings, runs)
     api_ports = [reserve(settings.port)] if settings.port else []
     earlier = _earlier_ports(home / "ports.json")
     for index in range(len(api_ports), settings.nodes):
@@ -278,7 +281,7 @@ def _lay_out(
     ]
 
 
-def _size_nodes(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
+def _choose_node_resources(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
     """Choose each local node's cores, and the memory limits of its gridders and facet worker.
 
     A run keeps its plan for life, and may have been planned for a cluster with fewer, larger

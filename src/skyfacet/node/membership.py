@@ -24,18 +24,27 @@ from skyfacet.node.election import (
     BEAT_SECONDS,
     STEP_SECONDS,
     Election,
-    Health,
-    Proposal,
-    View,
+    LeaderRecords,
+    LeadershipFitness,
+    LeadershipProposal,
     choose_standbys,
     should_give_way,
 )
 from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
-from skyfacet.state.drains import DRAINS, all_drains, heirs
+from skyfacet.state.drains import DRAINS, all_drains, possible_next_leaders
 from skyfacet.state.identity import IdentifiedStore, WrongStoreError
 from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
-from skyfacet.state.records import Drain, Leader, Lease, Node, Roster, decode, encode, readable
+from skyfacet.state.records import (
+    Drain,
+    Leader,
+    Lease,
+    Node,
+    Roster,
+    decode,
+    decode_readable_entries,
+    encode,
+)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -49,7 +58,7 @@ _MAX_PROPOSALS = 4
 
 
 @dataclass(frozen=True)
-class Term:
+class LeaderTerm:
     """The leader and epoch that a node should follow, with the node's own role and roster."""
 
     leader: Leader
@@ -60,7 +69,7 @@ class Term:
 
 
 @dataclass(frozen=True)
-class Condition:
+class NodeProcessStatus:
     """The state of a node's processes, as its supervisor reports it."""
 
     epoch: int = 0  # that its raylet has joined
@@ -87,8 +96,8 @@ class Membership:
     """
 
     def __init__(self, settings: NodeSettings, catalog: Catalog, store: IdentifiedStore) -> None:
-        self.term: Term | None = None
-        self.condition = Condition()
+        self.term: LeaderTerm | None = None
+        self.condition = NodeProcessStatus()
         self._settings = settings
         self._catalog = catalog
         self._store = store
@@ -98,7 +107,7 @@ class Membership:
         self._standbys: tuple[int, tuple[str, ...]] = (0, ())  # with the epoch that they are for
         self._beat: int | None = None
         self._outdone = False
-        self._reported: tuple[Condition, float] | None = None
+        self._reported: tuple[NodeProcessStatus, float] | None = None
         self._store_answered = -math.inf
         self._store_recognised = threading.Event()
         self._leaving = threading.Event()
@@ -106,7 +115,7 @@ class Membership:
 
     def __enter__(self) -> "Membership":
         self._threads = [
-            self._repeat(self._take_part, STEP_SECONDS, self._resign),
+            self._repeat(self._take_part_in_election, STEP_SECONDS, self._resign),
             self._repeat(self._report, 0.1, lambda: withdraw(self._catalog, self._settings.name)),
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
@@ -138,22 +147,22 @@ class Membership:
         thread.start()
         return thread
 
-    def _take_part(self) -> None:
+    def _take_part_in_election(self) -> None:
         if not self._store_recognised.wait(BEAT_SECONDS):
             self._beat = lease_beat(self._catalog)
             return
         try:
-            view, drain = self._look()
+            view, drain = self._read_leader_and_node_records()
             proposal = self._election.step(view, time.monotonic(), self._health(view, drain))
             if proposal is not None:
                 self._propose(proposal)
                 if proposal.leader is not None:
-                    self._look()
+                    self._read_leader_and_node_records()
         except UnavailableError:
-            self._election.lost_contact()
+            self._election.on_catalog_failure()
             raise
 
-    def _look(self) -> tuple[View, Drain | None]:
+    def _read_leader_and_node_records(self) -> tuple[LeaderRecords, Drain | None]:
         """Read the leader, the lease and this node's records in one request, and update `term`."""
         name = self._settings.name
         entries = self._catalog.get_many([LEADER, LEASE, DRAINS + name, ROSTERS + name])
@@ -161,7 +170,7 @@ class Membership:
         self._publish(view, _record(entries, ROSTERS + name, Roster))
         return view, _record(entries, DRAINS + name, Drain)
 
-    def _propose(self, proposal: Proposal) -> None:
+    def _propose(self, proposal: LeadershipProposal) -> None:
         """Commit an election's proposal in a thread, so that a dead etcd member cannot cost the
         lease.
 
@@ -180,10 +189,10 @@ class Membership:
             self._proposals[-1].start()
             self._proposals[-1].join(STEP_SECONDS)
 
-    def _health(self, view: View, drain: Drain | None) -> Health:
+    def _health(self, view: LeaderRecords, drain: Drain | None) -> LeadershipFitness:
         condition, leading = self.condition, self._election.leads(view)
         epoch, standbys = self._standbys
-        return Health(
+        return LeadershipFitness(
             spent_epoch=condition.spent_epoch,
             spent_fence=condition.spent_fence,
             unfit=self._outdone if leading else drain is not None or not self._reaches_store(),
@@ -196,11 +205,11 @@ class Membership:
         if proposal := self._election.resign(read_view(self._catalog)):
             propose(self._catalog, proposal)
 
-    def _publish(self, view: View, roster: Roster | None) -> None:
+    def _publish(self, view: LeaderRecords, roster: Roster | None) -> None:
         self._beat = view.lease.beat if view.lease else self._beat or 0
         if view.leader is not None:
             standby = view.lease is not None and self._settings.name in view.lease.standbys
-            term = Term(view.leader, view.fence, self._election.leads(view), standby, roster)
+            term = LeaderTerm(view.leader, view.fence, self._election.leads(view), standby, roster)
             if self.term is None or term.fence != self.term.fence:
                 identify(epoch=term.leader.epoch)
                 log.info(
@@ -226,11 +235,11 @@ class Membership:
             self._outdone = should_give_way(node, term.leader.epoch, live, condition.failing)
             # A state on which no coordinator has run yet may be why none can, so it is not copied.
             proven = condition.holds_epoch == term.leader.epoch
-            able = heirs(live, all_drains(self._catalog)) if proven else []
+            able = possible_next_leaders(live, all_drains(self._catalog)) if proven else []
             chosen = choose_standbys(self._standbys[1], able, term.leader)
             self._standbys = term.leader.epoch, chosen
 
-    def _describe(self, condition: Condition, beat: int) -> Node:
+    def _describe(self, condition: NodeProcessStatus, beat: int) -> Node:
         node, memory, term = self._settings, psutil.virtual_memory(), self.term
         return Node(
             name=node.name,
@@ -270,13 +279,13 @@ class Membership:
         return time.monotonic() - self._store_answered < _STORE_PATIENCE
 
 
-def read_view(catalog: Catalog) -> View:
+def read_view(catalog: Catalog) -> LeaderRecords:
     return _view_of(catalog.get_many([LEADER, LEASE]))
 
 
-def _view_of(entries: Mapping[str, Entry]) -> View:
+def _view_of(entries: Mapping[str, Entry]) -> LeaderRecords:
     leader, lease = entries.get(LEADER), entries.get(LEASE)
-    return View(
+    return LeaderRecords(
         _record(entries, LEADER, Leader),
         leader.version if leader else ABSENT,
         _record(entries, LEASE, Lease),
@@ -286,10 +295,12 @@ def _view_of(entries: Mapping[str, Entry]) -> View:
 
 def _record(entries: Mapping[str, Entry], key: str, kind: type[T]) -> T | None:
     """Return the record under this key, or None if it is absent or cannot be read."""
-    return readable({key: entries[key]} if key in entries else {}, partial(decode, kind)).get(key)
+    return decode_readable_entries(
+        {key: entries[key]} if key in entries else {}, partial(decode, kind)
+    ).get(key)
 
 
-def propose(catalog: Catalog, proposal: Proposal) -> None:
+def propose(catalog: Catalog, proposal: LeadershipProposal) -> None:
     put = {LEASE: encode(proposal.lease)}
     if proposal.leader is not None:
         put[LEADER] = encode(proposal.leader)

@@ -10,7 +10,7 @@ from skyfacet.node.processes import children_of
 log = logging.getLogger(__name__)
 
 
-class MemoryCaps:
+class MemoryLimitEnforcer:
     """The part of a supervisor that kills workers which pass their memory limits.
 
     Ray titles a worker's process `ray::Class` or `ray::Class.method`, which gives its role.
@@ -32,11 +32,11 @@ class MemoryCaps:
         sizes: dict[str, list[int]] = {role: [] for role in self._caps}
         for pid in pids - self._killed:
             with suppress(psutil.Error):
-                self._weigh(psutil.Process(pid), sizes)
+                self._check_worker_memory(psutil.Process(pid), sizes)
         self.workers = sum(map(len, sizes.values()))
         self.gridder_resident, self.facet_resident = (max(s, default=0) for s in sizes.values())
 
-    def _weigh(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
+    def _check_worker_memory(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
         """Record a worker's resident memory, or kill it if that is over its limit."""
         role = " ".join(process.cmdline()).strip().split(".")[0]
         if role not in self._caps:

@@ -23,7 +23,7 @@ import psutil
 
 from skyfacet.errors import ConflictError
 from skyfacet.node.health_checks import HealthCheck
-from skyfacet.node.tether import tethered
+from skyfacet.node.tether import command_that_dies_with_parent
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +38,7 @@ _LONGEST_STEP = 1.0
 
 
 @dataclass(frozen=True)
-class Launch:
+class LaunchSpec:
     command: list[str]
     term: int = 0  # the epoch or fence that the process serves; a new one means a new process
     variables: Mapping[str, str] = field(default_factory=dict)  # beside the keeper's environment
@@ -68,7 +68,7 @@ class ManagedProcess:
         self._patience = patience
         self._once_per_term = once_per_term
         self._process: subprocess.Popen[bytes] | None = None
-        self._launch: Launch | None = None
+        self._launch: LaunchSpec | None = None
         self._not_before = self._checked = self._age = self._silence = 0.0
 
     @property
@@ -76,19 +76,19 @@ class ManagedProcess:
         return self._process.pid if self._process else None
 
     @property
-    def serving(self) -> int | None:
+    def healthy_term(self) -> int | None:
         """The term for which the present process was started, once it has passed a health check."""
         return self._launch.term if self._launch and self.answered else None
 
     @property
-    def spent(self) -> int | None:
+    def ended_term(self) -> int | None:
         """The term (epoch) whose process has ended, once it is time to start another,
         or else None.
         """
         ended = self._process is None and time.monotonic() >= self._not_before
         return self._launch.term if self._launch and ended else None
 
-    def keep(self, launch: Launch | None) -> None:
+    def match_launch_spec(self, launch: LaunchSpec | None) -> None:
         """Start, restart or stop the process so that it matches `launch`, where None means no
         process.
 
@@ -123,12 +123,12 @@ class ManagedProcess:
             with suppress(subprocess.TimeoutExpired):  # stuck in the kernel: now it is a stray
                 process.wait(2.0)
 
-    def _start(self, launch: Launch) -> None:
+    def _start(self, launch: LaunchSpec) -> None:
         self._health_check = self._new_health_check()
         self._log_path.parent.mkdir(parents=True, exist_ok=True)
         with self._log_path.open("ab") as output:
             self._process = subprocess.Popen(
-                tethered(launch.command),
+                command_that_dies_with_parent(launch.command),
                 env={**self._environment, **launch.variables},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
@@ -171,7 +171,7 @@ def children_of(pid: int) -> list[int]:
         return []
 
 
-def kill_strays(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
+def kill_unmanaged_children(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
     """Kill and reap each child of this process that is not managed.
 
     Return True if there was any.
@@ -185,7 +185,7 @@ def kill_strays(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
 
 
 @contextmanager
-def guardianship() -> Iterator[threading.Event]:
+def adopt_and_kill_descendants() -> Iterator[threading.Event]:
     """Adopt this process's orphaned descendants, and kill all descendants when the block ends.
 
     Orphans become its children. The event is set by Ctrl-C, SIGTERM or a hang-up.
@@ -202,12 +202,12 @@ def guardianship() -> Iterator[threading.Event]:
         yield stopping
     finally:
         deadline = time.monotonic() + 10.0
-        while kill_strays() and time.monotonic() < deadline:
+        while kill_unmanaged_children() and time.monotonic() < deadline:
             time.sleep(0.01)
 
 
 @contextmanager
-def sole_use(folder: Path, refusal: str) -> Iterator[None]:
+def lock_folder(folder: Path, refusal: str) -> Iterator[None]:
     """Lock a folder until the block or the process ends, or raise `ConflictError(refusal)`."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (folder / "lock").open("a") as lock:

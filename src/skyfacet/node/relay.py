@@ -21,7 +21,7 @@ _HOLD_SECONDS = 10.0
 _BLOCK = 1 << 16
 
 
-class Relay:
+class RayHeadRelay:
     """A local TCP proxy to wherever Ray's head is now, which runs in a thread until it
     is closed.
     """

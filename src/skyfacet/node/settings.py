@@ -77,7 +77,7 @@ class NodeSettings:
         return None if self.api_port is None else f"{place}:{self.api_port}"
 
     @property
-    def greeting(self) -> bytes:
+    def health_check_request(self) -> bytes:
         """The bytes that a health check sends to the node's API, which answers them while it is
         well.
         """
@@ -94,7 +94,7 @@ class NodeSettings:
         return f"{self.host}:{self.ports.redis}"
 
 
-def engine_token() -> str:
+def ray_auth_token() -> str:
     """Return Ray's token, which lets its holder run any code on any node."""
     return _derived_secret(b"skyfacet engine").hex()
 
@@ -104,7 +104,7 @@ def redis_password() -> str:
     return _derived_secret(b"skyfacet redis").hex()
 
 
-def engine_authority() -> Authority | None:
+def ray_certificate_authority() -> Authority | None:
     """Return the certificate authority of Ray's processes, or None if they do not use TLS.
 
     Every node derives the same one, so a node at any address can issue its own certificate.

@@ -21,23 +21,28 @@ from threading import Event
 from skyfacet.logs import EPOCH, NODE, log_to_stderr
 from skyfacet.machine import LOOPBACK, UNIT_LOG, api_processes
 from skyfacet.node import engine
-from skyfacet.node.dismissals import Dismissals
+from skyfacet.node.dismissals import DismissedWorkerKiller
 from skyfacet.node.head_state import RedisServer, redis_server
-from skyfacet.node.health_checks import GRPC_GREETING, Reply, Touched
+from skyfacet.node.health_checks import GRPC_GREETING, FileModifiedCheck, ServerReplyCheck
 from skyfacet.node.logs import trim_logs
-from skyfacet.node.membership import Condition, Membership, Term
-from skyfacet.node.memory_caps import MemoryCaps
+from skyfacet.node.membership import LeaderTerm, Membership, NodeProcessStatus
+from skyfacet.node.memory_caps import MemoryLimitEnforcer
 from skyfacet.node.processes import (
     ONE_BLAS_THREAD,
-    Launch,
+    LaunchSpec,
     ManagedProcess,
-    guardianship,
-    kill_strays,
+    adopt_and_kill_descendants,
+    kill_unmanaged_children,
+    lock_folder,
     python_module,
-    sole_use,
 )
-from skyfacet.node.relay import Relay
-from skyfacet.node.settings import ENGINE_SECRET, NodeSettings, engine_authority, reserve_port
+from skyfacet.node.relay import RayHeadRelay
+from skyfacet.node.settings import (
+    ENGINE_SECRET,
+    NodeSettings,
+    ray_certificate_authority,
+    reserve_port,
+)
 from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
@@ -65,17 +70,17 @@ class Supervisor:
     and epoch.
     """
 
-    def __init__(self, settings: NodeSettings, folders: engine.Folders) -> None:
+    def __init__(self, settings: NodeSettings, folders: engine.RayFolders) -> None:
         self._settings = settings
         self._folders = folders
         self._heartbeat = folders.run / "heartbeat"
         self._metrics = folders.run / "metrics"
-        self._caps = MemoryCaps(settings.gridder_memory, settings.facet_memory)
+        self._caps = MemoryLimitEnforcer(settings.gridder_memory, settings.facet_memory)
         host, ports, logs = settings.host, settings.ports, folders.logs
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
-        authority = engine_authority()
+        authority = ray_certificate_authority()
         keys = authority.issue(folders.run / "keys", [host, LOOPBACK]) if authority else None
-        for_ray = engine.environment(host, keys)
+        for_ray = engine.ray_environment(host, keys)
         program = redis_server() if settings.may_lead else None
         self._state = RedisServer(program, settings, folders.run, keys) if program else None
         self._state_set_for: tuple[int | None, int] | None = None  # a Redis's process and epoch
@@ -85,53 +90,61 @@ class Supervisor:
             on_redis: engine.head_command(settings, folders, on_redis, bool(keys))
             for on_redis in (False, True)
         }
-        self._relay, self._dismissals = Relay(ports.relay), Dismissals()
+        self._relay, self._dismissals = RayHeadRelay(ports.relay), DismissedWorkerKiller()
         self._keys, self._subscribed = keys, 0
         self._wall_offset = time.time() - time.monotonic()
         ray_greeting = client_hello("h2") if keys else GRPC_GREETING
-        api_check = partial(Reply, host, settings.api_port or 0, settings.greeting)
-        head_check = partial(Reply, host, ports.head, ray_greeting)
-        raylet_check = partial(Reply, host, ports.raylet, ray_greeting)
+        api_check = partial(
+            ServerReplyCheck, host, settings.api_port or 0, settings.health_check_request
+        )
+        head_check = partial(ServerReplyCheck, host, ports.head, ray_greeting)
+        raylet_check = partial(ServerReplyCheck, host, ports.raylet, ray_greeting)
         self._api = ManagedProcess("api", logs, for_api, api_check, patience=20.0)
         self._head = ManagedProcess(
             "head", logs, for_ray, head_check, patience=12.0, once_per_term=True
         )
         self._raylet = ManagedProcess("raylet", logs, for_ray, raylet_check, patience=12.0)
         self._coordinator = ManagedProcess(
-            "coordinator", logs, for_ray, partial(Touched, self._heartbeat), once_per_term=True
+            "coordinator",
+            logs,
+            for_ray,
+            partial(FileModifiedCheck, self._heartbeat),
+            once_per_term=True,
         )
         self._redis = ManagedProcess(
             "redis", logs, for_api, lambda: self._redis_answers, patience=12.0
         )
         self._managed = (self._coordinator, self._raylet, self._head, self._redis, self._api)
 
-    def tend(self, term: Term | None) -> Condition:
-        self._api.keep(self._api_launch())
+    def tend(self, term: LeaderTerm | None) -> NodeProcessStatus:
+        self._api.match_launch_spec(self._api_launch())
         epoch, spent_epoch = 0, None
         if term is not None:
             self._relay.point_at(term.leader.engine, term.leader.epoch)
-            spent_epoch = self._tend_head(term)
-            self._raylet.keep(self._raylet_launch(term))
-            has_raylet = self._raylet.serving == term.leader.session
+            spent_epoch = self._start_or_stop_ray_head(term)
+            self._raylet.match_launch_spec(self._raylet_launch(term))
+            has_raylet = self._raylet.healthy_term == term.leader.session
             # It needs a second or two for its imports, so it does not wait for the head to answer.
             attachable = term.leading and self._head.pid is not None and has_raylet
-            self._coordinator.keep(self._coordinator_launch(term) if attachable else None)
+            self._coordinator.match_launch_spec(
+                self._coordinator_launch(term) if attachable else None
+            )
             self._dismissals.enforce(self._raylet.pid, term.roster)
-            if has_raylet and self._has_joined(term.leader):
+            if has_raylet and self._raylet_has_joined(term.leader):
                 epoch = term.leader.epoch
             if self._dismissals.raylet_is_stuck:
                 log.warning("The raylet does not start the workers that it should: replacing it")
                 self._raylet.stop()
-        kill_strays(self._managed)
+        kill_unmanaged_children(self._managed)
         self._caps.enforce(self._raylet.pid)
-        return Condition(
+        return NodeProcessStatus(
             epoch=epoch,
             holds_epoch=self._holds_epoch,
             workers=self._caps.workers,
             memory_kills=self._caps.kills,
             overflowed=self._caps.overflowed,
             spent_epoch=spent_epoch,
-            spent_fence=self._coordinator.spent,
+            spent_fence=self._coordinator.ended_term,
             failing=self._coordinator.failures >= _FAILING,
             gridder_resident=self._caps.gridder_resident,
             facet_resident=self._caps.facet_resident,
@@ -144,7 +157,7 @@ class Supervisor:
         if self._state:
             self._state.close()
 
-    def _has_joined(self, leader: Leader) -> bool:
+    def _raylet_has_joined(self, leader: Leader) -> bool:
         """Return whether the raylet is in touch with this leader's head, and subscribed to it."""
         if self._relay.silence >= _CUT_OFF_SECONDS:
             return False
@@ -154,40 +167,42 @@ class Supervisor:
             self._subscribed = leader.epoch
         return self._subscribed == leader.epoch
 
-    def _tend_head(self, term: Term) -> int | None:
+    def _start_or_stop_ray_head(self, term: LeaderTerm) -> int | None:
         """Start or stop Ray's head and its Redis, by whether this node leads.
 
         Return the epoch if it needs a new head.
         """
         leader, clock_went_back = term.leader, self._clock_went_back()
         if not term.leading:
-            self._head.keep(None)
-            self._tend_replica(term)
+            self._head.match_launch_spec(None)
+            self._keep_redis_replica(term)
             return None
         warm = leader.session != leader.epoch
         # A Redis that keeps failing must not leave the cluster without a head.
         on_redis = self._state is not None and (warm or self._redis.failures < _FAILING)
-        is_ready = self._tend_primary(leader) if on_redis else True
+        is_ready = self._keep_redis_primary(leader) if on_redis else True
         if warm and self._coordinator.failures >= _FAILING:  # perhaps the state is to blame
             self._lost_epoch = leader.epoch
         if self._lost_epoch == leader.epoch:
             self._holds_epoch = None
-            self._head.keep(None)
-            self._redis.keep(None)  # or an empty primary would empty its replicas
+            self._head.match_launch_spec(None)
+            self._redis.match_launch_spec(None)  # or an empty primary would empty its replicas
             return leader.epoch
         if self._head.failures >= _FAILING:  # so the next head starts cold
             self._holds_epoch = None
-        elif on_redis and self._coordinator.serving == term.fence:
+        elif on_redis and self._coordinator.healthy_term == term.fence:
             self._holds_epoch = leader.epoch
         if is_ready:
             command = self._head_commands[on_redis]
-            self._head.keep(Launch(command, leader.epoch, engine.head_variables()))
+            self._head.match_launch_spec(
+                LaunchSpec(command, leader.epoch, engine.ray_head_environment())
+            )
         if clock_went_back and self._head.pid:
             log.warning("The clock went back, which would stop Ray's timers: replacing the head")
             self._head.stop()
-        return self._head.spent
+        return self._head.ended_term
 
-    def _tend_primary(self, leader: Leader) -> bool:
+    def _keep_redis_primary(self, leader: Leader) -> bool:
         """Keep this node's Redis as the head's, and return whether it is ready for the head."""
         assert self._state
         if self._lost_epoch == leader.epoch:
@@ -201,7 +216,7 @@ class Supervisor:
             return False
         return self._set_up_redis(None, leader.epoch)
 
-    def _tend_replica(self, term: Term) -> None:
+    def _keep_redis_replica(self, term: LeaderTerm) -> None:
         leader = term.leader
         self._keep_redis(leader if term.standby and leader.redis else None)
         if self._state and self._set_up_redis(leader.redis, leader.epoch):
@@ -215,8 +230,8 @@ class Supervisor:
         Each new process starts empty.
         """
         before = self._redis.pid
-        wanted = Launch(self._state.command, leader.session) if self._state and leader else None
-        self._redis.keep(wanted)
+        wanted = LaunchSpec(self._state.command, leader.session) if self._state and leader else None
+        self._redis.match_launch_spec(wanted)
         if self._redis.pid != before:
             self._holds_epoch = None
 
@@ -224,7 +239,11 @@ class Supervisor:
         """Tell Redis once in each epoch whom to replicate. Return whether it has been told."""
         assert self._state
         wanted = self._redis.pid, epoch
-        if self._state_set_for != wanted and self._redis.serving and self._state.replicate(primary):
+        if (
+            self._state_set_for != wanted
+            and self._redis.healthy_term
+            and self._state.replicate(primary)
+        ):
             self._state_set_for = wanted
         return self._state_set_for == wanted
 
@@ -235,24 +254,24 @@ class Supervisor:
         before, self._wall_offset = self._wall_offset, time.time() - time.monotonic()
         return self._wall_offset < before - _CLOCK_STEP_SECONDS
 
-    def _api_launch(self) -> Launch | None:
+    def _api_launch(self) -> LaunchSpec | None:
         if self._settings.api_port is None:
             return None
         port, processes = self._settings.api_port, api_processes(self._settings.cores)
         tls = self._settings.tls
         files = {"certificate": tls.certificate, "key": tls.key} if tls else {}
         command = self._command("skyfacet.service", port=port, processes=processes, **files)
-        return Launch(command, variables={"PROMETHEUS_MULTIPROC_DIR": str(self._metrics)})
+        return LaunchSpec(command, variables={"PROMETHEUS_MULTIPROC_DIR": str(self._metrics)})
 
-    def _raylet_launch(self, term: Term) -> Launch:
+    def _raylet_launch(self, term: LeaderTerm) -> LaunchSpec:
         command = engine.raylet_command(self._settings, self._folders, self._relay.address)
         unit_log = os.environ.get(UNIT_LOG) or str(self._folders.run)
         variables = {EPOCH: str(term.leader.session), UNIT_LOG: unit_log}
         cache = os.environ.get(FOLDER_VARIABLE) or Path(self._settings.scratch) / "cache"
         variables[FOLDER_VARIABLE] = str(Path(cache).absolute())
-        return Launch(command, term.leader.session, variables)
+        return LaunchSpec(command, term.leader.session, variables)
 
-    def _coordinator_launch(self, term: Term) -> Launch:
+    def _coordinator_launch(self, term: LeaderTerm) -> LaunchSpec:
         command = self._command(
             "skyfacet.coordinator",
             engine=term.leader.engine,
@@ -261,7 +280,7 @@ class Supervisor:
             heartbeat=self._heartbeat,
             folder=self._folders.run,
         )
-        return Launch(command, term.fence, {EPOCH: str(term.leader.epoch)})
+        return LaunchSpec(command, term.fence, {EPOCH: str(term.leader.epoch)})
 
     def _command(self, module: str, **flags: object) -> list[str]:
         node = self._settings
@@ -274,7 +293,7 @@ def run_node(settings: NodeSettings) -> None:
     os.umask(0o077)
     os.environ[NODE] = settings.name
     log_to_stderr("INFO", "supervisor")
-    engine_authority()  # refuses bad settings before anything is started
+    ray_certificate_authority()  # refuses bad settings before anything is started
     ports = settings.ports
     if settings.may_lead and not redis_server():
         log.warning("There is no redis-server, so a new leader will restart every worker")
@@ -284,16 +303,16 @@ def run_node(settings: NodeSettings) -> None:
     store = open_cluster_store(settings.store, catalog)
     if not os.environ.get(ENGINE_SECRET):
         log.warning("%s is not set, so whoever has the API's token can reach Ray", ENGINE_SECRET)
-    with guardianship() as stopping:
+    with adopt_and_kill_descendants() as stopping:
         while not stopping.is_set():
             membership = Membership(settings, catalog, store)
-            with _scratch(Path(settings.scratch)) as folders, membership:
+            with _locked_scratch_folders(Path(settings.scratch)) as folders, membership:
                 log.info("node %s is starting; its logs are in %s", settings.name, folders.logs)
                 _supervise(Supervisor(settings, folders), membership, folders, stopping)
 
 
 def _supervise(
-    supervisor: Supervisor, membership: Membership, folders: engine.Folders, stopping: Event
+    supervisor: Supervisor, membership: Membership, folders: engine.RayFolders, stopping: Event
 ) -> None:
     """Tend the node's processes until asked to stop, or until its scratch folder is lost."""
     changed = trimmed = time.monotonic()
@@ -314,13 +333,13 @@ def _supervise(
 
 
 @contextmanager
-def _scratch(scratch: Path) -> Iterator[engine.Folders]:
+def _locked_scratch_folders(scratch: Path) -> Iterator[engine.RayFolders]:
     """Lock and empty the node's scratch folder, and yield its subfolders.
 
     Earlier logs are kept.
     """
     scratch = scratch.absolute()
-    with sole_use(scratch, f"Another node is using {scratch}: give this one its own folder."):
+    with lock_folder(scratch, f"Another node is using {scratch}: give this one its own folder."):
         scratch.chmod(0o700)  # Ray opens the folders that it uses, with its sockets, to everyone
         run = scratch / "run"
         shutil.rmtree(run, ignore_errors=True)
@@ -329,7 +348,7 @@ def _scratch(scratch: Path) -> Iterator[engine.Folders]:
         try:
             # A Unix socket's path may have 107 bytes; this one is short wherever the folder is.
             sockets = Path(f"/proc/{os.getpid()}/fd/{handle}")
-            folders = engine.Folders(run, sockets, scratch / "logs")
+            folders = engine.RayFolders(run, sockets, scratch / "logs")
             folders.prepare()
             yield folders
         finally:

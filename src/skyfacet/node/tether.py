@@ -12,7 +12,7 @@ _PR_SET_PDEATHSIG = 1
 _SIGKILL = 9
 
 
-def tethered(command: list[str]) -> list[str]:
+def command_that_dies_with_parent(command: list[str]) -> list[str]:
     """Wrap a command so that its process dies with the thread of this process that starts it."""
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import Dataset, Facet, Gathered, Input, PerFacet, Result
+from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.state.images import read_region
@@ -47,7 +47,7 @@ class Average(PerFacet):
         total /= float(tally.gridded_weight)
         return facet.write_tile(total), tally
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         tiles, tallies = zip(*gathered.parts, strict=True)
         image, store = gathered.image(tiles), gathered.store
         if self.of_psfs:

@@ -84,7 +84,7 @@ class Job:
 
 
 @dataclass(frozen=True)
-class Gathered:
+class PassResults:
     """The results and reports that the workers have returned by the end of a pass."""
 
     job: Job
@@ -158,7 +158,7 @@ class Operation(ABC):
         return PIXEL_BYTES * data.pixels
 
     @abstractmethod
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         """Describe what the workers have written, as the step's result. Runs on the coordinator."""
 
 
@@ -198,7 +198,7 @@ class Facet(Protocol):
 
 
 @dataclass(frozen=True)
-class Piece:
+class ContributionMessage:
     """One message from a gridder: the contributions of some consecutive subgrids to some facets."""
 
     subgrids: list[Subgrid]
@@ -223,7 +223,7 @@ class Gridding:
     has its part.
     """
 
-    cut: Callable[[Sequence[int], int], Piece]
+    cut: Callable[[Sequence[int], int], ContributionMessage]
     """A function that cuts about one message of contributions, given some facets and a first
     subgrid."""
     tally: Tally
@@ -238,7 +238,7 @@ class Gridding:
         all.
         """
 
-        def cut(facets: Sequence[int], start: int) -> Piece:
+        def cut(facets: Sequence[int], start: int) -> ContributionMessage:
             piece = self.cut(facets, start)
             if piece.last:
                 piece.contributions.append(list(map(terms, facets)))
@@ -250,7 +250,7 @@ class Gridding:
     @classmethod
     def empty(cls, tally: Tally) -> "Gridding":
         """Return a result of gridding that has no subgrids, to which other terms can be added."""
-        return cls(lambda *_: Piece([], [], tally, last=True), tally, 0, 0)
+        return cls(lambda *_: ContributionMessage([], [], tally, last=True), tally, 0, 0)
 
 
 class Unit(Protocol):
@@ -348,7 +348,7 @@ class RewriteUnit:
         return self.cache[make.__qualname__]
 
 
-class Rewritten(NamedTuple):
+class RewriteResults(NamedTuple):
     """The receipts and the catalog from which a `Rewrite` operation builds its result."""
 
     receipts: Callable[[], list[Receipt]]  # reads every unit's from the catalog, in order

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from typing import Any
 
-from skyfacet.operations.base import Dataset, Facet, Gathered, Input, Job, PerFacet, Result
+from skyfacet.operations.base import Dataset, Facet, Input, Job, PassResults, PerFacet, Result
 from skyfacet.state.artifacts import ArtifactKind, Manifest
 from skyfacet.store import Ref, Store, read
 
@@ -38,7 +38,7 @@ class Copy(PerFacet):
         own = state.tiles[facet.index :: facet.job.layout.facet_count]
         return [tile and facet.write("copies", read(facet.store, tile)) for tile in own]
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         tiles, original = list(gathered.materials.tiles), self.original.read(gathered.store)
         for facet, copies in enumerate(gathered.parts):
             tiles[facet :: len(gathered.parts)] = copies

@@ -17,10 +17,10 @@ from skyfacet.operations.base import (
     Accumulator,
     Dataset,
     Facet,
-    Gathered,
     Gridding,
     Input,
     Job,
+    PassResults,
     Reduce,
     Result,
     Unit,
@@ -62,7 +62,7 @@ class Density(Reduce):
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return _ShardSums(facet, DensityShard(_grid_of(facet.job), sums))
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         shards: list[_StoredShard] = gathered.parts
         total, squares = sum(each.total for each in shards), sum(each.squares for each in shards)
         if not (total or self.may_be_empty):
@@ -91,10 +91,10 @@ class _ShardSums:
         self.shard.add(subgrids, contributions)
 
     def snapshot(self) -> NDArray[np.float64]:
-        return self.shard.fold().copy()
+        return self.shard.current_sums().copy()
 
     def finish(self, tally: Tally) -> _StoredShard:
-        sums = self.shard.fold()
+        sums = self.shard.current_sums()
         if sums.max() > np.finfo(np.float32).max:
             raise BadInputError("The sums of the weights overflow: rescale the weights.")
         with ThreadPoolExecutor(TILE_WRITERS, "tiles") as writers:
@@ -112,7 +112,7 @@ def gain_correction(gains: Input | None, store: Store) -> Callable[[Chunk], Chun
     return open_gains(store, stored).correct if stored else lambda chunk: chunk
 
 
-def open_factors(
+def open_weighting_factors(
     weighting: Weighting, density: Input | None, job: Job, store: Store
 ) -> factors.WeightFactors:
     """Return the factors that turn a chunk's own weights into imaging weights."""

@@ -14,15 +14,15 @@ from skyfacet.operations.base import (
     Accumulator,
     CachedAs,
     Facet,
-    Gathered,
     Gridding,
     Input,
     Job,
+    PassResults,
     Reduce,
     Result,
     Unit,
 )
-from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_correction, open_factors
+from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_correction, open_weighting_factors
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
@@ -46,9 +46,9 @@ class Invert(Reduce):
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
 
     def grid(self, unit: Unit) -> Gridding:
-        return unit.invert(map(unit.cached(self.preparation), unit.chunks))
+        return unit.invert(map(unit.cached(self.chunk_preparer), unit.chunks))
 
-    def preparation(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+    def chunk_preparer(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
         """Return a function that corrects a chunk by the gains and gives it imaging weights.
 
         The chunk keeps the tally that it was stored with.
@@ -56,21 +56,21 @@ class Invert(Reduce):
         correct = gain_correction(self.gains, store)
         if self.weighting == NATURAL:
             return correct
-        factors = open_factors(self.weighting, self.density, job, store)
+        factors = open_weighting_factors(self.weighting, self.density, job, store)
 
         def prepare(stored: Chunk) -> Chunk:
             chunk = correct(stored)
-            return replace(chunk, weights=factors.weigh(chunk), whole=chunk.tally)
+            return replace(chunk, weights=factors.imaging_weights(chunk), whole=chunk.tally)
 
         return prepare
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return ImageSums(facet, sums, self.may_be_empty)
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
 
-    def image_of(self, gathered: Gathered, tiles: Iterable[Ref]) -> StoredImage:
+    def image_of(self, gathered: PassResults, tiles: Iterable[Ref]) -> StoredImage:
         """Return the image of these tiles, with its beam unless it is blank."""
         image = gathered.image(tiles)
         blank = not gathered.counted[0].gridded_weight
@@ -89,7 +89,9 @@ class Psf(Invert):
     READS_VISIBILITIES = False
 
     def grid(self, unit: Unit) -> Gridding:
-        return unit.invert(map(_as_point_source, map(unit.cached(self.preparation), unit.chunks)))
+        return unit.invert(
+            map(_as_point_source, map(unit.cached(self.chunk_preparer), unit.chunks))
+        )
 
     def _beam(self, image: StoredImage, store: Store) -> Beam | None:
         return fitted_beam(image, store)
@@ -106,7 +108,7 @@ class ImageSums:
         self._sums.add(subgrids, contributions)
 
     def snapshot(self) -> NDArray[np.float64]:
-        return self._sums.fold().copy()
+        return self._sums.current_pixels().copy()
 
     def finish(self, tally: Tally) -> Ref:
         if not (tally.gridded_weight or self._may_be_empty):

@@ -10,22 +10,22 @@ import numpy as np
 
 from skyfacet.errors import BadInputError
 from skyfacet.killable import DeadlineError, ForkServer, call_with_scratch
-from skyfacet.operations.base import Facet, Gathered, Input, Job, Result
+from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.survey import (
     CleaningInputs,
     FacetBoxes,
     FacetStatistics,
     ResidualOperation,
     box_statistics,
-    statistics_of,
+    residual_statistics,
 )
 from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
-    damping,
     far_sidelobe,
+    psf_spike_height,
     widest_box,
 )
 from skyfacet.state.images import read_region
@@ -68,7 +68,7 @@ class MinorCycle(ResidualOperation):
         materials, layout = super().prepare(job, store), job.layout
         side = widest_box(layout.facet_size, layout.image.size)
         psf, sidelobe = _store_psf_centre(store, job.run, self.psf, side)  # type: ignore[arg-type]
-        return replace(materials, psf=psf, sidelobe=max(sidelobe, damping(layout.image)))
+        return replace(materials, psf=psf, sidelobe=max(sidelobe, psf_spike_height(layout.image)))
 
     def decide(
         self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]
@@ -86,18 +86,18 @@ class MinorCycle(ResidualOperation):
         side = widest_box(layout.facet_size, layout.image.size)
         psf = np.frombuffer(read(facet.store, state.materials.psf), "<f4").reshape(side, -1).copy()
         if self.cleaning.negative:
-            psf[side // 2, side // 2] += damping(layout.image)
+            psf[side // 2, side // 2] += psf_spike_height(layout.image)
         model, total, all_reached = state.model.copy(), 0, True
-        results = state.each(partial(self._clean_box, facet, psf, orders))
+        results = state.map_boxes(partial(self._clean_box, facet, psf, orders))
         for place, (components, iterations, reached) in results:
             model[place] += components
             total, all_reached = total + iterations, all_reached and reached
         return _CleanedFacet(facet.write_tile(model) if model.any() else None, total, all_reached)
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         job, parts, reports = gathered.job, gathered.parts, gathered.reports
         orders = self.decide(job, gathered.materials, reports)
-        statistics = statistics_of(job, reports) | {
+        statistics = residual_statistics(job, reports) | {
             "threshold": orders.threshold,
             "iterations": sum(each.iterations for each in parts),
             "converged": float(orders.last and all(each.reached for each in parts)),
@@ -107,7 +107,7 @@ class MinorCycle(ResidualOperation):
         return Result(self.manifest_of(gathered, tiles, beam=None, unit="Jy/pixel"), statistics)
 
     def _nothing_to_gain(self, job: Job, reports: list[FacetStatistics]) -> bool:
-        found, pixels = statistics_of(job, reports), job.layout.image.size**2
+        found, pixels = residual_statistics(job, reports), job.layout.image.size**2
         return bool(self.floor and self.floor.is_reached(found["noise"], found["peak"], pixels))
 
     def _clean_box(

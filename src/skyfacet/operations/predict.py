@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from skyfacet.operations.base import Dataset, Gathered, Map, Result, Visibilities
+from skyfacet.operations.base import Dataset, Map, PassResults, Result, Visibilities
 from skyfacet.state.records import VISIBILITY_BYTES
 
 
@@ -21,5 +21,5 @@ class Predict(Map):
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
         return predicted
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         return Result(gathered.manifest(), {})

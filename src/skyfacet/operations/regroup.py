@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from skyfacet.errors import DamagedError
-from skyfacet.operations.base import Dataset, Gathered, Input, Job, Result, Rewrite, RewriteUnit
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Rewrite, RewriteUnit
 from skyfacet.planning.regrouping import RegroupPlan
 from skyfacet.state.artifacts import Manifest, Receipt
 from skyfacet.state.observations import Observations
@@ -51,7 +51,7 @@ class _Regrouping(Rewrite):
     def _read_plan(self, job: Job, store: Store) -> RegroupPlan:
         return RegroupPlan.decode(bytes(read(store, self.plan)))
 
-    def _seal_copy(self, gathered: Gathered, samples_read: SampleChecksum) -> Result:
+    def _seal_copy(self, gathered: PassResults, samples_read: SampleChecksum) -> Result:
         """Seal the regrouped observation, if the samples written are exactly those that were
         accepted.
         """
@@ -74,7 +74,7 @@ class SortLoads(_Regrouping):
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         return _receipt(self._regrouper(unit).sort_load(unit.index))
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         return self._seal_copy(
             gathered, sum((each.read for each in _regroup_receipts(gathered)), SampleChecksum())
         )
@@ -89,7 +89,7 @@ class Scatter(_Regrouping):
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         return _receipt(self._regrouper(unit).scatter_load(unit.index))
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         loads, store, blocks = _regroup_receipts(gathered), gathered.store, []
         for start, stop in pairwise(self._read_plan(gathered.job, store).block_loads):
             own = loads[start:stop]
@@ -127,7 +127,7 @@ class Gather(_Regrouping):
             mended.add(load)
             regrouper.scatter_load(load)  # which writes the same bytes under the same keys
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         store = gathered.store
         blocks = (
             decode(_ScatteredBlock, read(store, ref)) for ref in self._blocks(gathered.job, store)
@@ -143,5 +143,5 @@ def _receipt(done: RegroupReceipt) -> Receipt:
     return Receipt(tally, report=encode(done).decode())
 
 
-def _regroup_receipts(gathered: Gathered) -> list[RegroupReceipt]:
+def _regroup_receipts(gathered: PassResults) -> list[RegroupReceipt]:
     return [decode(RegroupReceipt, each.report.encode()) for each in gathered.materials.receipts()]

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.operations.base import Dataset, Gathered, Gridding, Result, Unit, Visibilities
+from skyfacet.operations.base import Dataset, Gridding, PassResults, Result, Unit, Visibilities
 from skyfacet.operations.invert import Invert
 from skyfacet.science.thermal_noise import NoiseSums, noise_sums
 
@@ -19,25 +19,27 @@ class Residual(Invert):
         return 2 * data.seconds
 
     def grid(self, unit: Unit) -> Gridding:
-        return self.grid_pairs(unit, unit.with_model())
+        return self.grid_data_minus_model(unit, unit.with_model())
 
-    def grid_pairs(self, unit: Unit, pairs: Iterable[tuple[Chunk, Visibilities]]) -> Gridding:
+    def grid_data_minus_model(
+        self, unit: Unit, pairs: Iterable[tuple[Chunk, Visibilities]]
+    ) -> Gridding:
         """Grid the difference of each stored chunk and its model visibilities."""
-        prepare, noises = unit.cached(self.preparation), []
+        prepare, noises = unit.cached(self.chunk_preparer), []
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in pairs:
-                chunk = prepare(stored).multiplied()
+                chunk = prepare(stored).with_gain_factors_applied()
                 noises.append(noise_sums(chunk, stored.weights, model, unit.job.layout.image))
                 yield replace(chunk, visibilities=np.subtract(chunk.visibilities, model, out=model))
 
         return replace(unit.invert(residuals()), report=NoiseSums.total(noises))
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         return Result(super().result(gathered).manifest, thermal_noise_of(gathered))
 
 
-def thermal_noise_of(gathered: Gathered) -> dict[str, float]:
+def thermal_noise_of(gathered: PassResults) -> dict[str, float]:
     """Return the image's thermal noise as a statistic, or nothing if no unit's report
     has arrived.
     """

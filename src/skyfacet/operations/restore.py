@@ -4,14 +4,14 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from skyfacet.operations.base import Facet, Gathered, Job, Result
+from skyfacet.operations.base import Facet, Job, PassResults, Result
 from skyfacet.operations.survey import (
     CleaningInputs,
     FacetBoxes,
     FacetStatistics,
     ResidualOperation,
     box_statistics,
-    statistics_of,
+    residual_statistics,
 )
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
@@ -38,13 +38,13 @@ class Restore(ResidualOperation):
             return pixels[scene.box.inner].copy(), find_sources(scene, pixels, orders).tobytes()
 
         image, rows = np.empty_like(state.model), []
-        for place, (pixels, found) in state.each(restore):
+        for place, (pixels, found) in state.map_boxes(restore):
             image[place] = pixels
             rows.append(found)
         return facet.write_tile(image), facet.write("sources", *rows)
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         tiles, sources = zip(*gathered.parts, strict=True)
         manifest = self.manifest_of(gathered, tiles, beam=gathered.materials.beam)
-        statistics = statistics_of(gathered.job, gathered.reports)
+        statistics = residual_statistics(gathered.job, gathered.reports)
         return Result(replace(manifest, sources=sources), statistics)

@@ -18,9 +18,9 @@ from skyfacet.operations.base import (
     Accumulator,
     Dataset,
     Facet,
-    Gathered,
     Gridding,
     Job,
+    PassResults,
     Reduce,
     Result,
     Unit,
@@ -54,7 +54,7 @@ class Solver:
         solving = decode(GainSolveSetup, read(store, self.solving))
         return solving.with_joined_intervals(self.pooling) if self.pooling > 1 else solving
 
-    def gains(self, gathered: Gathered, shards: list["_SolvedShard"]) -> StoredGains:
+    def gains(self, gathered: PassResults, shards: list["_SolvedShard"]) -> StoredGains:
         """Assemble the stored table of gains from the part that each facet has solved."""
         solving = self.read(gathered.job, gathered.store)
         summary = SolveStatistics.total(shard.fit for shard in shards).summary()
@@ -89,7 +89,7 @@ class Solve(Reduce):
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return _GainSums(facet, self.solver, sums)
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         gains = self.solver.gains(gathered, gathered.parts)
         return Result(gathered.manifest(gains=gains), _statistics(gains))
 
@@ -107,7 +107,7 @@ class ResidualAndSolve(Residual):
 
     def grid(self, unit: Unit) -> Gridding:
         sums = _new_sums(unit, self.solver)
-        return _with_sums(self.grid_pairs(unit, _adding_to_sums(unit, sums)), sums)
+        return _with_sums(self.grid_data_minus_model(unit, _adding_to_sums(unit, sums)), sums)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels = None
@@ -119,7 +119,7 @@ class ResidualAndSolve(Residual):
             super().accumulator(facet, pixels), _GainSums(facet, self.solver, sums)
         )
 
-    def result(self, gathered: Gathered) -> Result:
+    def result(self, gathered: PassResults) -> Result:
         image = self.image_of(gathered, (tile for tile, _ in gathered.parts))
         gains = self.solver.gains(gathered, [shard for _, shard in gathered.parts])
         statistics = thermal_noise_of(gathered) | _statistics(gains)
@@ -160,14 +160,14 @@ class _GainSums:
 
     def __init__(self, facet: Facet, solver: Solver, sums: NDArray[np.float64] | None) -> None:
         self._facet, self._solving = facet, solver.read(facet.job, facet.store)
-        own = self._solving.intervals.dealt(facet.job.layout.facet_count)[facet.index]
+        own = self._solving.intervals.ranges_for_shards(facet.job.layout.facet_count)[facet.index]
         self._shard = GainShard(self._solving, len(own), sums)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
         self._shard.add(contributions[-1])
 
     def snapshot(self) -> NDArray[np.float64]:
-        return self._shard.fold()[None].copy()
+        return self._shard.current_sums()[None].copy()
 
     def finish(self, tally: Tally) -> _SolvedShard:
         tiles, fits, step = [], [], intervals_per_tile(self._solving)

@@ -9,15 +9,15 @@ import numpy as np
 
 from skyfacet.data.sky import Beam
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import CachedAs, Dataset, Facet, Gathered, Input, Job, PerFacet
+from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
 from skyfacet.science.deconvolution.minor_cycles import (
-    Box,
     BoxImages,
+    CleaningBox,
     Pixels,
     Region,
     boxes,
-    within,
+    relative_slices,
 )
 from skyfacet.science.deconvolution.restoring import restore
 from skyfacet.state.artifacts import Manifest, StoredImage
@@ -52,7 +52,9 @@ class FacetBoxes:
     def __init__(self, facet: Facet, materials: CleaningInputs) -> None:
         self.materials, self._facet = materials, facet
         image, beam = facet.job.layout.image, materials.beam
-        self._box = whole = Box.around(facet.job.layout.facet_region(facet.index), image.size)
+        self._box = whole = CleaningBox.around(
+            facet.job.layout.facet_region(facet.index), image.size
+        )
         width = math.sqrt(beam.major * beam.minor) / image.pixel
         mask = None
         if materials.mask:
@@ -62,13 +64,13 @@ class FacetBoxes:
         self.model = model[whole.inner]
         self._scenes = []  # views, which remember what the survey has worked out
         for box in boxes(whole.core, image.size):
-            place = within(box.whole, whole.whole)
+            place = relative_slices(box.whole, whole.whole)
             allowed = None if mask is None else mask[place]
             self._scenes.append(BoxImages(box, residual[place], model[place], allowed, width))
 
-    def each(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
+    def map_boxes(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
-        places = (within(scene.box.core, self._box.core) for scene in self._scenes)
+        places = (relative_slices(scene.box.core, self._box.core) for scene in self._scenes)
         return zip(places, self._facet.map(work, self._scenes), strict=True)
 
     def restored(self, scene: BoxImages) -> Pixels:
@@ -115,10 +117,12 @@ class ResidualOperation(PerFacet):
             return replace(survey, brightest=float(core.max()), faintest=float(core.min()))
 
         own = FacetBoxes(facet, materials)
-        return own, FacetStatistics([found for _, found in own.each(measure)], facet.tiles_read)
+        return own, FacetStatistics(
+            [found for _, found in own.map_boxes(measure)], facet.tiles_read
+        )
 
     def manifest_of(
-        self, gathered: Gathered, tiles: Iterable[Ref | None], **labels: object
+        self, gathered: PassResults, tiles: Iterable[Ref | None], **labels: object
     ) -> Manifest:
         """Return the manifest of a new image made from the residual, with the residual's counts."""
         side = gathered.job.layout.facet_size
@@ -131,7 +135,7 @@ def box_statistics(reports: list[FacetStatistics]) -> list[ResidualStatistics]:
     return [survey for report in reports for survey in report.boxes]
 
 
-def statistics_of(job: Job, reports: list[FacetStatistics]) -> dict[str, float]:
+def residual_statistics(job: Job, reports: list[FacetStatistics]) -> dict[str, float]:
     """Return the whole residual's statistics, in Jy/beam, and the flux of its model in Jy."""
     surveys = box_statistics(reports)
     noise, brightest = median_noise(surveys), max(each.brightest for each in surveys)

@@ -33,7 +33,7 @@ _STEEPEST = 1e4
 
 
 @dataclass(frozen=True)
-class Boxes:
+class UvBoundingBoxes:
     """Bounding boxes of chunks or work units on the uv grid, with counts of what each holds.
 
     The last axis of every array is the region.
@@ -138,7 +138,7 @@ class Boxes:
 
 def chunk_boxes(
     faceting: Faceting, footprints: NDArray[np.void], chunks: NDArray[np.integer] | None = None
-) -> Boxes:
+) -> UvBoundingBoxes:
     """Convert chunks' footprints, in wavelengths, to bounding boxes in cells of the grid.
 
     Args:
@@ -147,7 +147,9 @@ def chunk_boxes(
         chunks: [box], how many chunks each stands for, if not one.
     """
     count = len(footprints)
-    boxes = Boxes(np.empty((2 * AXES, count), np.float32), np.empty((_COUNTS, count), np.float32))
+    boxes = UvBoundingBoxes(
+        np.empty((2 * AXES, count), np.float32), np.empty((_COUNTS, count), np.float32)
+    )
     for first in range(0, count, _BLOCK):
         own = slice(first, first + _BLOCK)
         block = _footprints_to_boxes(
@@ -186,7 +188,7 @@ def _sub_bands_per_ray(footprints: NDArray[np.void]) -> Floats:
 
 def _footprints_to_boxes(
     faceting: Faceting, footprints: NDArray[np.void], chunks: NDArray[np.integer] | int
-) -> Boxes:
+) -> UvBoundingBoxes:
     ends = np.stack([footprints["low"].T, footprints["high"].T]).astype(np.float64, order="C")
     if not np.isfinite(ends).all():
         raise BadInputError("Some uvw coordinates are not finite: repair or remove those rows.")
@@ -194,9 +196,11 @@ def _footprints_to_boxes(
     ends *= scales[:, None]
     ends[:, SLAB] += 0.5
     low, high = np.floor(np.minimum(*ends) - 1e-6), np.floor(np.maximum(*ends) + 1e-6)
-    edge = faceting.cells // 2 + 1
+    edge = faceting.grid_cells_across // 2 + 1
     # With an odd number of cells, the grid begins in the middle of the cell at -edge.
-    on_grid = ((low[:2] < edge) & (high[:2] >= -((faceting.cells + 1) // 2))).all(axis=0)
+    on_grid = ((low[:2] < edge) & (high[:2] >= -((faceting.grid_cells_across + 1) // 2))).all(
+        axis=0
+    )
     low, high = low * on_grid, high * on_grid
     if max(-low[SLAB].min(), high[SLAB].max()) > MAX_SLABS:
         raise BadInputError(
@@ -226,4 +230,6 @@ def _footprints_to_boxes(
     contents = [(1 - rays) * channels * on_grid, rays * steps * on_grid, track, area]
     counts = rows * np.array([channels, np.ones_like(rows), *contents])
     lows, highs = [*low, inner, directions[0], slopes[0]], [*high, outer, directions[1], slopes[1]]
-    return Boxes(np.vstack([np.negative(lows), highs]), np.vstack([counts, rows * 0 + chunks]))
+    return UvBoundingBoxes(
+        np.vstack([np.negative(lows), highs]), np.vstack([counts, rows * 0 + chunks])
+    )

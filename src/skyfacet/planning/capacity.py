@@ -25,7 +25,9 @@ def source_of(streamed: bool, remote: bool) -> Source:
     return "generated" if streamed else "network" if remote else "folder"
 
 
-def terms(plan: Mapping[str, float], nodes: int, gridders: int, source: Source) -> TimeTerms:
+def time_estimate_terms(
+    plan: Mapping[str, float], nodes: int, gridders: int, source: Source
+) -> TimeTerms:
     """Compute the terms of the estimate of an invert's time, from a `Plan.summary`."""
     return TimeTerms(
         gridding=plan["core_seconds"] / gridders,
@@ -44,7 +46,7 @@ def estimate(
 
     Memory and rates are for the whole cluster, and the rates are means over the pass.
     """
-    found = terms(plan, nodes, gridders, source)
+    found = time_estimate_terms(plan, nodes, gridders, source)
     seconds = sum(term * factor for term, factor in zip(found, factors, strict=True))
     stored = (source != "generated") * VISIBILITY_BYTES * plan["visibilities"]
     sent = plan["exchange_bytes"] + (source == "network") * stored

@@ -6,7 +6,7 @@ from dataclasses import replace
 from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.request import Resources
+from skyfacet.planning.request import WorkerResources
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, widest_box
 from skyfacet.transform.layout import FACET_QUANTA, Layout
 
@@ -17,7 +17,9 @@ _LIBRARY_BYTES = 100 * memory.MIB  # radler and astropy
 _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 and 235
 
 
-def for_cleaning(plan: Plan, resources: Resources, multiscale: bool, largest_tile: int) -> Plan:
+def for_cleaning(
+    plan: Plan, resources: WorkerResources, multiscale: bool, largest_tile: int
+) -> Plan:
     """Adapt a pass's plan for a step that cleans or restores.
 
     The result's `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes.

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning import shapes
-from skyfacet.planning.boxes import Boxes, Floats
+from skyfacet.planning.boxes import Floats, UvBoundingBoxes
 from skyfacet.transform import lattices
 from skyfacet.transform._native import BLOCK, GROUP
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
@@ -96,30 +96,30 @@ class CostModel:
     sample_bytes: float
     lattice_copies: int = 1
 
-    def seconds(self, units: Boxes, any_lattice_fits: bool = False) -> Floats:
+    def seconds(self, units: UvBoundingBoxes, any_lattice_fits: bool = False) -> Floats:
         """Estimate each unit's core-seconds, those of the facets that it feeds included."""
         work = self.work(units, any_lattice_fits)
         terms = (amount * each for amount, each in zip(work, SECONDS_FOR_EACH, strict=True))
         return sum(terms, np.full(len(units), UNIT))
 
-    def exchange_bytes(self, units: Boxes) -> Floats:
+    def exchange_bytes(self, units: UvBoundingBoxes) -> Floats:
         return 16 * self.work(units).exchanged_bins
 
-    def wanted_bytes(self, units: Boxes) -> Floats:
+    def wanted_bytes(self, units: UvBoundingBoxes) -> Floats:
         """Estimate the memory with which each unit would need only one batch."""
         points, merged = self._lattice_sizes(units, any_lattice_fits=False)
         waiting = np.minimum(_ray_bytes(units), 4 * STEP_BYTES * points)
         in_lattices = self.lattice_copies * STEP_BYTES * points + waiting
         return np.where(merged, in_lattices, _ray_bytes(units)) + POINT_BYTES * units.points
 
-    def batches(self, units: Boxes) -> Floats:
+    def batches(self, units: UvBoundingBoxes) -> Floats:
         """Estimate how many batches each unit is gridded in, for want of memory."""
         return self._batches(units, self._lattice_sizes(units, any_lattice_fits=False)[1])
 
-    def work(self, units: Boxes, any_lattice_fits: bool = False) -> WorkAmounts:
+    def work(self, units: UvBoundingBoxes, any_lattice_fits: bool = False) -> WorkAmounts:
         layout = self.layout
         lattice_points, merged = self._lattice_sizes(units, any_lattice_fits)
-        towers = shapes.towers(layout, units, merged)
+        towers = shapes.estimate_towers(layout, units, merged)
         orders = towers.orders + 0.5
         lengths, image_sides = orders * layout.period, orders * layout.covered_quanta
         cells, image = towers.cells.prod(axis=0), image_sides.prod(axis=0)
@@ -160,7 +160,7 @@ class CostModel:
         )
 
     def _lattice_sizes(
-        self, units: Boxes, any_lattice_fits: bool
+        self, units: UvBoundingBoxes, any_lattice_fits: bool
     ) -> tuple[Floats, NDArray[np.bool_]]:
         """Return the size of each unit's lattices of rays, and whether gridding will use them."""
         points = shapes.lattice_points(self.layout, units)
@@ -168,12 +168,12 @@ class CostModel:
         fits = self.lattice_copies * STEP_BYTES * points <= 0.9 * room
         return points, fits & (lattices.estimated_saving(units.steps, points) > 0)
 
-    def _batches(self, units: Boxes, merged: NDArray[np.bool_]) -> Floats:
+    def _batches(self, units: UvBoundingBoxes, merged: NDArray[np.bool_]) -> Floats:
         waiting = _ray_bytes(units) * ~merged + POINT_BYTES * units.points
         return np.maximum(1, waiting / self.sample_bytes)
 
 
-def least_seconds(chunks: Boxes) -> float:
+def least_seconds(chunks: UvBoundingBoxes) -> float:
     """Estimate a lower bound on a pass's core-seconds: its gridding alone, without the FFTs."""
     each = SECONDS_FOR_EACH
     return float(
@@ -192,5 +192,5 @@ def fold_seconds(layout: Layout) -> float:
     return layout.facet_count * (points * FOLD_POINT + layout.facet_size**2 * SCREEN_POINT)
 
 
-def _ray_bytes(units: Boxes) -> Floats:
+def _ray_bytes(units: UvBoundingBoxes) -> Floats:
     return STEP_BYTES * (units.steps + BLOCK * units.rows * (units.steps > 0))

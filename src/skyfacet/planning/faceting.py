@@ -8,7 +8,7 @@ from itertools import count
 
 from skyfacet.data.sky import ImageGeometry, field_too_wide
 from skyfacet.errors import BadInputError
-from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.request import PlanOptions, WorkerResources
 from skyfacet.transform._native import GROUP, WIDEST
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import FACET_QUANTA, FORMAT_VERSION, Faceting, fast_size
@@ -30,7 +30,7 @@ _W_KERNEL_SHARE = 0.165
 
 
 def candidate_facetings(
-    image: ImageGeometry, resources: Resources, options: Options
+    image: ImageGeometry, resources: WorkerResources, options: PlanOptions
 ) -> Iterator[Faceting]:
     """Yield ways to cut the image into facets that meet the accuracy, best first.
 
@@ -46,7 +46,7 @@ def candidate_facetings(
         return
     usable = _usable_facetings(image, options.accuracy)
     preferred = [faceting for faceting in usable if _has_enough_facets(faceting, resources)]
-    yield from preferred or [min(usable, key=lambda faceting: faceting.farthest)]
+    yield from preferred or [min(usable, key=lambda faceting: faceting.max_direction_cosine)]
 
 
 def with_support(faceting: Faceting, support: int, accuracy: float) -> Faceting:
@@ -81,7 +81,7 @@ def _usable_facetings(image: ImageGeometry, accuracy: float) -> list[Faceting]:
     return usable
 
 
-def _has_enough_facets(faceting: Faceting, resources: Resources) -> bool:
+def _has_enough_facets(faceting: Faceting, resources: WorkerResources) -> bool:
     """Return whether there are enough facets to share among the workers, and they suit the field.
 
     More than enough are not wanted, since each one widens every subgrid.
@@ -90,7 +90,7 @@ def _has_enough_facets(faceting: Faceting, resources: Resources) -> bool:
     wanted = min(max(resources.facet_workers, min(resources.gridders, 16)), 64)
     shared_out = faceting.facet_count >= wanted or faceting.facet_size <= 256
     edge = image.size * image.pixel / 2
-    steepening = math.sqrt((1 - 2 * edge**2) / (1 - 2 * faceting.farthest**2))
+    steepening = math.sqrt((1 - 2 * edge**2) / (1 - 2 * faceting.max_direction_cosine**2))
     # Below some size, the fixed cost of more facets outweighs what their thinner padding saves.
     gentle = steepening < 1.3 or faceting.facet_size <= _TINY_FACET
     return shared_out and faceting.facet_size <= LARGEST_FACET and gentle
@@ -113,7 +113,9 @@ def _cut_into_facets(image: ImageGeometry, side: int, accuracy: float) -> Faceti
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             format_version=FORMAT_VERSION,
         )
-        if (side - 1) * faceting.facet_size < image.size and 2 * faceting.farthest**2 < 0.97:
+        if (
+            side - 1
+        ) * faceting.facet_size < image.size and 2 * faceting.max_direction_cosine**2 < 0.97:
             return faceting
     return None
 
@@ -130,4 +132,8 @@ def _grid_period(side: int, support: int, accuracy: float) -> int:
 @cache
 def _oversampling(support: int, error: float) -> float:
     """Return the least oversampling at which a kernel's error along one axis is within `error`."""
-    return next(value for value in count(1.5, 1 / 16) if Kernel(support, value).error <= error)
+    return next(
+        value
+        for value in count(1.5, 1 / 16)
+        if Kernel(support, value).worst_relative_error <= error
+    )

@@ -90,7 +90,10 @@ class ChunkGroups:
 def curve_keys(image: ImageGeometry, footprints: NDArray[np.void]) -> NDArray[np.int64]:
     """Find how far along a Z-order curve through (u, v, w) the middle of each footprint lies."""
     cells = image.size * image.pixel / _CELLS_PER_UNIT
-    scales, half = (cells, cells, image.depth / _TURNS_PER_UNIT), 2 ** (_CURVE_BITS - 1)
+    scales, half = (
+        (cells, cells, image.max_abs_n_minus_one / _TURNS_PER_UNIT),
+        2 ** (_CURVE_BITS - 1),
+    )
     keys = np.zeros(len(footprints), np.int64)
     for first in range(0, len(footprints), _CHUNKS_IN_CACHE):
         own = slice(first, first + _CHUNKS_IN_CACHE)

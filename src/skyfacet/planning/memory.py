@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
-from skyfacet.planning.boxes import Boxes, Floats
-from skyfacet.planning.request import Duties, Resources
+from skyfacet.planning.boxes import Floats, UvBoundingBoxes
+from skyfacet.planning.request import ExtraPassWork, WorkerResources
 from skyfacet.science.calibration.gain_sums import term_dtype
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
@@ -56,7 +56,7 @@ _SOLUTIONS = 24 * MIB  # a tile for each facet that is finishing
 _PEER = MIB // 4  # a connection to another worker
 
 
-def image_bytes(layout: Layout, units: Boxes) -> Floats:
+def image_bytes(layout: Layout, units: UvBoundingBoxes) -> Floats:
     """Return an upper bound on the bytes of all the subgrid images of each work unit."""
     towers = shapes.largest_towers(layout, units)
     # Each is rounded up to a fast size, and `towers.orders` is only their mean.
@@ -64,7 +64,7 @@ def image_bytes(layout: Layout, units: Boxes) -> Floats:
     return 16 * layout.covered_quanta**2 * towers.count * orders.prod(axis=0)
 
 
-def row_bytes(units: Boxes) -> Floats:
+def row_bytes(units: UvBoundingBoxes) -> Floats:
     """Return an upper bound on the bytes of each work unit's coordinates and other data by row."""
     return units.rows * np.where(units.may_have_rays, _ROW + _RAY, _ROW) + units.chunks * float(
         _CHUNK
@@ -76,7 +76,7 @@ def joined_bytes(sample_bytes: float) -> int:
     return 12 * max_joined_samples(sample_bytes)
 
 
-def chunk_sample_bytes(chunks: Boxes) -> Floats:
+def chunk_sample_bytes(chunks: UvBoundingBoxes) -> Floats:
     """Return an upper bound on the bytes of each chunk's samples, the least that a unit
     must hold.
     """
@@ -91,7 +91,7 @@ def tower_bytes(layout: Layout) -> int:
     return scratch_bytes(layout) + 48 * math.prod(layout.image_shape(largest_tower(layout)[0]))
 
 
-def term_bytes(footprints: NDArray[np.void], duties: Duties) -> int:
+def term_bytes(footprints: NDArray[np.void], duties: ExtraPassWork) -> int:
     """Return the bytes that each row adds to a gridder's output in a gain solve."""
     if not duties.solving:
         return 0
@@ -125,7 +125,7 @@ def spectrum_bytes(layout: Layout) -> int:
     return 16 * math.prod(layout.spectrum_shape)
 
 
-def duty_bytes(image: ImageGeometry, chunks: Boxes, duties: Duties) -> int:
+def duty_bytes(image: ImageGeometry, chunks: UvBoundingBoxes, duties: ExtraPassWork) -> int:
     """Return the bytes that a gridder needs for imaging weights and for subtracting a model.
 
     A unit's patches of density are no larger than its subgrid images, nor a shard than a facet.
@@ -135,7 +135,7 @@ def duty_bytes(image: ImageGeometry, chunks: Boxes, duties: Duties) -> int:
     return duties.weighting * (8 * samples + tiles + _WEIGHING) + duties.subtracting * 16 * samples
 
 
-def calibration_bytes(chunks: Boxes, duties: Duties, term_bytes: int) -> int:
+def calibration_bytes(chunks: UvBoundingBoxes, duties: ExtraPassWork, term_bytes: int) -> int:
     """Return the bytes that a gridder needs for applying gains and for solving them."""
     samples = min(int(chunks.visibilities.max()), LARGEST_CHUNK)
     rows = min(int(chunks.rows.max()), samples)
@@ -144,7 +144,7 @@ def calibration_bytes(chunks: Boxes, duties: Duties, term_bytes: int) -> int:
     return duties.correcting * correcting + bool(duties.solving) * solving
 
 
-def facet_bytes(layout: Layout, slots: int, duties: Duties) -> int:
+def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
     """Return the bytes of one facet with `slots` spectra, and of its model if the pass
     subtracts.
     """
@@ -173,14 +173,14 @@ def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: 
     return is_comfortable or each == math.ceil(facets / workers)
 
 
-def facet_worker_bytes(facets: int, resources: Resources, facet: int, overhead: int) -> int:
+def facet_worker_bytes(facets: int, resources: WorkerResources, facet: int, overhead: int) -> int:
     """Bound the busiest facet worker, until facets move. See `can_spare_leader`."""
     workers = resources.facet_workers
     workers -= can_spare_leader(facets, workers, resources.facet_memory, facet, overhead)
     return PROCESS_BYTES + overhead + math.ceil(facets / workers) * facet
 
 
-def shard_bytes(layout: Layout, duties: Duties) -> int:
+def shard_bytes(layout: Layout, duties: ExtraPassWork) -> int:
     """Return the bytes of a facet's sums for gains, with the copy that is being saved or loaded."""
     if not duties.solving:
         return 0
@@ -188,7 +188,7 @@ def shard_bytes(layout: Layout, duties: Duties) -> int:
     return 2 * intervals * duties.interval_bytes
 
 
-def solver_bytes(duties: Duties) -> int:
+def solver_bytes(duties: ExtraPassWork) -> int:
     """Return the bytes that a facet worker needs to solve for one interval's gains."""
     if not duties.solving:
         return 0

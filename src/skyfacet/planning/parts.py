@@ -28,7 +28,7 @@ from skyfacet.planning.groups import batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
-from skyfacet.planning.request import Duties, Options, Resources
+from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform.layout import Layout
 
@@ -60,8 +60,8 @@ TooLarge = Callable[[NDArray[np.void]], NDArray[np.bool_]]
 def plan_with_parts(
     image: ImageGeometry,
     whole: NDArray[np.void] | Iterable[NDArray[np.void]],
-    resources: Resources,
-    options: Options,
+    resources: WorkerResources,
+    options: PlanOptions,
     sampling: Callable[[ChunkOrPart], Sampling],
     weights: Callable[[ChunkOrPart], Chunk] | None = None,
 ) -> Plan:
@@ -96,7 +96,7 @@ def plan_with_parts(
     return numbering.joined().named_in(plan)
 
 
-def _resources_left(duties: Duties, resources: Resources) -> Resources:
+def _resources_left(duties: ExtraPassWork, resources: WorkerResources) -> WorkerResources:
     """Return the resources less the gridders' memory that weighting, subtracting or
     gains will use.
     """
@@ -106,7 +106,7 @@ def _resources_left(duties: Duties, resources: Resources) -> Resources:
 
 
 def too_large(
-    found: NDArray[np.void], image: ImageGeometry, resources: Resources
+    found: NDArray[np.void], image: ImageGeometry, resources: WorkerResources
 ) -> NDArray[np.bool_]:
     """Return a mask of the chunks that would not fit in a gridder's memory, even alone.
 
@@ -120,17 +120,17 @@ def too_large(
         u, v, w = (some["high"][:, axis] - some["low"][:, axis].astype(float) for axis in range(3))
         cells = image.size * image.pixel
         area = (cells * u + _MARGIN_CELLS) * (cells * v + _MARGIN_CELLS)
-        images = _CELL_BYTES * area * (1 + 2 * image.depth * w / _PLANE_SLABS)
+        images = _CELL_BYTES * area * (1 + 2 * image.max_abs_n_minus_one * w / _PLANE_SLABS)
         samples = some["rows"] * (_ROW_BYTES + _SAMPLE_BYTES * some["channels"].astype(float))
         suspect = (images > _IMAGE_SHARE * room) | (samples > _SAMPLE_SHARE * room)
         out[first : first + _JUDGED_AT_ONCE] = suspect
-        deep[first : first + _JUDGED_AT_ONCE] = 2 * image.depth * w > max_slabs
+        deep[first : first + _JUDGED_AT_ONCE] = 2 * image.max_abs_n_minus_one * w > max_slabs
     if out.any():
         out[out] = _memory_needed(found[out], image, resources) > room
     return out | deep
 
 
-def _max_slabs(image: ImageGeometry, resources: Resources) -> float:
+def _max_slabs(image: ImageGeometry, resources: WorkerResources) -> float:
     """Return the greatest depth in w, in slabs, that a chunk may have before it is cut into parts.
 
     A deeper one makes facets fold planes again, which matters only if the image is vast.
@@ -142,14 +142,19 @@ def _max_slabs(image: ImageGeometry, resources: Resources) -> float:
     return _PLANE_SLABS * max(planes - 1, 2)
 
 
-def _memory_needed(found: NDArray[np.void], image: ImageGeometry, resources: Resources) -> Floats:
+def _memory_needed(
+    found: NDArray[np.void], image: ImageGeometry, resources: WorkerResources
+) -> Floats:
     """Estimate the gridder's memory that each chunk needs. The footprints may be overwritten."""
-    faceting = next(candidate_facetings(image, resources, Options()))
-    faceting = with_support(faceting, SUPPORTS[-1], Options().accuracy)
+    faceting = next(candidate_facetings(image, resources, PlanOptions()))
+    faceting = with_support(faceting, SUPPORTS[-1], PlanOptions().accuracy)
     deepest = 0.9 * MAX_SLABS / faceting.cells_per_wavelength[2]  # rows beyond may be flagged
     for side in ("low", "high"):
         found[side][:, 2] = found[side][:, 2].clip(-deepest, deepest)
-    boxes, corner = chunk_boxes(faceting, found), (faceting.cells, faceting.cells, MAX_SLABS)
+    boxes, corner = (
+        chunk_boxes(faceting, found),
+        (faceting.grid_cells_across, faceting.grid_cells_across, MAX_SLABS),
+    )
     images = [
         memory.image_bytes(
             Layout(

@@ -55,7 +55,7 @@ class Plan:
         """
         return self.chunks[self.edges[index] : self.edges[index + 1]]
 
-    def members(self, index: int) -> list[ChunkOrPart]:
+    def unit_chunks_and_parts(self, index: int) -> list[ChunkOrPart]:
         """List a unit's chunks, with a part in the place of each chunk that it has only part of."""
         members, start = self.unit(index).tolist(), self.edges[index]
         own = slice(*self.part_places.searchsorted(self.edges[index : index + 2]))

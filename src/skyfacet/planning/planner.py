@@ -13,14 +13,14 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
-from skyfacet.planning.boxes import AXES, SLAB, Boxes, chunk_boxes
+from skyfacet.planning.boxes import AXES, SLAB, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
 from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
 from skyfacet.planning.groups import ChunkGroups, curve_keys
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.request import Duties, Options, Resources
-from skyfacet.planning.units import Cutter, Partition
+from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
+from skyfacet.planning.units import UnitPartition, WorkUnitCutter
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Faceting, Layout
 
@@ -48,8 +48,8 @@ _READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close
 def make_plan(
     image: ImageGeometry,
     footprints: NDArray[np.void] | Iterable[NDArray[np.void]],
-    resources: Resources,
-    options: Options = Options(),  # noqa: B008 (frozen)
+    resources: WorkerResources,
+    options: PlanOptions = PlanOptions(),  # noqa: B008 (frozen)
 ) -> Plan:
     """Plan an invert or a predict: choose its layout, and cut the chunks into work units.
 
@@ -85,7 +85,9 @@ def make_plan(
     raise _too_little_memory_error(image, resources, enough, options.duties)
 
 
-def _require_enough_slots(plan: Plan, given: Resources, fit: Callable[[Resources], Plan]) -> None:
+def _require_enough_slots(
+    plan: Plan, given: WorkerResources, fit: Callable[[WorkerResources], Plan]
+) -> None:
     """Raise if facets have too little memory for their w-planes, and would mostly repeat FFTs."""
     hosts = min(given.facet_workers, plan.layout.facet_count)
     threads = hosts * min(memory.FOLD_THREADS, math.ceil(given.gridders / given.facet_workers))
@@ -108,7 +110,7 @@ def _require_enough_slots(plan: Plan, given: Resources, fit: Callable[[Resources
 
 
 def _nearest_fit(
-    image: ImageGeometry, groups: ChunkGroups, options: Options, resources: Resources
+    image: ImageGeometry, groups: ChunkGroups, options: PlanOptions, resources: WorkerResources
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
@@ -124,7 +126,7 @@ def _nearest_fit(
 
 
 def _plan_on(
-    faceting: Faceting, groups: ChunkGroups, options: Options, resources: Resources
+    faceting: Faceting, groups: ChunkGroups, options: PlanOptions, resources: WorkerResources
 ) -> Plan:
     """Plan with one choice of facets, by choosing the layout and the units in turn until they
     agree.
@@ -139,7 +141,7 @@ def _plan_on(
         )
 
     supports = SUPPORTS if options.support is None else (options.support,)
-    layout = search(supports[-1]).guess()
+    layout = search(supports[-1]).initial_layout()
     plans: dict[Layout, Plan] = {}
     while layout not in plans and len(plans) < _MAX_CUTS:
         units = search(layout.support).cut(layout)
@@ -157,7 +159,7 @@ def _plan_on(
     )
 
 
-def _core_seconds(plan: Plan, resources: Resources) -> float:
+def _core_seconds(plan: Plan, resources: WorkerResources) -> float:
     faulting = _faulting_seconds(plan.layout, min(plan.unit_count, resources.gridders))
     return float(plan.costs.sum()) + plan.fold_seconds + faulting
 
@@ -182,12 +184,16 @@ class _LayoutSearch:
     """The search for the best layout and work units, for one choice of facets and kernel."""
 
     def __init__(
-        self, faceting: Faceting, groups: ChunkGroups, resources: Resources, options: Options
+        self,
+        faceting: Faceting,
+        groups: ChunkGroups,
+        resources: WorkerResources,
+        options: PlanOptions,
     ) -> None:
         self._faceting, self._resources, self._subgrids = faceting, resources, options.subgrids
         self._groups = groups
         self._chunks = chunks = chunk_boxes(faceting, groups.footprints, groups.sizes)
-        self._widest = _widest(chunks, 256)
+        self._widest = _chunks_with_largest_subgrids(chunks, 256)
         self._facets_each = math.ceil(faceting.facet_count / resources.facet_workers)
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES
@@ -208,13 +214,13 @@ class _LayoutSearch:
             _FAULTING_SHARE * seconds / costs.FRESH_BYTE,
         )
 
-    def guess(self) -> Layout:
+    def initial_layout(self) -> Layout:
         """Choose the layout that would be best if every chunk were a unit."""
         return self._best_layout(self._chunks.thinned(_TRIAL_CHUNKS), refolding=False)[1]
 
-    def cut(self, layout: Layout) -> Partition:
+    def cut(self, layout: Layout) -> UnitPartition:
         budget, gridders = self._unit_memory_budget(layout), self._resources.gridders
-        return Cutter(
+        return WorkUnitCutter(
             budget.costs,
             self._chunks,
             gridders,
@@ -222,12 +228,12 @@ class _LayoutSearch:
             budget.images,
             self._terms,
             self._by_planes(layout),
-        ).cut(Partition.whole(len(self._chunks)))
+        ).cut(UnitPartition.whole(len(self._chunks)))
 
-    def best(self, units: Partition) -> tuple[tuple[float, ...], Layout]:
+    def best(self, units: UnitPartition) -> tuple[tuple[float, ...], Layout]:
         return self._best_layout(units.boxes(self._chunks))
 
-    def plan(self, layout: Layout, units: Partition) -> Plan:
+    def plan(self, layout: Layout, units: UnitPartition) -> Plan:
         boxes = units.boxes(self._chunks)
         each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
         images = math.ceil((each + terms).max())
@@ -271,13 +277,15 @@ class _LayoutSearch:
             sizes=boxes.visibilities.astype(np.int64),
         )
 
-    def _reading_order(self, units: Partition, batched: NDArray[np.bool_]) -> NDArray[np.uint32]:
+    def _reading_order(
+        self, units: UnitPartition, batched: NDArray[np.bool_]
+    ) -> NDArray[np.uint32]:
         """Order each unit's chunks as they are stored, unless it runs its towers several times.
 
         Then they follow a space-filling curve, so that each batch fills only a part of the towers.
         The sub-bands of the same rows stay together and in order, so that their rays can be joined.
         """
-        owners = units.owners
+        owners = units.unit_of_each_chunk
         order = units.order[np.lexsort((units.order, owners))]
         if not batched.any():
             return order
@@ -295,7 +303,7 @@ class _LayoutSearch:
         widths: tuple[int, ...] = _SUBGRID_TILES
         if self._subgrids is not None:
             side = _side_of(self._subgrids)
-            widths = (math.ceil(self._faceting.cells / side / TILE),)
+            widths = (math.ceil(self._faceting.grid_cells_across / side / TILE),)
         for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
             for tiles in widths:
                 yield Layout(
@@ -307,7 +315,7 @@ class _LayoutSearch:
                 )
 
     def _best_layout(
-        self, units: Boxes, refolding: bool = True
+        self, units: UvBoundingBoxes, refolding: bool = True
     ) -> tuple[tuple[float, ...], Layout]:
         """Find the cheapest layout for these units, with its rank, which ends in its core-seconds.
 
@@ -366,7 +374,7 @@ class _LayoutSearch:
         return (room / self._facets_each - bare) // (one - bare)
 
     def _slots_and_folds(
-        self, layout: Layout, units: Boxes, overhead: int = 0
+        self, layout: Layout, units: UvBoundingBoxes, overhead: int = 0
     ) -> tuple[int, float]:
         """Choose how many spectra a facet holds, and estimate how many plane FFTs that leads to."""
         first, last = shapes.plane_range(layout, units)
@@ -395,7 +403,7 @@ def _side_of(subgrids: int) -> int:
     return side
 
 
-def _widest(boxes: Boxes, count: int) -> Boxes:
+def _chunks_with_largest_subgrids(boxes: UvBoundingBoxes, count: int) -> UvBoundingBoxes:
     """Pick the chunks that are likely to have the largest subgrid images."""
     chosen = []
     for size in (boxes.chunk_area, boxes.chunk_area * (boxes.spans[SLAB] + 8)):
@@ -403,7 +411,7 @@ def _widest(boxes: Boxes, count: int) -> Boxes:
     return boxes.take(np.union1d(*chosen))
 
 
-def _memory_overrun(plan: Plan, resources: Resources) -> float:
+def _memory_overrun(plan: Plan, resources: WorkerResources) -> float:
     worst = max(
         plan.gridder_bytes / resources.gridder_memory,
         plan.facet_worker_bytes / resources.facet_memory,
@@ -419,7 +427,7 @@ def _cap_for(peak: int, cap: int) -> int:
 
 
 def _too_little_memory_error(
-    image: ImageGeometry, given: Resources, enough: Resources, duties: Duties
+    image: ImageGeometry, given: WorkerResources, enough: WorkerResources, duties: ExtraPassWork
 ) -> BadInputError:
     raises = [
         f"each {worker} at least {needs // MIB:,} MiB instead of {has // MIB:,}"

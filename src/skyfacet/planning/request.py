@@ -7,7 +7,7 @@ from skyfacet.science.calibration.gain_sums import interval_bytes
 
 
 @dataclass(frozen=True)
-class Resources:
+class WorkerResources:
     """The workers that will share a pass. Memory is the cap on one process, in bytes."""
 
     gridders: int
@@ -17,7 +17,7 @@ class Resources:
 
 
 @dataclass(frozen=True)
-class Duties:
+class ExtraPassWork:
     """The work that a pass does beyond a plain invert or predict, for which it needs
     more memory.
     """
@@ -39,11 +39,11 @@ class Duties:
 
 
 @dataclass(frozen=True)
-class Options:
+class PlanOptions:
     """The accuracy that a plan must reach, and any choices that the user has fixed."""
 
     accuracy: float = 1e-6
     facets: int | None = None  # in all, so a square number; None lets the planner choose
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
-    duties: Duties = field(default_factory=Duties)
+    duties: ExtraPassWork = field(default_factory=ExtraPassWork)
     support: int | None = None  # of the kernel, 8 or 10 cells; None lets the planner choose

@@ -17,8 +17,8 @@ from skyfacet.planning.boxes import (
     RADIUS,
     SLAB,
     SLOPE,
-    Boxes,
     Floats,
+    UvBoundingBoxes,
     slope_across,
     steps_per_cell,
 )
@@ -34,7 +34,7 @@ _MIN_ROWS_TO_MERGE = MARGIN_NODES**2  # fewer are fewer than the rays of the sma
 
 
 @dataclass(frozen=True)
-class Towers:
+class TowerEstimates:
     """The estimated number and size of each work unit's w-towers.
 
     The last axis of every array is the unit.
@@ -52,7 +52,9 @@ class Towers:
         return self.count / self.planes * self.cells.prod(axis=0)
 
 
-def plane_range(layout: Layout, boxes: Boxes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+def plane_range(
+    layout: Layout, boxes: UvBoundingBoxes
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the first and the last w-plane of each box."""
     first, last = (
         ((slabs - layout.low[SLAB]) // layout.plane_slabs).astype(np.int64)
@@ -61,7 +63,7 @@ def plane_range(layout: Layout, boxes: Boxes) -> tuple[NDArray[np.int64], NDArra
     return first, last
 
 
-def lattice_points(layout: Layout, boxes: Boxes) -> Floats:
+def lattice_points(layout: Layout, boxes: UvBoundingBoxes) -> Floats:
     """Estimate the points of the lattices that all of each unit's rays would need."""
     low, high, spans = boxes.low, boxes.high, boxes.spans
     fineness = max(MIN_OVERSAMPLING, layout.w_oversampling)
@@ -75,18 +77,20 @@ def lattice_points(layout: Layout, boxes: Boxes) -> Floats:
     return (across + kinds * MARGIN_NODES) * (up + MARGIN_NODES) * along
 
 
-def towers(layout: Layout, boxes: Boxes, merged: NDArray[np.bool_] | bool = False) -> Towers:
+def estimate_towers(
+    layout: Layout, boxes: UvBoundingBoxes, merged: NDArray[np.bool_] | bool = False
+) -> TowerEstimates:
     """Estimate the number and size of each work unit's w-towers.
 
     `merged` says whether its rays go through a lattice.
     """
     rays = boxes.steps > 0
-    return _towers(
+    return _estimate_towers(
         layout, boxes, rays * np.where(merged, 12, 8), np.where(merged, MARGIN_NODES / 2, 0), 0
     )
 
 
-def largest_towers(layout: Layout, boxes: Boxes) -> Towers:
+def largest_towers(layout: Layout, boxes: UvBoundingBoxes) -> TowerEstimates:
     """Return upper bounds on the number of each unit's w-towers, and on the area of
     their images.
     """
@@ -94,18 +98,18 @@ def largest_towers(layout: Layout, boxes: Boxes) -> Towers:
     may_merge = rays & (boxes.rows >= _MIN_ROWS_TO_MERGE)
     steepest = np.maximum(-boxes.low[SLOPE], boxes.high[SLOPE])
     slabs = np.where(may_merge, MARGIN_SLABS, np.minimum(END_STEPS * steepest + 1, MARGIN_SLABS))
-    return _towers(
+    return _estimate_towers(
         layout, boxes, np.where(may_merge, MARGIN_CELLS, END_STEPS) * rays, slabs * rays, 1
     )
 
 
-def _towers(
+def _estimate_towers(
     layout: Layout,
-    boxes: Boxes,
+    boxes: UvBoundingBoxes,
     margin_cells: NDArray[Any],
     margin_slabs: NDArray[Any],
     caution: int,
-) -> Towers:
+) -> TowerEstimates:
     """Estimate each unit's w-towers, with `caution` 0 for the expected and 1 for the worst case."""
     low, high, spans = boxes.low, boxes.high, boxes.spans
     extra = 2 * margin_cells + TILE * (1 + caution)
@@ -162,5 +166,5 @@ def _towers(
         rows_each /= occupied
         cells *= np.minimum(1, (rows_each - 1) / (rows_each + 1) + (track / 2 + TILE) / cells)
         count = count * occupied
-    orders = (cells + 2 * layout.bleed(reach) + 2) / layout.period
-    return Towers(count, planes, layers, cells + layout.support - 1, orders)
+    orders = (cells + 2 * layout.contribution_spread_cells(reach) + 2) / layout.period
+    return TowerEstimates(count, planes, layers, cells + layout.support - 1, orders)

@@ -9,7 +9,7 @@ from skyfacet.data.chunks import footprints
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
-from skyfacet.planning.request import Options, Resources
+from skyfacet.planning.request import PlanOptions, WorkerResources
 
 
 def task_plan(sizes: NDArray[np.int64], seconds: NDArray[np.float64], gridder_bytes: int) -> Plan:
@@ -24,8 +24,8 @@ def task_plan(sizes: NDArray[np.int64], seconds: NDArray[np.float64], gridder_by
         gridder_bytes: the peak memory of a gridder that does one.
     """
     one_sample = footprints(np.zeros((1, 3)), [np.ones(1)])
-    resources = Resources(1, 1, 2**32, 2**32)
-    smallest = make_plan(ImageGeometry(32, 1e-6), one_sample, resources, Options(facets=1))
+    resources = WorkerResources(1, 1, 2**32, 2**32)
+    smallest = make_plan(ImageGeometry(32, 1e-6), one_sample, resources, PlanOptions(facets=1))
     return replace(
         smallest,
         visibilities=int(sizes.sum()),

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning import memory, shapes
-from skyfacet.planning.boxes import AXES, RADIUS, SLAB, Boxes, Floats
+from skyfacet.planning.boxes import AXES, RADIUS, SLAB, Floats, UvBoundingBoxes
 from skyfacet.planning.costs import CostModel
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
@@ -43,7 +43,7 @@ Indices = NDArray[np.int64]
 
 
 @dataclass(frozen=True)
-class Partition:
+class UnitPartition:
     """A division of some chunks into work units."""
 
     order: NDArray[np.uint32]  # chunk indices, unit after unit
@@ -62,11 +62,11 @@ class Partition:
         return np.concatenate([[0], self.sizes.cumsum()])
 
     @property
-    def owners(self) -> Indices:
+    def unit_of_each_chunk(self) -> Indices:
         """The number of the work unit that each chunk in `order` belongs to."""
         return np.arange(len(self.sizes)).repeat(self.sizes)
 
-    def boxes(self, chunks: Boxes) -> Boxes:
+    def boxes(self, chunks: UvBoundingBoxes) -> UvBoundingBoxes:
         return chunks.merged(self.order, self.edges[:-1])
 
     def only(self, chosen: NDArray[np.bool_]) -> Self:
@@ -82,7 +82,7 @@ class Partition:
         """Split each work unit in two: first its chunks that are not `upper`, and then those that
         are.
         """
-        halves = 2 * self.owners + upper
+        halves = 2 * self.unit_of_each_chunk + upper
         sizes = np.bincount(halves, minlength=2 * len(self.sizes))
         return type(self)(self.order[np.argsort(halves, kind="stable")], sizes)
 
@@ -100,7 +100,7 @@ class Partition:
 
 
 @dataclass(frozen=True)
-class Cutter:
+class WorkUnitCutter:
     """A k-d tree that cuts chunks into work units, halving them until none is worth halving.
 
     Attributes:
@@ -114,16 +114,16 @@ class Cutter:
     """
 
     costs: CostModel
-    chunks: Boxes
+    chunks: UvBoundingBoxes
     gridders: int
     row_bytes: float
     image_bytes: float
     term_bytes: int
     by_planes: bool
 
-    def cut(self, start: Partition) -> Partition:
+    def cut(self, start: UnitPartition) -> UnitPartition:
         """Cut these units further, and put them in the order to hand them out."""
-        finished: list[Partition] = []
+        finished: list[UnitPartition] = []
         finished_seconds = 0.0
         units, boxes = start, start.boxes(self.chunks)
         seconds = self.costs.seconds(boxes)
@@ -146,12 +146,12 @@ class Cutter:
             kept = worth.repeat(2)
             units, boxes = halves.only(kept), half_boxes.take(np.flatnonzero(kept))
             seconds = half_seconds[kept]
-        return self._order_and_balance(Partition.joined(finished))
+        return self._order_and_balance(UnitPartition.joined(finished))
 
-    def _outbox_bytes(self, units: Boxes) -> Floats:
+    def _outbox_bytes(self, units: UvBoundingBoxes) -> Floats:
         return memory.image_bytes(self.costs.layout, units) + units.rows * float(self.term_bytes)
 
-    def _too_large(self, units: Boxes) -> NDArray[np.bool_]:
+    def _too_large(self, units: UvBoundingBoxes) -> NDArray[np.bool_]:
         tiles = ((units.spans[:2] + 2 * MARGIN_CELLS) / TILE + 2).prod(axis=0)
         slabs = units.spans[SLAB] + 2 * (self.costs.layout.plane_slabs + MARGIN_SLABS)
         return (
@@ -176,7 +176,7 @@ class Cutter:
             worth |= (seconds > min(part * share / sweeps, longest)) & (halved < price * seconds)
         return worth
 
-    def _best_halves(self, units: Partition, balance: float) -> Partition:
+    def _best_halves(self, units: UnitPartition, balance: float) -> UnitPartition:
         """Halve each unit, which must have two chunks or more, where that costs least."""
         count = len(units.sizes)
         sample = units.sampled(max(_MIN_TRIAL_CHUNKS, _TRIAL_CHUNKS // count))
@@ -201,13 +201,13 @@ class Cutter:
         return (twice + 1).view(np.int64) * 2.0**-52 if axis == RADIUS else twice / 2
 
     def _best_cuts(
-        self, sample: Partition, stands_for: Floats, balance: float
+        self, sample: UnitPartition, stands_for: Floats, balance: float
     ) -> tuple[Indices, Floats]:
         """Choose an axis and a place on it for each unit, by sorting its chunks into bins.
 
         Bins are powers of two wide, so that cuts in direction fall on the edges that ingest made.
         """
-        count, starts, owners = len(sample.sizes), sample.edges[:-1], sample.owners
+        count, starts, owners = len(sample.sizes), sample.edges[:-1], sample.unit_of_each_chunk
         chunks = self.chunks.take(sample.order)
         shape = _ARRIVAL + 1, count, _BINS
         bounds = np.full((len(chunks.bounds), *shape), -np.inf)
@@ -230,11 +230,13 @@ class Cutter:
                 out[:, axis, unit, place] = reducer.reduceat(values.take(order, 1), firsts, axis=1)
 
         # A cut follows each bin that has chunks, but for the last of them.
-        occupied = Boxes(bounds, counts).chunks > 0
+        occupied = UvBoundingBoxes(bounds, counts).chunks > 0
         possible = occupied & (occupied.cumsum(axis=2) < occupied.sum(axis=2, keepdims=True))
         cuts = np.flatnonzero(possible)
         counts *= stands_for[:, None]
-        halves = Boxes(_either_side(np.maximum, bounds, cuts), _either_side(np.add, counts, cuts))
+        halves = UvBoundingBoxes(
+            _either_side(np.maximum, bounds, cuts), _either_side(np.add, counts, cuts)
+        )
         # A half that is still too broad will need more cuts, each with its price.
         excess = np.maximum(self._outbox_bytes(halves) / self.image_bytes, 1)
         seconds = (self.costs.seconds(halves, any_lattice_fits=True) * excess**0.5).reshape(2, -1)
@@ -243,7 +245,7 @@ class Cutter:
         axes, bins = np.divmod(scores.swapaxes(0, 1).reshape(count, -1).argmin(axis=1), _BINS)
         return axes, places[axes, np.arange(count), bins]
 
-    def _order_and_balance(self, units: Partition) -> Partition:
+    def _order_and_balance(self, units: UnitPartition) -> UnitPartition:
         """Put units in order, and halve those that would still be running when the rest had ended.
 
         The costliest go first, but plane by plane if facets cannot hold every plane's spectrum.
@@ -271,7 +273,7 @@ class Cutter:
             saved = np.minimum(overrun[late], seconds[late] - both.max(axis=1))
             price = (both.sum(axis=1) - seconds[late]) * late.sum() / self.gridders
             late[late] = worth = price < saved
-            units = Partition.joined([units.only(~late), halves.only(worth.repeat(2))])
+            units = UnitPartition.joined([units.only(~late), halves.only(worth.repeat(2))])
         return units
 
 

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar, Concatenate, ParamSpec, Protocol, TypeVar
 
-from skyfacet.runtime.shared_memory import Buffers
+from skyfacet.runtime.shared_memory import ReplyBufferPool
 from skyfacet.store import Store
 
 T = TypeVar("T")
@@ -39,7 +39,7 @@ class FencedError(Exception):
     """The worker has heard from a later coordinator, and did not carry the request out."""
 
 
-class Role(Protocol):
+class WorkerRole(Protocol):
     """The interface of a kind of worker, such as a gridder.
 
     The runtime makes one instance in each process that it starts.
@@ -48,7 +48,7 @@ class Role(Protocol):
     ROLE: ClassVar[str]
     """The name of the role in logs, and of the resource that a node offers for it."""
     THREAD_POOLS: ClassVar[Mapping[str, int]]
-    """The number of threads in each pool that serves calls: see `served_by`."""
+    """The number of threads in each pool that serves calls: see `served_by_thread_pool`."""
     CACHE_PUTS: ClassVar[bool]
     """Whether the objects that this kind of worker writes should stay in the page cache."""
 
@@ -62,13 +62,13 @@ class Runtime(Protocol):
     """
 
     @property
-    def reply_buffers(self) -> Buffers | None:
+    def reply_buffers(self) -> ReplyBufferPool | None:
         """The shared memory for peers' replies, or None if this runtime's workers share none."""
 
     def nodes(self) -> dict[str, str]:
         """Return the name of each live node, by an id that changes whenever the node rejoins."""
 
-    def start(self, role: type[Role], name: str, node_id: str, memory: int) -> None:
+    def start(self, role: type[WorkerRole], name: str, node_id: str, memory: int) -> None:
         """Start a worker with a cap of `memory` bytes. It outlives the calling process.
 
         Raises `TransportError` if the request was not accepted.
@@ -109,12 +109,12 @@ class FencedWorker:
                 if fence < self._fence:
                     raise FencedError
                 self._fence = fence
-                if pool_of(bound) == CONTROL_POOL:
+                if thread_pool_of(bound) == CONTROL_POOL:
                     return bound(*args, **kwargs)
         return bound(*args, **kwargs)
 
 
-class OpenCalls:
+class PendingCalls:
     """One process's unanswered calls, by worker, so that they can be given up."""
 
     MAX_REMEMBERED = 10_000
@@ -173,7 +173,7 @@ def name_of_process(pid: int) -> str | None:
     return None
 
 
-def served_by(pool: str) -> Callable[[F], F]:
+def served_by_thread_pool(pool: str) -> Callable[[F], F]:
     """Serve a worker's method from a separate pool of threads, so that work cannot delay it."""
 
     def mark(method: F) -> F:
@@ -183,7 +183,7 @@ def served_by(pool: str) -> Callable[[F], F]:
     return mark
 
 
-def pool_of(method: Callable[..., Any]) -> str:
+def thread_pool_of(method: Callable[..., Any]) -> str:
     """Return the name of the pool of threads that serves a worker's method."""
     return getattr(method, "thread_pool", DEFAULT_POOL)
 

@@ -19,16 +19,16 @@ from skyfacet.runtime import (
     NODE_LABEL,
     FencedWorker,
     Method,
-    OpenCalls,
     P,
-    Role,
+    PendingCalls,
     T,
     TransportError,
+    WorkerRole,
     name_this_process,
-    pool_of,
+    thread_pool_of,
     use,
 )
-from skyfacet.runtime.shared_memory import Buffers
+from skyfacet.runtime.shared_memory import ReplyBufferPool
 from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
 
@@ -39,12 +39,12 @@ NAMESPACE = "skyfacet"
 class RayRuntime:
     """A `Runtime` for a process that is attached to Ray. Its workers open the given store."""
 
-    reply_buffers = Buffers()
+    reply_buffers = ReplyBufferPool()
 
     def __init__(self, store_url: str, identity: str, fence: int | None = None) -> None:
         self._store, self._fence = (store_url, identity), fence
         self._handles: dict[str, ActorHandle] = {}
-        self._calls = OpenCalls()
+        self._calls = PendingCalls()
 
     @staticmethod
     def attach(head: str, host: str, folder: str) -> None:
@@ -57,7 +57,7 @@ class RayRuntime:
         alive = (each for each in ray.nodes() if each["Alive"])
         return {each["NodeID"]: each["Labels"].get(NODE_LABEL) for each in alive}
 
-    def start(self, role: type[Role], name: str, node_id: str, memory: int) -> None:
+    def start(self, role: type[WorkerRole], name: str, node_id: str, memory: int) -> None:
         place = {"label_selector": {"ray.io/node-id": node_id}, "resources": {role.ROLE: 1}}
         try:
             actor = _actor_class(role).options(name=name, lifetime="detached", **place)
@@ -128,7 +128,7 @@ def _actor_class(role: Any) -> Any:
         return method if pool == DEFAULT_POOL else ray.method(concurrency_group=pool)(method)
 
     methods = {
-        name: forward(name, pool_of(method))
+        name: forward(name, thread_pool_of(method))
         for name, method in inspect.getmembers(role, inspect.isfunction)
         if not name.startswith("_")
     }

@@ -34,7 +34,7 @@ MAX_BUFFERS = 128  # of one process; each takes two file descriptors
 _ALIGNMENT = 64
 
 
-class Address(NamedTuple):
+class SharedBufferAddress(NamedTuple):
     """The address by which another process on this machine can open a shared buffer."""
 
     network: str
@@ -44,18 +44,18 @@ class Address(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Placed:
+class SharedMemoryReply:
     """A reply whose arrays have been written into the caller's shared memory."""
 
     pickled: bytes
     spans: list[tuple[int, int]]  # where each array starts and stops
 
 
-def place(reply: Any, address: Address) -> Any:
+def copy_reply_to_shared_buffer(reply: Any, address: SharedBufferAddress) -> Any:
     """Copy a reply's arrays into the caller's shared buffer, or return it unchanged if
     that fails.
     """
-    if address.network != _network():
+    if address.network != _network_namespace_id():
         return reply
     arrays: list[pickle.PickleBuffer] = []
     pickled, spans, end = pickle.dumps(reply, 5, buffer_callback=arrays.append), [], 0
@@ -63,14 +63,14 @@ def place(reply: Any, address: Address) -> Any:
         start = end + -end % _ALIGNMENT
         spans.append((start, end := start + array.raw().nbytes))
     if end <= CAPACITY:
-        with suppress(OSError), _opened(address) as file:
+        with suppress(OSError), _open_peer_buffer(address) as file:
             copied = zip(arrays, spans, strict=True)
             if all(os.pwrite(file, each.raw(), at) == stop - at for each, (at, stop) in copied):
-                return Placed(pickled, spans)
+                return SharedMemoryReply(pickled, spans)
     return reply
 
 
-class Buffer:
+class SharedReplyBuffer:
     """The shared memory for one reply. It is closed when nothing refers to it."""
 
     def __init__(self) -> None:
@@ -78,12 +78,12 @@ class Buffer:
         descriptor = os.memfd_create(name)
         weakref.finalize(self, os.close, descriptor)
         os.ftruncate(descriptor, CAPACITY)
-        self.address = Address(_network(), os.getpid(), descriptor, name)
+        self.address = SharedBufferAddress(_network_namespace_id(), os.getpid(), descriptor, name)
         self.memory = mmap.mmap(descriptor, CAPACITY)
         self.resident = 0  # bytes: the most that any reply has filled
 
 
-class Buffers:
+class ReplyBufferPool:
     """A caller's pool of shared-memory buffers for replies. Threads may share them.
 
     Fresh pages cost more than the copy, so buffers are kept for later calls, while all together
@@ -92,19 +92,19 @@ class Buffers:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._idle: list[Buffer] = []
+        self._idle: list[SharedReplyBuffer] = []
         # The garbage collector may free a reply at any moment, so it takes no lock to say so.
-        self._freed = deque[tuple[Buffer, int]]()
-        self._all = weakref.WeakSet[Buffer]()
+        self._freed = deque[tuple[SharedReplyBuffer, int]]()
+        self._all = weakref.WeakSet[SharedReplyBuffer]()
         self._remote: set[str] = set()
         self._needed = self._most_needed = 0
 
-    def take(self, peer: str) -> Buffer | None:
+    def take(self, peer: str) -> SharedReplyBuffer | None:
         """Return a buffer to offer to the named worker, or None if it has no use for one."""
         with self._lock, suppress(OSError):
             self._collect()
             if peer not in self._remote and (self._idle or len(self._all) < MAX_BUFFERS):
-                buffer = self._idle.pop() if self._idle else Buffer()
+                buffer = self._idle.pop() if self._idle else SharedReplyBuffer()
                 self._all.add(buffer)
                 return buffer
         return None
@@ -114,7 +114,7 @@ class Buffers:
         with self._lock:
             self._remote.add(peer)
 
-    def open(self, buffer: Buffer, reply: Placed) -> Any:
+    def open(self, buffer: SharedReplyBuffer, reply: SharedMemoryReply) -> Any:
         """Rebuild a reply, with arrays that are views of the buffer."""
         size = reply.spans[-1][1] if reply.spans else 0
         memory = np.frombuffer(buffer.memory, np.uint8, size)
@@ -145,7 +145,7 @@ class Buffers:
 
 
 @contextmanager
-def _opened(address: Address) -> Iterator[int]:
+def _open_peer_buffer(address: SharedBufferAddress) -> Iterator[int]:
     """Open another process's shared buffer for writing, after checking that it is still that
     buffer. Its process and descriptor may by now be something else's.
     """
@@ -161,7 +161,7 @@ def _opened(address: Address) -> Iterator[int]:
 
 
 @cache
-def _network() -> str:
+def _network_namespace_id() -> str:
     """Identify this kernel and its network namespace, to tell whether two workers are on one node.
 
     Nodes that differ in either are apart.

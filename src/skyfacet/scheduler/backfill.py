@@ -9,7 +9,7 @@ from collections.abc import Collection
 
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.placement import is_small
-from skyfacet.scheduler.schedule import Attempt, Release, Schedule
+from skyfacet.scheduler.schedule import ReleaseAttemptOrder, Schedule, UnitAttempt
 
 LONG_UNIT = 2.0
 """The estimated seconds above which a unit may be cancelled to let a small run in."""
@@ -29,7 +29,7 @@ class Backfill:
         self._credit = math.inf  # gridder-seconds
         self._last = now
 
-    def barred(self, gridder: Worker) -> Collection[Schedule]:
+    def runs_barred_from(self, gridder: Worker) -> Collection[Schedule]:
         """Return the runs whose work units this gridder must not be given now."""
         if gridder in self.lent:
             return self._lenders
@@ -46,12 +46,12 @@ class Backfill:
         wanted = min(units, math.ceil(LENT_SHARE * count)) if self._credit > 0 else 0
         self.lent = set(sorted(self.lent & gridders)[:wanted])
         if len(self.lent) < wanted:
-            self._borrow(gridders - self.lent, wanted - len(self.lent), now)
+            self._borrow_gridders(gridders - self.lent, wanted - len(self.lent), now)
         # Again and again, since a call can overtake the unit that it is meant to stop.
         for lender in self._lenders:
             for gridder in self.lent:
                 lender.actions.extend(
-                    Release(a) for a in lender.attempts_on(gridder) if not a.trial
+                    ReleaseAttemptOrder(a) for a in lender.attempts_on(gridder) if not a.trial
                 )
 
     def _take_sides(self, schedules: Collection[Schedule], gridders: int) -> None:
@@ -64,7 +64,7 @@ class Backfill:
         }
         self._lenders = long - self._borrowers if self._borrowers else set()
 
-    def _borrow(self, gridders: set[Worker], count: int, now: float) -> None:
+    def _borrow_gridders(self, gridders: set[Worker], count: int, now: float) -> None:
         """Take up to `count` gridders from long runs for small ones, choosing those that lose least
         work.
         """
@@ -81,5 +81,5 @@ class Backfill:
                 for lender in self._lenders:
                     lender.counts["units_called_off"] += len(lender.attempts_on(gridder))
 
-    def _long_units(self, gridder: Worker) -> list[Attempt]:
+    def _long_units(self, gridder: Worker) -> list[UnitAttempt]:
         return [attempt for each in self._lenders for attempt in each.attempts_on(gridder)]

@@ -10,7 +10,7 @@ DEPTH = 2
 """The number of units that a gridder is given at once: one computes while the other reads."""
 
 
-def choose(
+def choose_run_and_unit(
     gridder: Worker,
     schedules: Collection[Schedule],
     gridders: int,
@@ -28,7 +28,7 @@ def choose(
         return None
     # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
     sharing_the_tail = gridders if len(schedules) == 1 else 0
-    for schedule in _in_turn(schedules):
+    for schedule in _runs_in_turn_order(schedules):
         if schedule in barred or schedule.plan.gridder_bytes > gridder.memory:
             continue
         unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)
@@ -41,7 +41,7 @@ def choose(
     return None
 
 
-def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
+def _runs_in_turn_order(schedules: Collection[Schedule]) -> list[Schedule]:
     """Sort the active runs by whose turn it is to get a gridder.
 
     Whoever has nothing under way comes first whatever their weight, so nobody is stopped.
@@ -49,12 +49,12 @@ def _in_turn(schedules: Collection[Schedule]) -> list[Schedule]:
     units, served = Counter[str | None](), dict[str | None, float]()
     for each in schedules:
         owner = each.portion.owner
-        units[owner] += each.on_cores
+        units[owner] += each.active_attempt_count
         served[owner] = max(served.get(owner, each.last_served), each.last_served)
 
     def turn(schedule: Schedule) -> tuple[float, ...]:
         owner, of_owner, of_run = schedule.portion
-        own_turn = schedule.on_cores / of_run, schedule.last_served
+        own_turn = schedule.active_attempt_count / of_run, schedule.last_served
         return units[owner] / of_owner, served[owner], *own_turn
 
     return sorted(schedules, key=turn)

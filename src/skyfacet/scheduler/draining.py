@@ -5,7 +5,7 @@ from collections.abc import Collection
 from skyfacet.scheduler.schedule import Schedule
 
 
-def vacate(schedule: Schedule, leaving: Collection[str], now: float) -> None:
+def move_work_off_nodes(schedule: Schedule, leaving: Collection[str], now: float) -> None:
     """Move a run's work off the nodes that are being drained, a step further at each call.
 
     The caller must give those nodes nothing new.
@@ -16,7 +16,9 @@ def vacate(schedule: Schedule, leaving: Collection[str], now: float) -> None:
     if _gridding_nodes(schedule).isdisjoint(leaving):
         for host, facets in schedule.facets.by_host().items():
             if host.node in leaving:
-                schedule.move(list(filter(schedule.facets.is_serving, facets)), now)
+                schedule.move_facets_off_workers(
+                    list(filter(schedule.facets.is_serving, facets)), now
+                )
 
 
 def occupied_nodes(schedule: Schedule) -> set[str]:

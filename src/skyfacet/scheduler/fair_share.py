@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from skyfacet.state.records import Priority, Ticket
+from skyfacet.state.records import Priority, QueueEntry
 
 HALF_LIFE = 6 * 3600.0
 """Seconds in which past use loses half its weight."""
@@ -20,7 +20,7 @@ _FORGOTTEN = 1e-3  # core-seconds
 _WEIGHTS: dict[Priority, float] = {"low": 1, "normal": 4, "high": 16, "urgent": 64}
 
 
-class Portion(NamedTuple):
+class RunShare(NamedTuple):
     """A run's fair share of the gridders: its owner's weight, and its own among that
     owner's runs.
     """
@@ -30,7 +30,7 @@ class Portion(NamedTuple):
     of_run: float = 1.0  # against that owner's other runs
 
 
-class Shares:
+class FairShareAccounts:
     """The fair-share accounts: each user's entitlement, and their recent use of the cluster."""
 
     def __init__(self, use: Mapping[str, float]) -> None:
@@ -40,8 +40,8 @@ class Shares:
         """The shares that admins have set. Any other owner has 1."""
         self._unserved: dict[str, float] = {}  # for how long each has had no run active
 
-    def charge(
-        self, tickets: Mapping[str, Ticket], cores: Mapping[str, float], seconds: float
+    def charge_core_usage(
+        self, tickets: Mapping[str, QueueEntry], cores: Mapping[str, float], seconds: float
     ) -> None:
         """Charge each owner for the cores that their runs held for `seconds`, and let older use
         decay.
@@ -54,13 +54,13 @@ class Shares:
         idle = _owners(tickets) - {tickets[run].owner for run in cores}
         self._unserved = {owner: self._unserved.get(owner, 0.0) + seconds for owner in idle}
 
-    def ranking(self, tickets: Mapping[str, Ticket], active: Collection[str]) -> list[str]:
+    def ranking(self, tickets: Mapping[str, QueueEntry], active: Collection[str]) -> list[str]:
         """Rank the runs that are not paused, most deserving first.
 
         Owners take turns, and one with twice the weight gets two turns for another's one.
         An owner's own runs go by priority, and then in the order of the queue.
         """
-        weights, taken = self._weights(tickets), Counter[str]()
+        weights, taken = self._owner_weights(tickets), Counter[str]()
         turns: dict[str, tuple[bool, float, int]] = {}
         for run in sorted(tickets, key=lambda r: (r not in active, -_WEIGHTS[tickets[r].priority])):
             if not (ticket := tickets[run]).paused:
@@ -70,22 +70,24 @@ class Shares:
                 turns[run] = ticket.priority != "urgent", turn, ticket.accepted
         return sorted(turns, key=turns.__getitem__)
 
-    def portions(self, tickets: Mapping[str, Ticket], runs: Collection[str]) -> dict[str, Portion]:
+    def gridder_shares(
+        self, tickets: Mapping[str, QueueEntry], runs: Collection[str]
+    ) -> dict[str, RunShare]:
         """Return each run's share of the gridders.
 
         More runs or higher priorities win nothing from other owners, except for urgent ones.
         """
-        weights = self._weights(tickets)
-        urgent = Portion(None, _WEIGHTS["urgent"] * max(weights.values(), default=1.0))
+        weights = self._owner_weights(tickets)
+        urgent = RunShare(None, _WEIGHTS["urgent"] * max(weights.values(), default=1.0))
 
-        def portion(ticket: Ticket) -> Portion:
+        def portion(ticket: QueueEntry) -> RunShare:
             if ticket.priority == "urgent":
                 return urgent
-            return Portion(ticket.owner, weights.get(ticket.owner, 1.0), _WEIGHTS[ticket.priority])
+            return RunShare(ticket.owner, weights.get(ticket.owner, 1.0), _WEIGHTS[ticket.priority])
 
         return {run: portion(tickets[run]) for run in runs}
 
-    def _weights(self, tickets: Mapping[str, Ticket]) -> dict[str, float]:
+    def _owner_weights(self, tickets: Mapping[str, QueueEntry]) -> dict[str, float]:
         """Return each owner's weight: their share, halved for each time they have used it, as in
         Slurm.
         """
@@ -98,5 +100,5 @@ class Shares:
         }
 
 
-def _owners(tickets: Mapping[str, Ticket]) -> set[str]:
+def _owners(tickets: Mapping[str, QueueEntry]) -> set[str]:
     return {ticket.owner for ticket in tickets.values() if not ticket.paused}

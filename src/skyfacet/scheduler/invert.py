@@ -17,8 +17,14 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
-from skyfacet.scheduler.messages import Delivery, Gridded, Incarnation, Offer, Worker
-from skyfacet.scheduler.schedule import Attempt, Drop, Release, Schedule
+from skyfacet.scheduler.messages import (
+    DeliveryReport,
+    FacetIncarnation,
+    UnitGriddedReport,
+    UnitOffer,
+    Worker,
+)
+from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder, Schedule, UnitAttempt
 from skyfacet.state.records import Checkpoint
 from skyfacet.store import Ref
 
@@ -32,37 +38,37 @@ average. If a slow store were asked for all at once, it would finish none for a 
 
 
 @dataclass(frozen=True)
-class Collect:
+class SendOffersOrder:
     """An order to send a facet worker its new offers of work, until its `backlog` is empty."""
 
     host: Worker
 
 
 @dataclass(frozen=True)
-class Save:
+class SaveCheckpointOrder:
     """An order to save a facet's checkpoint."""
 
-    incarnation: Incarnation
+    incarnation: FacetIncarnation
 
 
 @dataclass(frozen=True)
-class Finish:
+class FinishFacetOrder:
     """An order to write a facet's final result, now that it has every unit."""
 
-    incarnation: Incarnation
+    incarnation: FacetIncarnation
 
 
 @dataclass(frozen=True)
-class Trim:
+class TrimLogOrder:
     """An order for a gridder to drop a unit from its log, since every facet has it durably."""
 
-    attempt: Attempt
+    attempt: UnitAttempt
 
 
 @dataclass
 class _Gridding:
-    attempt: Attempt
-    result: Gridded
+    attempt: UnitAttempt
+    result: UnitGriddedReport
     awaited: set[int] = field(default_factory=set)  # facets that have been offered it
     replayed: bool = False  # it is in the gridder's log, and takes no room in its outbox
 
@@ -88,18 +94,18 @@ class InvertSchedule(Schedule):
         self._shares_in = [0.0] * facet_count
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
-        self._logged: dict[int, tuple[Attempt, Gridded]] = {}  # by unit
+        self._logged: dict[int, tuple[UnitAttempt, UnitGriddedReport]] = {}  # by unit
         self._durable = np.zeros_like(self._has)  # as far as we know
-        self._adopted: set[Incarnation] = set()
-        self._unsent: defaultdict[Worker, list[Offer]] = defaultdict(list)
+        self._adopted: set[FacetIncarnation] = set()
+        self._unsent: defaultdict[Worker, list[UnitOffer]] = defaultdict(list)
         self._interval = checkpoint_seconds
         stagger = np.linspace(0.5, 1, facet_count)
         self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
         self._saved_at = [now] * facet_count
         self._units_saved = [0] * facet_count
-        self._saving: dict[Incarnation, float] = {}  # since when
+        self._saving: dict[FacetIncarnation, float] = {}  # since when
         self._resting: dict[Worker, float] = {}  # until when
-        self._leaving: dict[Incarnation, float] = {}  # with the time when we stop waiting
+        self._leaving: dict[FacetIncarnation, float] = {}  # with the time when we stop waiting
         self._moved: set[int] = set()  # away by our choice, and not by a fault
         self._last_tick = now
         self._enqueue(np.flatnonzero(self._lacking).tolist())
@@ -109,7 +115,7 @@ class InvertSchedule(Schedule):
         return self.plan.unit_image_bytes
 
     @property
-    def streamed(self) -> float:
+    def fraction_processed(self) -> float:
         """The fraction of the pass that has reached every facet.
 
         Other units may have to be gridded again.
@@ -117,11 +123,11 @@ class InvertSchedule(Schedule):
         return float(self._shares[self._lacking == 0].sum())
 
     @property
-    def facets_streamed(self) -> list[float]:
+    def fraction_added_by_facet(self) -> list[float]:
         away = self.facets.away
         return [0.0 if facet in away else share for facet, share in enumerate(self._shares_in)]
 
-    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+    def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
         return self._lacking[units] == 0
 
     @property
@@ -129,7 +135,7 @@ class InvertSchedule(Schedule):
         return len(self.tiles) == self.plan.layout.facet_count
 
     @property
-    def at_rest(self) -> bool:
+    def can_suspend_without_loss(self) -> bool:
         """Whether all work is saved, so that the pass could be suspended at no cost.
 
         A facet that has every unit is not saved, but is about to be finished.
@@ -141,7 +147,7 @@ class InvertSchedule(Schedule):
     def _is_drained(self) -> bool:
         return not self.running and not any(each.awaited for each in self._griddings.values())
 
-    def _needs(self, unit: int) -> bool:
+    def _needs_computing(self, unit: int) -> bool:
         return self._lacking[unit] > 0 and unit not in self._griddings
 
     def _enqueue(self, units: Iterable[int]) -> None:
@@ -154,7 +160,7 @@ class InvertSchedule(Schedule):
 
     # Going on from an earlier coordinator
 
-    def adopt(self, incarnation: Incarnation) -> None:
+    def adopt(self, incarnation: FacetIncarnation) -> None:
         """Take over a facet that an earlier coordinator left in a worker's memory.
 
         As with a checkpoint, nothing is gridded on its account until its ledger is read.
@@ -164,16 +170,18 @@ class InvertSchedule(Schedule):
         self._lacking -= ~self._has[:, incarnation.facet]
         self._has[:, incarnation.facet] = True
 
-    def adopt_logged(self, id: int, unit: int, gridder: Worker, result: Gridded) -> None:
+    def adopt_logged_unit(
+        self, id: int, unit: int, gridder: Worker, result: UnitGriddedReport
+    ) -> None:
         """Note that a gridder has an earlier coordinator's attempt at this unit in its log."""
-        self._logged[unit] = Attempt(id, unit, gridder, 0.0, 0.0, False, adopted=True), result
+        self._logged[unit] = UnitAttempt(id, unit, gridder, 0.0, 0.0, False, adopted=True), result
         self._enqueue([unit])
 
     # From a gridder's outbox into the facets
 
-    def gridded(self, attempt: Attempt, result: Gridded, now: float) -> None:
-        if not self._succeeded(attempt, result.spent, now):
-            self.actions.append(Release(attempt))
+    def on_unit_gridded(self, attempt: UnitAttempt, result: UnitGriddedReport, now: float) -> None:
+        if not self._record_success(attempt, result.spent, now):
+            self.actions.append(ReleaseAttemptOrder(attempt))
             return
         self.counts["units_replayed"] += bool(self._gridded_before[attempt.unit])
         self.counts["visibilities"] += result.visibilities
@@ -184,15 +192,15 @@ class InvertSchedule(Schedule):
         gridding = self._griddings[attempt.unit] = _Gridding(attempt, result)
         self._offer(gridding, sorted(self.facets.current.values()))
 
-    def take_offers(self, host: Worker) -> list[Offer]:
+    def take_offers(self, host: Worker) -> list[UnitOffer]:
         return self._unsent.pop(host, [])
 
-    def delivered(self, host: Worker, delivery: Delivery, now: float) -> None:
+    def on_offer_delivered(self, host: Worker, delivery: DeliveryReport, now: float) -> None:
         offer = delivery.offer
         self.backlog[host] -= 1
         self.pace.record(host, size=offer.contribution_bytes * len(delivery.applied))
         for incarnation, reason in delivery.broken.items():
-            self.broken(incarnation, reason)
+            self.on_facet_error(incarnation, reason)
         for incarnation in filter(self.facets.is_serving, delivery.applied):
             self._note(offer.unit, incarnation)
         gridding = self._griddings.get(offer.unit)
@@ -203,28 +211,28 @@ class InvertSchedule(Schedule):
             self.counts["exchanged_bytes"] += offer.contribution_bytes * len(delivery.applied)
             self.counts["contributions"] += gridding.result.subgrids * len(delivery.applied)
             gridding.awaited -= answered
-            self._settle(gridding)
+            self._free_unit_if_added(gridding)
 
-    def _offer(self, gridding: _Gridding, facets: Iterable[Incarnation]) -> None:
+    def _offer(self, gridding: _Gridding, facets: Iterable[FacetIncarnation]) -> None:
         attempt = gridding.attempt
         has = self._has[attempt.unit].tolist()
-        lacking: defaultdict[Worker, list[Incarnation]] = defaultdict(list)
+        lacking: defaultdict[Worker, list[FacetIncarnation]] = defaultdict(list)
         for incarnation in facets:
             if not has[incarnation.facet] and incarnation.facet not in self.facets.away:
                 lacking[incarnation.host].append(incarnation)
                 gridding.awaited.add(incarnation.facet)
         size = gridding.result.contribution_bytes
         for host, takers in lacking.items():
-            offer = Offer(
+            offer = UnitOffer(
                 attempt.id, attempt.unit, attempt.gridder, size, tuple(takers), gridding.replayed
             )
             self._unsent[host].append(offer)
             self.backlog[host] += 1
             if self.backlog[host] == 1:
-                self.actions.append(Collect(host))
-        self._settle(gridding)
+                self.actions.append(SendOffersOrder(host))
+        self._free_unit_if_added(gridding)
 
-    def _note(self, unit: int, incarnation: Incarnation) -> None:
+    def _note(self, unit: int, incarnation: FacetIncarnation) -> None:
         facet = incarnation.facet
         if not self._has[unit, facet]:
             self._has[unit, facet] = True
@@ -233,7 +241,7 @@ class InvertSchedule(Schedule):
             self._shares_in[facet] += self._shares.item(unit)
             self._finish_if_whole(incarnation)
 
-    def _settle(self, gridding: _Gridding) -> None:
+    def _free_unit_if_added(self, gridding: _Gridding) -> None:
         """Let the gridder free a unit's result, if every facet has added it.
 
         A facet that is away may turn out to lack any unit, so nothing is released until it is back.
@@ -241,7 +249,7 @@ class InvertSchedule(Schedule):
         if not gridding.awaited and not self.facets.away:
             self._forget(gridding)
             if not gridding.replayed:
-                self.actions.append(Release(gridding.attempt))
+                self.actions.append(ReleaseAttemptOrder(gridding.attempt))
 
     def _forget(self, gridding: _Gridding) -> None:
         unit = gridding.attempt.unit
@@ -259,11 +267,11 @@ class InvertSchedule(Schedule):
         logged = np.fromiter(self._logged, int)
         for unit in logged[self._durable[logged].all(axis=1)].tolist():
             if unit not in self._griddings:
-                self.actions.append(Trim(self._logged.pop(unit)[0]))
+                self.actions.append(TrimLogOrder(self._logged.pop(unit)[0]))
 
     # The life of a facet
 
-    def loaded(self, incarnation: Incarnation, ledger: NDArray[np.bool_]) -> None:
+    def on_facet_loaded(self, incarnation: FacetIncarnation, ledger: NDArray[np.bool_]) -> None:
         if not self.facets.is_current(incarnation):
             return
         facet = incarnation.facet
@@ -283,8 +291,8 @@ class InvertSchedule(Schedule):
         self._enqueue(forgotten.tolist())
         self._finish_if_whole(incarnation)
 
-    def checkpoint(
-        self, incarnation: Incarnation, copies: tuple[Ref, ...], ledger: NDArray[np.bool_]
+    def checkpoint_to_commit(
+        self, incarnation: FacetIncarnation, copies: tuple[Ref, ...], ledger: NDArray[np.bool_]
     ) -> Checkpoint | None:
         """Return the checkpoint to commit for what a facet has saved, or None if that copy is
         obsolete.
@@ -296,7 +304,7 @@ class InvertSchedule(Schedule):
         del self._facet_failures[incarnation.facet]  # it has got further, so they were passing
         return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
 
-    def saved(self, incarnation: Incarnation, now: float) -> None:
+    def on_checkpoint_save_ended(self, incarnation: FacetIncarnation, now: float) -> None:
         """Note that the saving of a facet's checkpoint has ended, whether or not it was
         committed.
         """
@@ -308,7 +316,7 @@ class InvertSchedule(Schedule):
         if incarnation in self._leaving:
             self._leave(incarnation, now)
 
-    def finished(self, incarnation: Incarnation, tile: object, tally: Tally) -> None:
+    def on_facet_finished(self, incarnation: FacetIncarnation, tile: object, tally: Tally) -> None:
         """Note that a facet's final tile is durable, so that its worker may now die at no cost."""
         if self.facets.is_serving(incarnation):
             self.tiles[incarnation.facet] = tile, tally
@@ -316,15 +324,15 @@ class InvertSchedule(Schedule):
             self._retire(incarnation)
             for gridding in list(self._griddings.values()):
                 gridding.awaited.discard(incarnation.facet)
-                self._settle(gridding)
+                self._free_unit_if_added(gridding)
 
-    def _retire(self, incarnation: Incarnation) -> None:
+    def _retire(self, incarnation: FacetIncarnation) -> None:
         self.facets.finish(incarnation.facet)
-        self.actions.append(Drop(incarnation))
+        self.actions.append(DropFacetOrder(incarnation))
 
-    def _finish_if_whole(self, incarnation: Incarnation) -> None:
+    def _finish_if_whole(self, incarnation: FacetIncarnation) -> None:
         if self._is_whole(incarnation.facet) and incarnation.facet not in self.tiles:
-            self.actions.append(Finish(incarnation))
+            self.actions.append(FinishFacetOrder(incarnation))
 
     def _is_whole(self, facet: int) -> bool:
         return self._units_in[facet] == self.plan.unit_count
@@ -332,7 +340,7 @@ class InvertSchedule(Schedule):
     def _is_unsaved(self, facet: int) -> bool:
         return self._units_in[facet] > self._units_saved[facet]
 
-    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+    def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Move facets off their workers, once they have a fresh checkpoint.
 
         The wait for that is no longer than it would take to replay their units instead.
@@ -345,16 +353,16 @@ class InvertSchedule(Schedule):
                 self._leaving[incarnation] = now + (now - self._saved_at[incarnation.facet])
                 self._leave(incarnation, now)
 
-    def _leave(self, incarnation: Incarnation, now: float) -> None:
+    def _leave(self, incarnation: FacetIncarnation, now: float) -> None:
         if not (self.facets.is_current(incarnation) and self._is_unsaved(incarnation.facet)):
             del self._leaving[incarnation]
-            self.evict(incarnation)
+            self.evict_facet(incarnation)
         elif incarnation not in self._saving:
             self._save(incarnation, now)
 
-    def _save(self, incarnation: Incarnation, now: float) -> None:
+    def _save(self, incarnation: FacetIncarnation, now: float) -> None:
         self._saving[incarnation] = now
-        self.actions.append(Save(incarnation))
+        self.actions.append(SaveCheckpointOrder(incarnation))
 
     def tick(self, now: float) -> None:
         elapsed, self._last_tick = now - self._last_tick, now
@@ -365,7 +373,7 @@ class InvertSchedule(Schedule):
             self.pace.starve(elapsed * blocked)
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
             del self._leaving[incarnation]
-            self.evict(incarnation)
+            self.evict_facet(incarnation)
         if self.winding_down and self._is_drained():
             self._resting.clear()
             self._save_due = [min(due, now) for due in self._save_due]

@@ -42,14 +42,14 @@ DISTRUST_SECONDS = 600.0
 """The seconds for which no link is called slow after a false alarm. They double each time."""
 
 
-class Timing(NamedTuple):
+class LinkTiming(NamedTuple):
     """A worker's timing of one test message to another node."""
 
     seconds: float
     carried: int = 0  # bytes, in and out, by its machine's busiest interface since that started
 
 
-class Links:
+class SlowLinkDetector:
     """A detector of slow network links, from the timings of each node's latest test messages."""
 
     def __init__(self) -> None:
@@ -62,12 +62,12 @@ class Links:
         self._checking: str | None = None  # the node of the latest alarm, until the gap has passed
         self._next_alarm, self._false_alarms = 0.0, 0
 
-    def in_doubt(self, node: str) -> bool:
+    def needs_retiming(self, node: str) -> bool:
         """Return whether a node's link looks slow, so that it should be timed again at once."""
         samples = self._seconds.get(node)
         return node not in self.slow and bool(samples and self._stands_out(node, samples[-1]))
 
-    def record(self, node: str, peer: str, timing: Timing, now: float) -> bool:
+    def record(self, node: str, peer: str, timing: LinkTiming, now: float) -> bool:
         """Record the time of a test message from `node` to `peer`.
 
         Return True if the node now becomes slow.
@@ -75,7 +75,7 @@ class Links:
         self._note_traffic(node, timing.carried, now)
         samples = self._seconds.setdefault(node, deque(maxlen=SAMPLES))
         if node in self.slow:
-            self._review(node, timing.seconds, now)
+            self._clear_if_recovered(node, timing.seconds, now)
             return False
         if timing.seconds > SLOW_SECONDS and self._busy & {node, peer}:
             if node in self._busy:
@@ -91,7 +91,7 @@ class Links:
         self._offences[node] += 1
         return True
 
-    def _review(self, node: str, seconds: float, now: float) -> None:
+    def _clear_if_recovered(self, node: str, seconds: float, now: float) -> None:
         """Stop counting a node's link as slow, if it has answered quickly and has been held long
         enough.
         """

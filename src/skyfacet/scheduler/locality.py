@@ -69,7 +69,7 @@ class ChunkHolders:
         return chunks * np.uint32(2654435761) <= np.uint32((2**32 - 1) // self._stride)
 
 
-class Locality:
+class ChunkCacheLocations:
     """The record of which nodes have cached the chunks of the most recently read observations."""
 
     def __init__(self) -> None:
@@ -83,7 +83,7 @@ class Locality:
         return found
 
 
-class HomeQueues:
+class UnitQueuesByNode:
     """The units of one pass, in a queue for each node that has their chunks in its cache."""
 
     def __init__(self, homes: dict[int, str], turns: Sequence[float], is_strict: bool) -> None:

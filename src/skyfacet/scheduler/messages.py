@@ -18,7 +18,7 @@ class Worker(NamedTuple):
     memory: int  # its cap, bytes
 
 
-class Incarnation(NamedTuple):
+class FacetIncarnation(NamedTuple):
     """One placement of a facet in one worker's memory, numbered so that older ones can be ignored.
 
     What an earlier one reports is ignored.
@@ -29,7 +29,7 @@ class Incarnation(NamedTuple):
     host: Worker
 
 
-class Freed(NamedTuple):
+class FreeResultNotice(NamedTuple):
     """A notice that a gridder may free the result of one attempt at a work unit."""
 
     job: str
@@ -37,11 +37,11 @@ class Freed(NamedTuple):
     from_log: bool = False  # from its disk too, and not only from its memory
 
 
-Released = list[Freed]
+Released = list[FreeResultNotice]
 
 
 @dataclass
-class Spent:
+class UnitCoreTime:
     """The seconds for which a work unit held a gridder's core: computing, and waiting for data."""
 
     busy: float = 0.0
@@ -50,7 +50,7 @@ class Spent:
 
 
 @dataclass(frozen=True)
-class Gridded:
+class UnitGriddedReport:
     """A gridder's report that it has gridded a unit, and holds the subgrid images for
     the facets.
     """
@@ -59,26 +59,26 @@ class Gridded:
     contribution_bytes: int  # for one facet
     subgrids: int
     visibilities: int
-    spent: Spent
+    spent: UnitCoreTime
     report: Any = None  # for the operation: see `Gridding.report`
     logged: bool = False  # they will probably be in the gridder's log, after their release too
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
 
 
 @dataclass(frozen=True)
-class Holding:
+class WorkerHoldings:
     """The facets and units that one worker holds for one job, as reported to a new coordinator."""
 
     job: str
-    facets: tuple[Incarnation, ...] = ()  # resident, or being loaded
+    facets: tuple[FacetIncarnation, ...] = ()  # resident, or being loaded
     attempts: dict[int, int] = field(default_factory=dict)
     """The unit of each attempt that is running, or whose result has not been released."""
-    logged: dict[int, tuple[int, Gridded]] = field(default_factory=dict)
+    logged: dict[int, tuple[int, UnitGriddedReport]] = field(default_factory=dict)
     """The unit and the result of each attempt that is only in the log."""
 
 
 @dataclass(frozen=True)
-class Offer:
+class UnitOffer:
     """A message that tells a facet worker which gridder to pull a unit from, and for
     which facets.
     """
@@ -87,20 +87,20 @@ class Offer:
     unit: int
     gridder: Worker
     contribution_bytes: int  # for one facet
-    facets: tuple[Incarnation, ...]
+    facets: tuple[FacetIncarnation, ...]
     logged: bool = False  # it has left the outbox, and is to be cut from the gridder's log
 
 
 @dataclass
-class Delivery:
+class DeliveryReport:
     """A facet worker's report of which facets have added an offered unit, and which failed to.
 
     Each offer gets exactly one.
     """
 
-    offer: Offer
-    applied: list[Incarnation] = field(default_factory=list)
-    broken: dict[Incarnation, str] = field(default_factory=dict)  # with the reason
+    offer: UnitOffer
+    applied: list[FacetIncarnation] = field(default_factory=list)
+    broken: dict[FacetIncarnation, str] = field(default_factory=dict)  # with the reason
     unreachable: bool = False
 
     @property
@@ -114,24 +114,24 @@ another."""
 
 
 @dataclass(frozen=True)
-class Predicted:
+class UnitPredictedReport:
     """A gridder's report that it has predicted a unit, whose chunks are still being written.
 
     Its chunks are on their way to the store.
     """
 
-    spent: Spent
+    spent: UnitCoreTime
     contributions: int
     pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
 
 
-class GoneError(Exception):
+class WorkAbandonedError(Exception):
     """The job, unit or facet that a call refers to has been given up, so the call has
     no purpose.
     """
 
 
-class UnreachableError(Exception):
+class PeerUnreachableError(Exception):
     """Another worker does not answer this one, though it may well answer others."""
 
     def __init__(self, peer: Worker) -> None:
@@ -139,7 +139,7 @@ class UnreachableError(Exception):
         self.peer = peer
 
 
-def explain(error: BaseException) -> str:
+def describe_error(error: BaseException) -> str:
     """Describe an error in a sentence for the user."""
     if isinstance(error, SkyfacetError):
         return str(error)

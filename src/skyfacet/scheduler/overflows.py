@@ -10,7 +10,7 @@ from collections.abc import Mapping
 OVERFLOWS = 3
 
 
-class Overflows:
+class MemoryOverflowTracker:
     """The record of which runs were on facet workers that were killed for using too much memory."""
 
     def __init__(self) -> None:

@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning import Plan
-from skyfacet.scheduler.messages import Incarnation
-from skyfacet.scheduler.schedule import Drop, Schedule
+from skyfacet.scheduler.messages import FacetIncarnation
+from skyfacet.scheduler.schedule import DropFacetOrder, Schedule
 
 
 class FacetSchedule(Schedule):
@@ -27,10 +27,10 @@ class FacetSchedule(Schedule):
         return [self._reports[facet] for facet in sorted(self._reports)]
 
     @property
-    def streamed(self) -> float:
+    def fraction_processed(self) -> float:
         return len(self.parts) / self._facet_count
 
-    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+    def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
         return np.ones(len(units), bool)
 
     @property
@@ -38,18 +38,18 @@ class FacetSchedule(Schedule):
         return len(self.parts) == self._facet_count
 
     @property
-    def at_rest(self) -> bool:
+    def can_suspend_without_loss(self) -> bool:
         return not self.done and self.facets.current.keys() <= self.facets.away
 
-    def _needs(self, unit: int) -> bool:
+    def _needs_computing(self, unit: int) -> bool:
         return False
 
-    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+    def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Do nothing: these facets' work cannot be saved, so they are left to finish where they
         are.
         """
 
-    def surveyed(self, incarnation: Incarnation, report: Any) -> bool:
+    def on_facet_surveyed(self, incarnation: FacetIncarnation, report: Any) -> bool:
         """Record a facet's measurements. Return whether it is the last that was missing."""
         if self.facets.is_current(incarnation):
             self.facets.away.discard(incarnation.facet)
@@ -57,11 +57,11 @@ class FacetSchedule(Schedule):
         self._reports.setdefault(incarnation.facet, report)
         return is_new and len(self._reports) == self._facet_count
 
-    def finished(self, incarnation: Incarnation, part: Any) -> None:
+    def on_facet_finished(self, incarnation: FacetIncarnation, part: Any) -> None:
         if self.facets.is_current(incarnation):
             self.parts[incarnation.facet] = part
             self.facets.finish(incarnation.facet)
-            self.actions.append(Drop(incarnation))
+            self.actions.append(DropFacetOrder(incarnation))
 
     def tick(self, occupies_cores: bool) -> None:
         """Release all facets if one has no worker, and count the cores that the pass keeps busy.
@@ -70,5 +70,5 @@ class FacetSchedule(Schedule):
         """
         if self.facets.homeless and len(self._reports) < self._facet_count:
             for incarnation in list(self.facets.current.values()):
-                self.evict(incarnation)
+                self.evict_facet(incarnation)
         self.cleaning_cores = occupies_cores * self.plan.slots * len(self.facets.counts())

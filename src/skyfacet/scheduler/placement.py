@@ -19,7 +19,7 @@ Homes = dict[Worker, Sequence[int]]
 
 
 @dataclass(frozen=True)
-class Demand:
+class FacetMemoryDemand:
     """The memory that one run needs on facet workers, and where it already holds some."""
 
     facet_bytes: int
@@ -31,7 +31,7 @@ class Demand:
     small: bool = False
     owner: str = ""
 
-    def housed(self, homes: Homes) -> "Demand":
+    def housed(self, homes: Homes) -> "FacetMemoryDemand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
         return replace(self, homeless=(), held=Counter(self.held) + placed)
 
@@ -44,7 +44,9 @@ def is_small(core_seconds: float, gridders: int) -> bool:
     return core_seconds <= SMALL_SECONDS * gridders
 
 
-def spared(demand: Demand, workers: Collection[Worker], leader: str) -> set[Worker]:
+def leader_worker_to_spare(
+    demand: FacetMemoryDemand, workers: Collection[Worker], leader: str
+) -> set[Worker]:
     """Return the leading node's facet worker, unless the run would crowd the others without it.
 
     The loss of a leader that holds no facets costs only an election.
@@ -56,7 +58,9 @@ def spared(demand: Demand, workers: Collection[Worker], leader: str) -> set[Work
     return set()
 
 
-def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker]) -> Homes | None:
+def assign_facets_to_workers(
+    demand: FacetMemoryDemand, others: Iterable[FacetMemoryDemand], workers: Collection[Worker]
+) -> Homes | None:
     """Assign a worker to each of a run's unplaced facets, or return None if they do not all fit.
 
     Workers end up with counts as equal as their memory allows, and each gets a block of
@@ -85,14 +89,19 @@ def place(demand: Demand, others: Iterable[Demand], workers: Collection[Worker])
     return blocks
 
 
-def fits(demand: Demand, active: Collection[Demand], workers: Collection[Worker]) -> bool:
+def can_start_run(
+    demand: FacetMemoryDemand, active: Collection[FacetMemoryDemand], workers: Collection[Worker]
+) -> bool:
     """Return whether a new run can start beside the active ones, within the limits and
     the memory.
     """
-    return has_place(demand, active) and place(demand, active, workers) is not None
+    return (
+        owner_may_start_run(demand, active)
+        and assign_facets_to_workers(demand, active, workers) is not None
+    )
 
 
-def has_place(demand: Demand, active: Collection[Demand]) -> bool:
+def owner_may_start_run(demand: FacetMemoryDemand, active: Collection[FacetMemoryDemand]) -> bool:
     """Return whether the run's owner may start another run of this kind, large or small.
 
     They may if they hold fewer places than are free.
@@ -102,11 +111,11 @@ def has_place(demand: Demand, active: Collection[Demand]) -> bool:
     return _places_held(demand, active) < _places_free(demand, active)
 
 
-def _places_held(demand: Demand, active: Collection[Demand]) -> int:
+def _places_held(demand: FacetMemoryDemand, active: Collection[FacetMemoryDemand]) -> int:
     return sum((each.small, each.owner) == (demand.small, demand.owner) for each in active)
 
 
-def _places_free(demand: Demand, active: Collection[Demand]) -> int:
+def _places_free(demand: FacetMemoryDemand, active: Collection[FacetMemoryDemand]) -> int:
     return MAX_RUNS - sum(each.small == demand.small for each in active)
 
 
@@ -117,8 +126,10 @@ class Admission:
     blocked: Sequence[str] = ()  # runs that are next, and wait for others to end
 
 
-def admit(
-    queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str] = ()
+def admit_runs(
+    queue: Mapping[str, FacetMemoryDemand],
+    workers: Collection[Worker],
+    overdue: Collection[str] = (),
 ) -> Admission:
     """Place the facets of runs that have lost a worker, and then of new runs, each in queue order.
 
@@ -138,23 +149,25 @@ def admit(
         exclusive = others and any(each.alone for each in (demand, *others))
         if not demand.held and exclusive:
             break
-        if not demand.held and not has_place(demand, others):
+        if not demand.held and not owner_may_start_run(demand, others):
             if _places_free(demand, others) <= 0:
                 blocked.append(run)
                 barred.add(demand.small)
-        elif found := place(demand, others, workers):
+        elif found := assign_facets_to_workers(demand, others, workers):
             homes[run] = found
             demands[run] = demand.housed(found)
-        elif place(demand, (), workers):
+        elif assign_facets_to_workers(demand, (), workers):
             blocked.append(run)
             large = [other for other in others if not other.small]
-            waits_for_large = not (demand.held or demand.small or place(demand, large, workers))
+            waits_for_large = not (
+                demand.held or demand.small or assign_facets_to_workers(demand, large, workers)
+            )
             barred |= {False} if waits_for_large else {False, True}
-    return Admission(homes, _who_yields(demands, workers, overdue), blocked)
+    return Admission(homes, _choose_run_to_suspend(demands, workers, overdue), blocked)
 
 
-def _who_yields(
-    queue: Mapping[str, Demand], workers: Collection[Worker], overdue: Collection[str]
+def _choose_run_to_suspend(
+    queue: Mapping[str, FacetMemoryDemand], workers: Collection[Worker], overdue: Collection[str]
 ) -> str | None:
     """Choose a run to suspend, if an active run has waited too long for room for its facets.
 
@@ -165,5 +178,5 @@ def _who_yields(
     for position, run in enumerate(names):
         if run in overdue and queue[run].homeless and len(queue) > 1:
             later = [name for name in names[position + 1 :] if queue[name].held]
-            return later[-1] if later and place(queue[run], (), workers) else run
+            return later[-1] if later and assign_facets_to_workers(queue[run], (), workers) else run
     return None

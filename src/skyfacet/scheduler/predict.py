@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
-from skyfacet.scheduler.messages import MAX_WRITING, Incarnation, Predicted, Worker
-from skyfacet.scheduler.schedule import Attempt, Schedule
+from skyfacet.scheduler.messages import MAX_WRITING, FacetIncarnation, UnitPredictedReport, Worker
+from skyfacet.scheduler.schedule import Schedule, UnitAttempt
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
 
@@ -32,10 +32,10 @@ class PredictSchedule(Schedule):
         self._enqueue(np.flatnonzero(~self._written).tolist())
 
     @property
-    def streamed(self) -> float:
-        return self.share_with(self.uncommitted)
+    def fraction_processed(self) -> float:
+        return self.durable_fraction_with(self.uncommitted)
 
-    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+    def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
         return self._written[units]
 
     @property
@@ -47,20 +47,20 @@ class PredictSchedule(Schedule):
         return self.all_written and not self.uncommitted
 
     @property
-    def at_rest(self) -> bool:
+    def can_suspend_without_loss(self) -> bool:
         return not (self.running or self.uncommitted or self.all_written)
 
-    def _needs(self, unit: int) -> bool:
+    def _needs_computing(self, unit: int) -> bool:
         return not self._written[unit]
 
-    def _best_turns(self) -> NDArray[np.float64]:
+    def _unit_sort_keys(self) -> NDArray[np.float64]:
         """Order the units so that the store gets its bytes at an even rate, since it may be the
         limit.
 
         Most bytes are in cheap, dense units. Those denser than the mean are merged with the rest.
         """
         costs, sizes = self.plan.costs, self.plan.sizes
-        order = np.argsort(super()._best_turns(), kind="stable")
+        order = np.argsort(super()._unit_sort_keys(), kind="stable")
         dense = (sizes * costs.sum() > costs * sizes.sum())[order]
         turns = np.empty(len(order))
         for units in (order[dense], order[~dense]):
@@ -72,8 +72,10 @@ class PredictSchedule(Schedule):
             return None
         return super().next_unit(gridder, idle, gridders, now)
 
-    def predicted(self, attempt: Attempt, result: Predicted, receipt: Receipt, now: float) -> None:
-        if not self._succeeded(attempt, result.spent, now):
+    def on_unit_predicted(
+        self, attempt: UnitAttempt, result: UnitPredictedReport, receipt: Receipt, now: float
+    ) -> None:
+        if not self._record_success(attempt, result.spent, now):
             return
         self._written[attempt.unit] = True
         self._unwritten -= 1
@@ -85,26 +87,26 @@ class PredictSchedule(Schedule):
             self.pace.record(host, seconds, size)
             self.counts["exchanged_bytes"] += size
 
-    def batch(self) -> dict[int, Receipt]:
+    def receipts_to_commit(self) -> dict[int, Receipt]:
         """Return the receipts of finished units that should be committed next."""
         return dict(islice(self.uncommitted.items(), MAX_RECEIPTS))
 
-    def share_with(self, units: Iterable[int]) -> float:
+    def durable_fraction_with(self, units: Iterable[int]) -> float:
         """Return the fraction of the pass that will be durable once these units are
         committed too.
         """
         return self._committed_share + float(self._shares[list(units)].sum())
 
-    def committed(self, batch: dict[int, Receipt]) -> None:
-        self._committed_share = self.share_with(batch)
+    def on_receipts_committed(self, batch: dict[int, Receipt]) -> None:
+        self._committed_share = self.durable_fraction_with(batch)
         for unit in batch:
             self.tally += self.uncommitted.pop(unit).tally
 
-    def loaded(self, incarnation: Incarnation) -> None:
+    def on_facet_loaded(self, incarnation: FacetIncarnation) -> None:
         if self.facets.is_current(incarnation):
             self.facets.away.remove(incarnation.facet)
 
-    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+    def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         for incarnation in incarnations:
             self.counts["facets_moved"] += 1
-            self.evict(incarnation)
+            self.evict_facet(incarnation)

@@ -7,8 +7,8 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.placement import Demand, fits
-from skyfacet.state.records import Ticket
+from skyfacet.scheduler.placement import FacetMemoryDemand, can_start_run
+from skyfacet.state.records import QueueEntry
 
 LEAST_TENURE = 10.0
 """Seconds for which a run streams before it makes way for a small or an urgent one.
@@ -55,7 +55,7 @@ class Preemption:
             key=lambda run: (run != claimant, run not in self._holding, run not in self._returning),
         )
 
-    def may_start(self, run: str, demand: Demand) -> bool:
+    def may_start(self, run: str, demand: FacetMemoryDemand) -> bool:
         """Return whether a run may start: memory that preemption frees is kept from other large
         runs.
         """
@@ -79,12 +79,12 @@ class Preemption:
         self._returning = {run: since for run, since in self._returning.items() if run in ranking}
         self._tenures = {run: tenure for run, tenure in self._tenures.items() if run in ranking}
 
-    def make_way(
+    def preempt_runs_for(
         self,
         claimant: str,
         ranking: Sequence[str],
-        tickets: Mapping[str, Ticket],
-        demands: Mapping[str, Demand],
+        tickets: Mapping[str, QueueEntry],
+        demands: Mapping[str, FacetMemoryDemand],
         workers: Collection[Worker],
         now: float,
     ) -> None:
@@ -102,8 +102,8 @@ class Preemption:
         for run in reversed(ranking if pressing else ranking[ranking.index(claimant) :]):
             tenure = self._tenures.get(run, LEAST_TENURE) if pressing else SLICE
             due = now >= self._holding.get(run, now) + tenure and tickets[run].priority != "urgent"
-            if due and run in staying and not fits(wanted, staying.values(), workers):
+            if due and run in staying and not can_start_run(wanted, staying.values(), workers):
                 leavers.append(run)
                 del staying[run]
-        if leavers and fits(wanted, staying.values(), workers):
+        if leavers and can_start_run(wanted, staying.values(), workers):
             self._switch = _Switch(claimant, wanted.small, leavers, now)

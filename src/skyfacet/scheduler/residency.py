@@ -3,10 +3,10 @@
 from collections import Counter
 from itertools import count
 
-from skyfacet.scheduler.messages import Incarnation, Worker
+from skyfacet.scheduler.messages import FacetIncarnation, Worker
 
 
-class Residency:
+class FacetLocations:
     """The worker and state of each of a run's facets.
 
     A facet goes from homeless to loading, serving and finished, and back to homeless at any fault.
@@ -17,25 +17,25 @@ class Residency:
         self.away = set(range(facet_count))
         """The facets that are not serving and not finished: unplaced, loading, or about to be
         moved."""
-        self.current: dict[int, Incarnation] = {}
+        self.current: dict[int, FacetIncarnation] = {}
         self._numbers = count()
 
-    def number_from(self, first: int) -> None:
+    def start_numbering_from(self, first: int) -> None:
         self._numbers = count(first)
 
-    def adopt(self, incarnation: Incarnation) -> None:
+    def adopt(self, incarnation: FacetIncarnation) -> None:
         self.homeless.remove(incarnation.facet)
         self.current[incarnation.facet] = incarnation
 
-    def place(self, facet: int, host: Worker) -> Incarnation:
+    def place(self, facet: int, host: Worker) -> FacetIncarnation:
         self.homeless.remove(facet)
-        self.current[facet] = Incarnation(facet, next(self._numbers), host)
+        self.current[facet] = FacetIncarnation(facet, next(self._numbers), host)
         return self.current[facet]
 
-    def is_current(self, incarnation: Incarnation) -> bool:
+    def is_current(self, incarnation: FacetIncarnation) -> bool:
         return self.current.get(incarnation.facet) == incarnation
 
-    def is_serving(self, incarnation: Incarnation) -> bool:
+    def is_serving(self, incarnation: FacetIncarnation) -> bool:
         return self.is_current(incarnation) and incarnation.facet not in self.away
 
     def lose(self, facet: int) -> None:
@@ -47,13 +47,13 @@ class Residency:
         del self.current[facet]
         self.away.discard(facet)
 
-    def by_host(self) -> dict[Worker, list[Incarnation]]:
-        hosts: dict[Worker, list[Incarnation]] = {}
+    def by_host(self) -> dict[Worker, list[FacetIncarnation]]:
+        hosts: dict[Worker, list[FacetIncarnation]] = {}
         for incarnation in sorted(self.current.values()):
             hosts.setdefault(incarnation.host, []).append(incarnation)
         return hosts
 
-    def on(self, host: Worker) -> list[Incarnation]:
+    def on(self, host: Worker) -> list[FacetIncarnation]:
         return self.by_host().get(host, [])
 
     def counts(self) -> Counter[Worker]:

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.scheduler.invert import InvertSchedule
-from skyfacet.scheduler.messages import Incarnation, Worker
+from skyfacet.scheduler.messages import FacetIncarnation, Worker
 
 
 class ResidualSchedule(InvertSchedule):
@@ -19,16 +19,16 @@ class ResidualSchedule(InvertSchedule):
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
 
-    def loaded(self, incarnation: Incarnation, ledger: NDArray[np.bool_]) -> None:
+    def on_facet_loaded(self, incarnation: FacetIncarnation, ledger: NDArray[np.bool_]) -> None:
         finished = incarnation.facet in self.tiles
-        super().loaded(incarnation, np.ones_like(ledger) if finished else ledger)
+        super().on_facet_loaded(incarnation, np.ones_like(ledger) if finished else ledger)
 
-    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+    def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         for incarnation in incarnations:
             if incarnation.facet in self.tiles:
-                self.evict(incarnation)
+                self.evict_facet(incarnation)
             else:
-                super().move([incarnation], now)
+                super().move_facets_off_workers([incarnation], now)
 
-    def _retire(self, incarnation: Incarnation) -> None:
+    def _retire(self, incarnation: FacetIncarnation) -> None:
         """Keep a finished facet in memory, because other facets' units still need its model."""

@@ -19,7 +19,7 @@ ECHO_SECONDS = 2.0
 many."""
 
 
-class Tenant(NamedTuple):
+class RunProgressAtCrash(NamedTuple):
     """How far a run had got, and how long it had been active, when one of its facet
     workers died.
     """
@@ -53,7 +53,7 @@ class RunQuarantine:
     def is_guilty(self, run: str) -> bool:
         return len(self._cases[run].trials) >= TRIALS
 
-    def record(self, tenants: Mapping[str, Tenant], now: float) -> list[str]:
+    def record(self, tenants: Mapping[str, RunProgressAtCrash], now: float) -> list[str]:
         """Record a facet worker's death, and return the runs on it that are suspected and must
         stop. Returns the suspects among its tenants, which must stop.
         """
@@ -63,7 +63,7 @@ class RunQuarantine:
             self.is_suspect(r, t.reach) for r, t in tenants.items()
         )
         if not on_trial:
-            self.outside_fault()
+            self.on_unrelated_worker_death()
         for run, (reach, seconds) in tenants.items():
             self._echoes_until = now + ECHO_SECONDS
             if run not in self._cases or reach > self._cases[run].reach:
@@ -76,7 +76,7 @@ class RunQuarantine:
                 case.rests_until = self._echoes_until + rest
         return [run for run, tenant in tenants.items() if self.is_suspect(run, tenant.reach)]
 
-    def outside_fault(self) -> None:
+    def on_unrelated_worker_death(self) -> None:
         """Reset the evidence against suspected runs, because a worker died that none can have
         killed.
         """

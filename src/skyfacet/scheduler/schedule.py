@@ -15,12 +15,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning import Plan
-from skyfacet.scheduler.fair_share import Portion
-from skyfacet.scheduler.locality import HomeQueues
-from skyfacet.scheduler.messages import Incarnation, Spent, Worker
-from skyfacet.scheduler.placement import Demand, Homes, place
-from skyfacet.scheduler.residency import Residency
-from skyfacet.scheduler.stragglers import Cuts, Pace
+from skyfacet.scheduler.fair_share import RunShare
+from skyfacet.scheduler.locality import UnitQueuesByNode
+from skyfacet.scheduler.messages import FacetIncarnation, UnitCoreTime, Worker
+from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
+from skyfacet.scheduler.residency import FacetLocations
+from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
 from skyfacet.scheduler.unit_quarantine import UnitQuarantine
 
 OVERDUE = 3.0
@@ -35,7 +35,7 @@ NEARLY_STREAMED = 0.9
 
 
 @dataclass(frozen=True)
-class Attempt:
+class UnitAttempt:
     """One gridder's attempt at one work unit. In an invert, its id also names the gridding."""
 
     id: int
@@ -48,28 +48,28 @@ class Attempt:
 
 
 @dataclass(frozen=True)
-class Release:
+class ReleaseAttemptOrder:
     """An order for a gridder to give up an attempt at a unit, and to free what it made."""
 
-    attempt: Attempt
+    attempt: UnitAttempt
 
 
 @dataclass(frozen=True)
-class Load:
+class LoadFacetOrder:
     """An order to load a facet into a worker's memory."""
 
-    incarnation: Incarnation
+    incarnation: FacetIncarnation
 
 
 @dataclass(frozen=True)
-class Drop:
+class DropFacetOrder:
     """An order to free a facet from a worker's memory."""
 
-    incarnation: Incarnation
+    incarnation: FacetIncarnation
 
 
 @dataclass(frozen=True)
-class Fail:
+class FailRunOrder:
     """An order to fail the run, with the reason."""
 
     reason: str
@@ -81,24 +81,26 @@ class Schedule(ABC):
     def __init__(self, plan: Plan, now: float) -> None:
         self.plan = plan
         self.actions: deque[object] = deque()
-        self.facets = Residency(plan.layout.facet_count)
+        self.facets = FacetLocations(plan.layout.facet_count)
         self.quarantine = UnitQuarantine()
-        self.cuts = Cuts()
-        self.pace = Pace(4 + plan.facet_bytes / 1e8, now)  # a window outlasts a fold or a save
-        self.running: dict[int, Attempt] = {}
+        self.cuts = BrokenConnections()
+        self.pace = LaggingWorkerDetector(
+            4 + plan.facet_bytes / 1e8, now
+        )  # a window outlasts a fold or a save
+        self.running: dict[int, UnitAttempt] = {}
         self.held: Counter[Worker] = Counter()
         """Bytes of each gridder's outbox that are filled or promised."""
         self.lost_hosts: set[Worker] = set()
         """Facet workers that died with some of our facets."""
         self.counts: Counter[str] = Counter()
-        self.spent = vars(Spent())
+        self.spent = vars(UnitCoreTime())
         """The seconds that all successful attempts have spent computing and waiting."""
         self.first_begun: float | None = None
         self.last_succeeded: float | None = None
         self.last_served = now
         self.paused_until = -math.inf
         self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
-        self.portion = Portion()
+        self.portion = RunShare()
         self.crowded = False
         """Whether the gridders are all at work, and some of them for other runs."""
         self.cleaning_cores = 0
@@ -108,15 +110,15 @@ class Schedule(ABC):
         self._ids = count()
         # The plan numbers units plane by plane, which matters only if some are not resident.
         any_order = plan.slots >= plan.layout.plane_count
-        self._turns = self._best_turns().tolist() if any_order else range(plan.unit_count)
+        self._turns = self._unit_sort_keys().tolist() if any_order else range(plan.unit_count)
         self._pending: list[tuple[float, int]] = []  # a heap, so that a replay goes first
         self._is_pending: set[int] = set()
         self._pending_cost = 0.0
-        self._by_home: HomeQueues | None = None
-        self._by_gridder: defaultdict[Worker, list[Attempt]] = defaultdict(list)
-        self._off_cores: dict[int, Attempt] = {}  # running, but only to write their results
+        self._by_home: UnitQueuesByNode | None = None
+        self._by_gridder: defaultdict[Worker, list[UnitAttempt]] = defaultdict(list)
+        self._off_cores: dict[int, UnitAttempt] = {}  # running, but only to write their results
         self._writing: Counter[Worker] = Counter()  # those, by gridder
-        self._by_unit: dict[int, list[Attempt]] = {}  # only those whose result we still want
+        self._by_unit: dict[int, list[UnitAttempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
         self._shunned: dict[Worker, float] = {}
         self._offences: Counter[Worker] = Counter()
@@ -130,7 +132,7 @@ class Schedule(ABC):
 
     @property
     @abstractmethod
-    def streamed(self) -> float:
+    def fraction_processed(self) -> float:
         """The fraction of the pass that is done, whether or not it has been saved."""
 
     @property
@@ -140,57 +142,57 @@ class Schedule(ABC):
 
     @property
     @abstractmethod
-    def at_rest(self) -> bool:
+    def can_suspend_without_loss(self) -> bool:
         """Whether the pass could be suspended now, and lose nothing."""
 
     @property
-    def facets_streamed(self) -> list[float]:
+    def fraction_added_by_facet(self) -> list[float]:
         """The fraction of the pass that each facet has added, or an empty list if facets add
         nothing.
         """
         return []
 
     @abstractmethod
-    def are_streamed(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
+    def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
         """Return a mask of which of these work units are done, whether or not they have
         been saved.
         """
 
     @abstractmethod
-    def _needs(self, unit: int) -> bool:
+    def _needs_computing(self, unit: int) -> bool:
         """Return whether the unit still has to be computed, ignoring any attempt that
         is under way.
         """
 
     @abstractmethod
-    def move(self, incarnations: Iterable[Incarnation], now: float) -> None:
+    def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Take these facets off workers that are alive, to be placed again."""
 
     # Going on from an earlier coordinator
 
-    def number_from(self, first: int) -> None:
+    def start_numbering_from(self, first: int) -> None:
         """Give new attempts and incarnations numbers that no earlier coordinator has used."""
         self._ids = count(first)
-        self.facets.number_from(first)
+        self.facets.start_numbering_from(first)
 
-    def adopt(self, incarnation: Incarnation) -> None:
+    def adopt(self, incarnation: FacetIncarnation) -> None:
         """Take over a facet that an earlier coordinator left in a worker's memory.
 
         Loading it only reads its ledger.
         """
         self.facets.adopt(incarnation)
         self.counts["facets_adopted"] += 1
-        self.actions.append(Load(incarnation))
+        self.actions.append(LoadFacetOrder(incarnation))
 
     # Handing out units
 
-    def prefer(self, homes: dict[int, str]) -> None:
+    def set_preferred_nodes(self, homes: dict[int, str]) -> None:
         """From now on, give each of these units to the named node unless that would cost time."""
-        self._by_home = HomeQueues(homes, self._turns, isinstance(self._turns, range))
+        self._by_home = UnitQueuesByNode(homes, self._turns, isinstance(self._turns, range))
         for unit in self._is_pending:
             self._by_home.add(unit)
 
-    def _best_turns(self) -> NDArray[np.float64]:
+    def _unit_sort_keys(self) -> NDArray[np.float64]:
         """Return a sort key for each unit: the costliest goes first, so that the pass ends evenly.
 
         That is the costliest, to keep the tail short.
@@ -202,12 +204,12 @@ class Schedule(ABC):
         """Whether the pass has work units that have not been handed out."""
         return any(map(self._is_open, self._is_pending))
 
-    def attempts_on(self, gridder: Worker) -> list[Attempt]:
+    def attempts_on(self, gridder: Worker) -> list[UnitAttempt]:
         """Return this pass's attempts that are running on a gridder, or are queued for its core."""
         return self._by_gridder.get(gridder, [])
 
     @property
-    def on_cores(self) -> int:
+    def active_attempt_count(self) -> int:
         """The number of attempts that are running on a gridder's core, or are queued for one."""
         return len(self.running) - len(self._off_cores)
 
@@ -216,41 +218,45 @@ class Schedule(ABC):
 
         `gridders` is how many share the last units of the pass.
         """
-        if self.winding_down or now < self.paused_until or self.cuts.benched(gridder, now):
+        if (
+            self.winding_down
+            or now < self.paused_until
+            or self.cuts.excluded_gridders(gridder, now)
+        ):
             return None
         if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
             return None
         if (accused := self.quarantine.accused) is not None:
-            if self._needs(accused):
+            if self._needs_computing(accused):
                 due = accused not in self._by_unit and self.quarantine.may_try(gridder.node, now)
                 return accused if due else None
-            self.quarantine.acquit(accused)
+            self.quarantine.clear_suspicion(accused)
         while self._pending and not self._is_open(self._pending[0][1]):
             self._dequeue(heapq.heappop(self._pending)[1])
         if not self._pending:
             # One that still writes may be the very gridder that is overdue.
-            return self._straggler(now) if idle and not self._writing[gridder] else None
+            return self._overdue_unit(now) if idle and not self._writing[gridder] else None
         _, unit = self._pending[0]
         if self._by_home:
             crowd = gridders or len(self._by_gridder)
             unit = self._by_home.choose(unit, gridder.node, crowd, self._is_open)
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
-        in_time = self._cost_until(unit, gridder) * gridders <= self._pending_cost
+        in_time = self._seconds_until_finished(unit, gridder) * gridders <= self._pending_cost
         return unit if idle or in_time or not gridders else None
 
-    def _cost_until(self, unit: int, gridder: Worker) -> float:
+    def _seconds_until_finished(self, unit: int, gridder: Worker) -> float:
         """Return the estimated seconds until a gridder would finish this unit, after its present
         ones.
         """
         units = [unit, *(attempt.unit for attempt in self.attempts_on(gridder))]
         return float(self.plan.costs[units].sum())
 
-    def begin(self, unit: int, gridder: Worker, now: float, id: int | None = None) -> Attempt:
+    def begin(self, unit: int, gridder: Worker, now: float, id: int | None = None) -> UnitAttempt:
         """Record a new attempt at a unit, or with `id` one that an earlier coordinator began."""
-        cost, trial = self._cost_until(unit, gridder), unit == self.quarantine.accused
+        cost, trial = self._seconds_until_finished(unit, gridder), unit == self.quarantine.accused
         adopted = id is not None
-        attempt = Attempt(
+        attempt = UnitAttempt(
             next(self._ids) if id is None else id, unit, gridder, now, cost, trial, adopted
         )
         self.counts["units_speculated"] += unit in self._by_unit and not adopted
@@ -265,7 +271,7 @@ class Schedule(ABC):
         self.last_served = now
         return attempt
 
-    def computed(self, attempt: Attempt) -> None:
+    def on_attempt_computed(self, attempt: UnitAttempt) -> None:
         """Note that an attempt has only its writing left, so that its gridder can take another
         unit.
 
@@ -276,51 +282,51 @@ class Schedule(ABC):
             self._off_cores[attempt.id] = attempt
             self._writing[attempt.gridder] += 1
 
-    def abandoned(self, attempt: Attempt) -> None:
+    def on_attempt_abandoned(self, attempt: UnitAttempt) -> None:
         """Put a unit back in the queue, after an attempt ended through no fault of the unit's."""
         if self._end(attempt):
             self._enqueue([attempt.unit])
 
-    def unreachable(self, attempt: Attempt, host: Worker, now: float) -> None:
+    def on_facet_worker_unreachable(self, attempt: UnitAttempt, host: Worker, now: float) -> None:
         """Put a unit back in the queue, because its gridder could not reach this facet worker."""
         if attempt.id in self.running and self.facets.on(host):
             self.cuts.report(attempt.gridder, host, now)
-        self.abandoned(attempt)
+        self.on_attempt_abandoned(attempt)
 
     def pause(self, now: float) -> None:
         """Stop handing out units for a while, because the store is unavailable."""
         self.paused_until = now + STORE_PAUSE
 
-    def failed(self, attempt: Attempt, reason: str, now: float, died: bool = False) -> None:
+    def failed(self, attempt: UnitAttempt, reason: str, now: float, died: bool = False) -> None:
         if attempt.id not in self.running:
             return
-        self.abandoned(attempt)
+        self.on_attempt_abandoned(attempt)
         if not (attempt.trial and attempt.unit == self.quarantine.accused):
-            self.quarantine.strike(attempt.unit)
+            self.quarantine.count_failure(attempt.unit)
         elif self.quarantine.trial_failed(attempt.gridder.node, died, now - attempt.since, now):
-            self.actions.append(Fail(f"Unit {attempt.unit} fails every time. {reason}"))
+            self.actions.append(FailRunOrder(f"Unit {attempt.unit} fails every time. {reason}"))
 
-    def _succeeded(self, attempt: Attempt, spent: Spent, now: float) -> bool:
+    def _record_success(self, attempt: UnitAttempt, spent: UnitCoreTime, now: float) -> bool:
         """Record a successful attempt, and return whether its result is the one that counts.
 
         If so, other attempts at the same unit are called off.
         """
         if not self._end(attempt):
             return False
-        self.quarantine.acquit(attempt.unit)
+        self.quarantine.clear_suspicion(attempt.unit)
         if not attempt.adopted:  # or most of its time was spent before this pass began
             self._cost_done += attempt.cost
             self._seconds_taken += now - attempt.since
             for name, seconds in vars(spent).items():
                 self.spent[name] += seconds
-        if not self._needs(attempt.unit):
+        if not self._needs_computing(attempt.unit):
             return False
         self.counts["units_adopted"] += attempt.adopted
         self.last_succeeded = now
-        self.actions.extend(map(Release, self._by_unit.pop(attempt.unit, ())))
+        self.actions.extend(map(ReleaseAttemptOrder, self._by_unit.pop(attempt.unit, ())))
         return True
 
-    def _end(self, attempt: Attempt) -> bool:
+    def _end(self, attempt: UnitAttempt) -> bool:
         if self.running.pop(attempt.id, None) is None:
             return False
         self.held[attempt.gridder] -= self.unit_bytes
@@ -333,7 +339,7 @@ class Schedule(ABC):
         return True
 
     def _is_open(self, unit: int) -> bool:
-        return unit not in self._by_unit and self._needs(unit)
+        return unit not in self._by_unit and self._needs_computing(unit)
 
     def _enqueue(self, units: Iterable[int]) -> None:
         for unit in units:
@@ -350,7 +356,7 @@ class Schedule(ABC):
             self._is_pending.remove(unit)
             self._pending_cost -= self.plan.costs[unit]
 
-    def _straggler(self, now: float) -> int | None:
+    def _overdue_unit(self, now: float) -> int | None:
         """Return a unit whose only attempt is overdue, so that it can be tried elsewhere too.
 
         Only the oldest such attempt is looked at.
@@ -365,7 +371,7 @@ class Schedule(ABC):
 
     # Keeping facets resident
 
-    def demand(self, now: float, leaving: Collection[Incarnation] = ()) -> Demand:
+    def demand(self, now: float, leaving: Collection[FacetIncarnation] = ()) -> FacetMemoryDemand:
         """Return the run's need for facet memory, as it is now or once the facets `leaving` have
         left.
         """
@@ -373,15 +379,17 @@ class Schedule(ABC):
         homeless = self.facets.homeless | {incarnation.facet for incarnation in leaving}
         shunned = {host for host, until in self._shunned.items() if now < until}
         plan = self.plan
-        return Demand(plan.facet_bytes, plan.overhead_bytes, sorted(homeless), held, shunned)
+        return FacetMemoryDemand(
+            plan.facet_bytes, plan.overhead_bytes, sorted(homeless), held, shunned
+        )
 
     def place(self, homes: Homes) -> None:
         for host, facets in homes.items():
-            self.actions.extend(Load(self.facets.place(facet, host)) for facet in facets)
+            self.actions.extend(LoadFacetOrder(self.facets.place(facet, host)) for facet in facets)
 
-    def relieve_straggler(
+    def move_facets_off_slow_worker(
         self,
-        others: Collection[Demand],
+        others: Collection[FacetMemoryDemand],
         workers: set[Worker],
         gridders: int,
         now: float,
@@ -389,59 +397,69 @@ class Schedule(ABC):
     ) -> None:
         """Move the facets of a worker that is slow or cut off, if the rest have room for them."""
         hosts = self.facets.by_host()
-        laggard = self.pace.laggard(list(hosts), gridders, now)
+        laggard = self.pace.lagging_worker(list(hosts), gridders, now)
         # Those that take the facets become busier, which must not make them the next to go.
         few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
-        foreseen = sluggish if few and self.streamed < NEARLY_STREAMED else ()
+        foreseen = sluggish if few and self.fraction_processed < NEARLY_STREAMED else ()
         for host in (*self.cuts.cut_off(gridders, now), laggard, *foreseen):
             if host and host in hosts and not self.facets.away:
                 demand = self.demand(now, hosts[host])
-                if place(demand, others, workers - {host, *demand.shunned, *sluggish}):
+                if assign_facets_to_workers(
+                    demand, others, workers - {host, *demand.shunned, *sluggish}
+                ):
                     self._shunned[host] = now + SHUN_SECONDS * 2 ** self._offences[host]
                     self._offences[host] += 1
                     self.cuts.forget(host)
-                    self.move(hosts[host], now)
+                    self.move_facets_off_workers(hosts[host], now)
 
-    def rebalance(self, others: Collection[Demand], workers: set[Worker], now: float) -> None:
+    def rebalance(
+        self, others: Collection[FacetMemoryDemand], workers: set[Worker], now: float
+    ) -> None:
         """Spread crowded facets over workers that have come since, if the busiest gains by it."""
-        if self.facets.away or now < self._rebalance_due or self.streamed >= NEARLY_STREAMED:
+        if (
+            self.facets.away
+            or now < self._rebalance_due
+            or self.fraction_processed >= NEARLY_STREAMED
+        ):
             return
         self._rebalance_due = now + REBALANCE_SECONDS
         usable, hosts = workers - set(self.demand(now).shunned), self.facets.by_host().values()
         fair = math.ceil(len(self.facets.current) / max(len(usable), 1))
         surplus = [incarnation for facets in hosts for incarnation in facets[fair:]]
         demand = self.demand(now, surplus)
-        homes = place(demand, others, usable)
+        homes = assign_facets_to_workers(demand, others, usable)
         if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
-            self.move(surplus, now)
+            self.move_facets_off_workers(surplus, now)
 
-    def evict(self, incarnation: Incarnation) -> None:
+    def evict_facet(self, incarnation: FacetIncarnation) -> None:
         """Free a facet from its worker's memory.
 
         It is placed again, and loaded from what is durable.
         """
         if self.facets.is_current(incarnation):
             self.facets.lose(incarnation.facet)
-            self.actions.append(Drop(incarnation))
+            self.actions.append(DropFacetOrder(incarnation))
 
-    def broken(self, incarnation: Incarnation, reason: str) -> None:
+    def on_facet_error(self, incarnation: FacetIncarnation, reason: str) -> None:
         """Discard a facet whose worker raised an exception, and fail the run if that keeps
         happening.
         """
         if self.facets.is_current(incarnation):
-            self.evict(incarnation)
+            self.evict_facet(incarnation)
             self._facet_failures[incarnation.facet] += 1
             if self._facet_failures[incarnation.facet] >= FACET_FAILURES:
-                self.actions.append(Fail(f"Facet {incarnation.facet} fails every time. {reason}"))
+                self.actions.append(
+                    FailRunOrder(f"Facet {incarnation.facet} fails every time. {reason}")
+                )
 
     def worker_lost(self, worker: Worker, now: float) -> None:
         for attempt in list(self.attempts_on(worker)):
             self.failed(attempt, "Its gridder dies, perhaps for lack of memory.", now, died=True)
         for attempt in [each for each in self._off_cores.values() if each.gridder == worker]:
-            self.abandoned(attempt)
+            self.on_attempt_abandoned(attempt)
         for incarnation in self.facets.on(worker):
             self.lost_hosts.add(worker)
-            self.evict(incarnation)
+            self.evict_facet(incarnation)
         self.cuts.forget(worker)
         self.pace.restart(now)  # waiting for the lost worker made others look slow
         self._by_gridder.pop(worker, None)

@@ -5,19 +5,19 @@ from dataclasses import dataclass, replace
 
 from skyfacet.scheduler.backfill import Backfill
 from skyfacet.scheduler.dispatch import DEPTH
-from skyfacet.scheduler.fair_share import Shares
+from skyfacet.scheduler.fair_share import FairShareAccounts
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.placement import (
     SMALL_SECONDS,
     Admission,
-    Demand,
-    admit,
-    has_place,
+    FacetMemoryDemand,
+    admit_runs,
     is_small,
+    owner_may_start_run,
 )
 from skyfacet.scheduler.preemption import Preemption
 from skyfacet.scheduler.schedule import Schedule
-from skyfacet.state.records import Standing, Ticket
+from skyfacet.state.records import QueueEntry, QueueState
 
 SMALL_RUN_LIMIT = 6 * SMALL_SECONDS
 """Seconds of being active after which a run counts as large, whatever its plan estimated."""
@@ -38,23 +38,25 @@ class _Timers:
     grace: float = CLEANING_GRACE_SECONDS
 
 
-class Sharing:
+class ClusterSharingPolicy:
     """The policy that shares the cluster among users: admission, fair share and preemption.
 
     Apart from what each owner has used, it keeps nothing that a new leader would miss.
     """
 
-    def __init__(self, standing: Standing, now: float) -> None:
-        self.tickets: Mapping[str, Ticket] = {}
+    def __init__(self, standing: QueueState, now: float) -> None:
+        self.tickets: Mapping[str, QueueEntry] = {}
         """The queue entry of every run that any method of this class is told of."""
-        self.shares = Shares(standing.use)
+        self.shares = FairShareAccounts(standing.use)
         self.backfill = Backfill(now)
         self._turns = Preemption()
         self._last = now
         self._timers: dict[str, _Timers] = {}
         self._small: set[str] = set()  # the runs that were small when last admitted
 
-    def classified(self, run: str, demand: Demand, gridders: int) -> Demand:
+    def classify_demand(
+        self, run: str, demand: FacetMemoryDemand, gridders: int
+    ) -> FacetMemoryDemand:
         """Return a run's need for memory, marked with its owner and whether it is small on this
         cluster.
         """
@@ -63,13 +65,13 @@ class Sharing:
         overstayed = run in self._timers and self._timers[run].active > SMALL_RUN_LIMIT
         return replace(demand, owner=ticket.owner, small=small and not overstayed)
 
-    def standing(self, active: Collection[str]) -> Standing:
+    def standing(self, active: Collection[str]) -> QueueState:
         waiting = self._turns.waiting(self.shares.ranking(self.tickets, active), active)
-        return Standing(dict(self.shares.use), tuple(waiting))
+        return QueueState(dict(self.shares.use), tuple(waiting))
 
     def admit(
         self,
-        demands: Mapping[str, Demand],
+        demands: Mapping[str, FacetMemoryDemand],
         active: Collection[str],
         workers: Collection[Worker],
         overdue: Collection[str],
@@ -80,16 +82,16 @@ class Sharing:
         for run in self._turns.waiting(ranking, active):
             if run in demands and self._turns.may_start(run, demands[run]):
                 queue[run] = demands[run]
-        admission = admit(queue, workers, overdue)
+        admission = admit_runs(queue, workers, overdue)
         # Memory that is about to be freed, or was just given out, would mislead the choice.
         if not admission.homes and not any(self.tickets[run].paused for run in active):
             for run in admission.blocked:
                 if run not in active:
-                    self._turns.make_way(run, ranking, self.tickets, queue, workers, now)
+                    self._turns.preempt_runs_for(run, ranking, self.tickets, queue, workers, now)
         self._small |= {run for run in admission.homes if demands[run].small}
         return replace(admission, suspend=admission.suspend or self._without_place(queue))
 
-    def _without_place(self, queue: Mapping[str, Demand]) -> str | None:
+    def _without_place(self, queue: Mapping[str, FacetMemoryDemand]) -> str | None:
         """Return a run that was let in as small, has run too long, and finds no place among the
         large.
         """
@@ -98,7 +100,9 @@ class Sharing:
             if overstayed and demand.held and run in self._small:
                 self._small.remove(run)
                 settled = queue.keys() - self._small - {run}
-                if not has_place(demand, [queue[other] for other in settled if queue[other].held]):
+                if not owner_may_start_run(
+                    demand, [queue[other] for other in settled if queue[other].held]
+                ):
                     return run
         return None
 
@@ -111,15 +115,16 @@ class Sharing:
         """
         elapsed, self._last = now - self._last, now
         cores = {
-            run: each.on_cores / DEPTH + each.cleaning_cores for run, each in schedules.items()
+            run: each.active_attempt_count / DEPTH + each.cleaning_cores
+            for run, each in schedules.items()
         }
-        self.shares.charge(self.tickets, cores, elapsed)
+        self.shares.charge_core_usage(self.tickets, cores, elapsed)
         self._timers = {run: self._timers.get(run) or _Timers() for run in self.tickets}
         self._small &= self.tickets.keys()
         streaming = {run for run, each in schedules.items() if each.first_begun is not None}
         unpaused = {run for run, ticket in self.tickets.items() if not ticket.paused}
         self._turns.follow(unpaused, streaming, now)
-        portions = self.shares.portions(self.tickets, schedules)
+        portions = self.shares.gridder_shares(self.tickets, schedules)
         at_work = {a.gridder for each in schedules.values() for a in each.running.values()}
         units = sum(len(each.running) for each in schedules.values())
         for run, schedule in schedules.items():
@@ -128,9 +133,9 @@ class Sharing:
             schedule.winding_down = run not in unpaused or run in self._turns.making_way
         going_on = [each for each in schedules.values() if not each.winding_down]
         self.backfill.update(going_on, gridders, now)
-        return [run for run, each in schedules.items() if self._must_stop(run, each, elapsed)]
+        return [run for run, each in schedules.items() if self._should_suspend(run, each, elapsed)]
 
-    def _must_stop(self, run: str, schedule: Schedule, elapsed: float) -> bool:
+    def _should_suspend(self, run: str, schedule: Schedule, elapsed: float) -> bool:
         """Advance an active run's timers, and return whether to suspend it now."""
         timers = self._timers[run]
         timers.active += elapsed
@@ -139,4 +144,4 @@ class Sharing:
         if timers.overdue > timers.grace:
             timers.overdue, timers.grace = 0.0, 2 * timers.grace
             return True
-        return schedule.winding_down and schedule.at_rest
+        return schedule.winding_down and schedule.can_suspend_without_loss

@@ -23,7 +23,7 @@ HALF_LIFE = 60.0
 """Seconds in which the memory of a slow answer fades by half."""
 
 
-class Silence:
+class AdaptivePingTimeout:
     """An adaptive timeout for pings, based on the slowest recent answer from each node."""
 
     def __init__(self) -> None:
@@ -32,18 +32,18 @@ class Silence:
 
     def record(self, node: str, seconds: float, now: float) -> None:
         """Note that a ping to one of the node's workers was answered after `seconds`."""
-        if seconds > self._faded(node, now):
+        if seconds > self._decayed(node, now):
             self._slowest[node] = seconds, now
 
     def tick(self, now: float) -> None:
         """Update the cluster's typical ping time, which sets the timeout for nodes with no slow
         answer yet.
         """
-        self._typical = median([self._faded(node, now) for node in self._slowest] or [0.0])
+        self._typical = median([self._decayed(node, now) for node in self._slowest] or [0.0])
 
     def limit(self, node: str, floor: float, now: float) -> float:
         """Return the seconds for which a ping to this node may go unanswered."""
-        return min(max(floor, MARGIN * max(self._faded(node, now), self._typical)), CEILING)
+        return min(max(floor, MARGIN * max(self._decayed(node, now), self._typical)), CEILING)
 
     def is_lost(self, node: str, since: float, heard: Mapping[str, float], now: float) -> bool:
         """Return whether a node is to be given up with all its workers.
@@ -62,6 +62,6 @@ class Silence:
         others = [when > since + limit / 2 for name, when in heard.items() if name != node]
         return any(others) and 2 * sum(others) >= len(others)
 
-    def _faded(self, node: str, now: float) -> float:
+    def _decayed(self, node: str, now: float) -> float:
         seconds, when = self._slowest.get(node, (0.0, now))
         return seconds * 0.5 ** ((now - when) / HALF_LIFE)

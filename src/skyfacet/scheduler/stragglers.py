@@ -18,7 +18,7 @@ STRANDED_SECONDS = 15.0
 it."""
 
 
-class Stranding:
+class StoreCutOffDetector:
     """A detector of nodes that cannot reach the store while at least half of the nodes can.
 
     Every pass would wait for them.
@@ -43,7 +43,7 @@ class Stranding:
         return set(self._stranded)
 
 
-class Speeds:
+class SlowWorkerDetector:
     """A detector of slow facet workers, from how long each takes over one small, fixed task.
 
     This finds a slow worker before it is given facets, and before it holds anyone up: one that
@@ -58,7 +58,7 @@ class Speeds:
     def sluggish(self) -> set[Worker]:
         return {worker for worker, count in self._slow_in_a_row.items() if count >= PROBES}
 
-    def in_doubt(self, worker: Worker) -> bool:
+    def needs_retiming(self, worker: Worker) -> bool:
         """Return whether a worker has begun to look slow, so that it should be timed again soon."""
         return 0 < self._slow_in_a_row[worker] < PROBES
 
@@ -75,7 +75,7 @@ class Speeds:
         del self._slow_in_a_row[worker]
 
 
-class Pace:
+class LaggingWorkerDetector:
     """A detector of a facet worker that holds a pass back, by comparing workers' seconds per byte.
 
     One is a laggard only if gridders stand idle and it is far slower than its peers. When all
@@ -94,7 +94,7 @@ class Pace:
     def starve(self, gridder_seconds: float) -> None:
         self._starved += gridder_seconds
 
-    def laggard(self, hosts: list[Worker], gridders: int, now: float) -> Worker | None:
+    def lagging_worker(self, hosts: list[Worker], gridders: int, now: float) -> Worker | None:
         if now < self._start + self._window:
             return None
         starved = self._starved > STARVED_SHARE * gridders * (now - self._start)
@@ -114,7 +114,7 @@ class Pace:
         self._bytes: Counter[Worker] = Counter()
 
 
-class Cuts:
+class BrokenConnections:
     """The pairs of a gridder and a facet worker that cannot reach each other, though both are
     alive.
 
@@ -127,12 +127,12 @@ class Cuts:
         self._repeats: Counter[Worker] = Counter()
 
     def report(self, gridder: Worker, host: Worker, now: float) -> None:
-        if not self.benched(gridder, now):
+        if not self.excluded_gridders(gridder, now):
             self._repeats[gridder] += 1
         bench = min(FIRST_BENCH * self._repeats[gridder], LONGEST_BENCH)
         self._until.setdefault(gridder, {})[host] = now + bench
 
-    def benched(self, gridder: Worker, now: float) -> bool:
+    def excluded_gridders(self, gridder: Worker, now: float) -> bool:
         return gridder in self._until and any(now < end for end in self._until[gridder].values())
 
     def cut_off(self, gridders: int, now: float) -> list[Worker]:

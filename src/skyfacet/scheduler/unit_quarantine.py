@@ -28,7 +28,7 @@ class UnitQuarantine:
         self._failures: list[_Failure] = []
         self._next_trial = 0.0
 
-    def strike(self, unit: int) -> None:
+    def count_failure(self, unit: int) -> None:
         """Count a failure against a unit, which after enough of them is tried alone."""
         self._strikes[unit] += 1
         if self.accused is None and self._strikes[unit] >= STRIKES:
@@ -50,13 +50,13 @@ class UnitQuarantine:
         self._next_trial = now + ((lasted + 1) * 2 ** len(self._failures) if died else 0)
         return len(self._failures) >= TRIALS
 
-    def outside_fault(self) -> None:
+    def on_unrelated_worker_death(self) -> None:
         """Discard the worker deaths counted against the suspected unit, since an idle worker died
         too.
         """
         self._failures = [failure for failure in self._failures if not failure.died]
 
-    def acquit(self, unit: int) -> None:
+    def clear_suspicion(self, unit: int) -> None:
         del self._strikes[unit]
         if unit == self.accused:
             self.accused, self._failures, self._next_trial = None, [], 0.0

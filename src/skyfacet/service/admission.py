@@ -14,7 +14,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
-from skyfacet.planning import Duties, Options, Plan, Resources, capacity
+from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
@@ -45,7 +45,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     with suppress(NotFoundError):
         return _require_same_request(context.runs.get(id), new)
     require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
-    submission = context.killable(partial(_build_submission, context, id, new))
+    submission = context.run_in_child_process(partial(_build_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     context.holdings.require_room(caller, Usage(run.stored_bytes, records))
@@ -71,7 +71,7 @@ def _submit_regrouping(
 
 
 def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
-    def planner(*arguments: Any) -> tuple[Plan, Resources]:
+    def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
         plan, resources = _plan(context, new.options, *arguments)
         if len(plan.parts) > _MANY_PARTS and _CUT_CHUNKS not in builder.warnings:
             builder.warnings.append(_CUT_CHUNKS)
@@ -126,9 +126,9 @@ def _plan(
     wishes: RunOptions,
     source: ChunkSource,
     image: ImageGeometry,
-    duties: Duties | None,
+    duties: ExtraPassWork | None,
     facets: int | None = None,
-) -> tuple[Plan, Resources]:
+) -> tuple[Plan, WorkerResources]:
     """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
     Who is here changes by the second, which is no ground for a final refusal. A predict has
@@ -139,9 +139,11 @@ def _plan(
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = _known_nodes(context)
-    options = Options(wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or Duties())
+    options = PlanOptions(
+        wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
+    )
 
-    def plan_for(nodes: list[Node]) -> tuple[Plan, Resources]:
+    def plan_for(nodes: list[Node]) -> tuple[Plan, WorkerResources]:
         resources = _resources(nodes)
         pages = source.footprint_pages()
         plan = plan_with_parts(image, pages, resources, options, source.sampling, chunk)
@@ -160,12 +162,12 @@ def _known_nodes(context: Context) -> list[Node]:
     return known
 
 
-def _resources(nodes: list[Node]) -> Resources:
+def _resources(nodes: list[Node]) -> WorkerResources:
     """Return the workers and memory that these nodes offer to a plan.
 
     Any work may go to any node, so the smallest memory limits hold for all.
     """
-    return Resources(
+    return WorkerResources(
         gridders=sum(node.cores for node in nodes),
         facet_workers=len(nodes),
         gridder_memory=min(node.gridder_memory for node in nodes),

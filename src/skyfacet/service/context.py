@@ -19,7 +19,7 @@ from skyfacet.state.observations import Observations
 from skyfacet.state.pyramids import Pyramids
 from skyfacet.state.records import Observation
 from skyfacet.state.runs import Runs
-from skyfacet.state.senders import Backlog, DeclaredFiles
+from skyfacet.state.senders import DeclaredFiles, UnmergedDeclarations
 from skyfacet.state.sources import WholeSource, whole_source
 from skyfacet.state.users import Users
 from skyfacet.store import Store
@@ -71,7 +71,7 @@ class Context:
         self.pyramids = Pyramids(store)
         self._sources: dict[str, WholeSource] = {}
 
-    def killable(self, work: Callable[[], T], deadline: bool = True) -> T:
+    def run_in_child_process(self, work: Callable[[], T], deadline: bool = True) -> T:
         """Do work whose cost the user chooses in a child process, and wait for its result.
 
         Call it from a budget's thread. The child is killed when the client disconnects, and at
@@ -80,8 +80,8 @@ class Context:
         """
         return self._children.call(work, deadline) if self._children else work()
 
-    def _replay(self, backlog: Backlog) -> DeclaredFiles:
-        return self.killable(partial(_replay_in_child, self, backlog))
+    def _replay(self, backlog: UnmergedDeclarations) -> DeclaredFiles:
+        return self.run_in_child_process(partial(_replay_in_child, self, backlog))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _context_in_child, (self._urls, self.limits)
@@ -98,7 +98,7 @@ class Context:
         return source
 
 
-def _replay_in_child(context: Context, backlog: Backlog) -> DeclaredFiles:
+def _replay_in_child(context: Context, backlog: UnmergedDeclarations) -> DeclaredFiles:
     return backlog.replay(context.store)
 
 

@@ -38,7 +38,7 @@ class InvertInputs:
         self._require_one_centre()
         self.stokes = self._stokes_parameters()
         self._require_windows()
-        self.whole = self.portion(None, request.selection)
+        self.whole = self.data_for_stokes(None, request.selection)
         if not self.whole.observation.accepted.weight_sum:
             raise BadInputError(
                 "Nothing unflagged is selected: `skyfacet describe NAME` shows what there is."
@@ -50,7 +50,7 @@ class InvertInputs:
             return [selection]
         return selection.split((source.contents for source in self._sources), count)
 
-    def portion(self, stokes: Stokes | None, selection: Selection) -> ImageData:
+    def data_for_stokes(self, stokes: Stokes | None, selection: Selection) -> ImageData:
         """Return the selected data of one Stokes parameter, or of all if `stokes` is None."""
         pairs = zip(self._members, self._sources, strict=True)
         chosen = (pair for pair in pairs if stokes in (None, pair[0].pointing.stokes))

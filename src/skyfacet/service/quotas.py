@@ -11,7 +11,7 @@ from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import Ticket, encode
+from skyfacet.state.records import QueueEntry, encode
 from skyfacet.state.runs import Runs
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.users import CLUSTER, User
@@ -26,7 +26,7 @@ RECORD_OVERHEAD = 500
 """Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
 
 
-def require_queue_space(queue: Collection[Ticket], most: int, user: User) -> None:
+def require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -> None:
     """Raise `BusyError` if the user has queued too many runs, or the queue is full.
 
     A user with nothing queued is let into a full queue, or a few could shut out the rest.

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 from skyfacet.api.schemas import NewRegroup
 from skyfacet.errors import ConflictError, NotFoundError
-from skyfacet.planning import Resources
+from skyfacet.planning import WorkerResources
 from skyfacet.planning.regrouping import load_bytes_for, plan_regrouping
 from skyfacet.service.context import Context
 from skyfacet.state import chunk_objects
@@ -18,7 +18,7 @@ def regrouping_workflow(
     context: Context,
     new: NewRegroup,
     observation: Observation,
-    resources: Resources,
+    resources: WorkerResources,
     documents: RunDocuments,
 ) -> Regroup:
     """Plan the regrouping of a sealed observation for these gridders. This stores nothing."""

@@ -11,7 +11,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.chunks import Tally
 from skyfacet.service.cycles import cycle_infos
 from skyfacet.state.artifacts import Manifest, StoredImage
-from skyfacet.state.records import Live, Observation, Run, Standing
+from skyfacet.state.records import LivePassProgress, Observation, QueueState, Run
 from skyfacet.state.runs import ACTIVE
 
 
@@ -56,12 +56,14 @@ def step_infos(run: Run) -> list[StepInfo]:
     return list(map(StepInfo.model_validate, begun + later))
 
 
-def queue_position(run: Run, standing: Standing) -> int | None:
+def queue_position(run: Run, standing: QueueState) -> int | None:
     waits = run.state in ACTIVE and not run.paused and run.id in standing.waiting
     return standing.waiting.index(run.id) + 1 if waits else None
 
 
-def run_status(run: Run, live: Live | None = None, place: int | None = None) -> RunStatus:
+def run_status(
+    run: Run, live: LivePassProgress | None = None, place: int | None = None
+) -> RunStatus:
     accepted = run.observation.accepted
     fields = vars(run) | {
         "observation": run.observation.name,

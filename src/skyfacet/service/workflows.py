@@ -12,7 +12,7 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.operations.solve import Solver
-from skyfacet.planning import Duties, Plan, Resources
+from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
 from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.science.calibration import Calibration, GainSolveSetup, common_antennas, safeguards
 from skyfacet.science.calibration.gain_table import solution_dtype
@@ -33,21 +33,23 @@ from skyfacet.state.sources import ChunkSource
 from skyfacet.store import checksum
 from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate
 from skyfacet.workflows.base import RunDocuments, Workflow
-from skyfacet.workflows.calibrate import is_usable
+from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.image import Band
 from skyfacet.workflows.selfcal import SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 
-Planner = Callable[[ChunkSource, ImageGeometry, Duties | None, int | None], tuple[Plan, Resources]]
+Planner = Callable[
+    [ChunkSource, ImageGeometry, ExtraPassWork | None, int | None], tuple[Plan, WorkerResources]
+]
 """A function that plans a pass over some chunks, optionally with a given number of facets."""
 
 
-def duties_of(new: PlanRequest) -> Duties:
+def duties_of(new: PlanRequest) -> ExtraPassWork:
     """Return what an invert's heaviest step must do besides gridding: weight, subtract
     or correct.
     """
-    return Duties(
+    return ExtraPassWork(
         weighting=new.weighting != NATURAL,
         subtracting=new.subtract is not None,
         correcting=new.gains is not None,
@@ -106,7 +108,7 @@ class WorkflowBuilder:
                 "A solve applies earlier gains only to its residual: ask for that too."
             )
         solving, gains = self._solve_setup(new.calibration), self._find_gains(new.gains)
-        duties = Duties(
+        duties = ExtraPassWork(
             subtracting=True,
             correcting=bool(gains),
             solving=solving.intervals,
@@ -127,7 +129,7 @@ class WorkflowBuilder:
         names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
         bands, plans = [], dict[str, list[Plan]]()
         for number, selection in enumerate(selections):
-            portions = [inputs.portion(each, selection) for each in inputs.stokes]
+            portions = [inputs.data_for_stokes(each, selection) for each in inputs.stokes]
             if not all(portion.observation.accepted.chunks for portion in portions):
                 prefix = f"{number:04}-" if selections[1:] else ""
                 raise BadInputError(
@@ -149,7 +151,7 @@ class WorkflowBuilder:
             accepted = sum((band.images[name].observation.accepted for band in bands), Tally())
             # Its facets are no smaller than the tiles that they read, which bounds their memory.
             plan = max(plans[name], key=lambda plan: plan.layout.facet_size)
-            whole, _, picks = inputs.portion(stokes, new.selection)
+            whole, _, picks = inputs.data_for_stokes(stokes, new.selection)
             means[name] = self.documents.dataset(replace(whole, accepted=accepted), plan, picks)
         if means and new.psf:
             means = {"psf": means[names[0]]} | means
@@ -166,7 +168,7 @@ class WorkflowBuilder:
         self,
         new: NewInvert | NewSelfcal,
         inputs: InvertInputs,
-        duties: Duties,
+        duties: ExtraPassWork,
         cleanings: list[Cleaning],
         model: StoredImage | None = None,
         gains: Input | None = None,
@@ -275,7 +277,9 @@ class WorkflowBuilder:
         backwards = sound[: sound.index(own[-1]) + 1][::-1]
         model = next(step for step in backwards if step.kind == "model")
         copies = {f"model-{series}": copy(model, "image", "model")}
-        tables = (s for s in backwards if "gains" in s.makes and is_usable(s.statistics))
+        tables = (
+            s for s in backwards if "gains" in s.makes and has_enough_unflagged_gains(s.statistics)
+        )
         gains = next(tables, None)
         if gains and (not gains.reads_data or safeguards.worth_applying(gains.statistics)):
             copies[f"gains-{series}"] = copy(gains, "gains", "solve")
@@ -286,7 +290,9 @@ class WorkflowBuilder:
 
     # Inputs
 
-    def _dataset(self, portion: ImageData, image: ImageGeometry, duties: Duties | None) -> Dataset:
+    def _dataset(
+        self, portion: ImageData, image: ImageGeometry, duties: ExtraPassWork | None
+    ) -> Dataset:
         plan = self._planner(portion.source, image, duties, None)[0]
         return self.documents.dataset(portion.observation, plan, portion.picks)
 
@@ -348,7 +354,7 @@ class WorkflowBuilder:
                 f"The gains of run {id} are not for the antennas of {observation.name}: "
                 "name a run that solved on these data."
             )
-        if not all(intervals.cover(each, observation.selection) for each in contents):
+        if not all(intervals.cover_selection(each, observation.selection) for each in contents):
             raise BadInputError(
                 f"The gains of run {id} do not cover all these times and channels: "
                 "select only what it solved on."

@@ -61,7 +61,7 @@ class Tracks:
         dumps = rows // self.rows_per_dump
         return dumps, rows - dumps * self.baselines if self.kept is None else self.kept.take(rows)
 
-    def ground(self, baselines: NDArray[np.integer]) -> NDArray[np.float64]:
+    def ground_baseline_vectors(self, baselines: NDArray[np.integer]) -> NDArray[np.float64]:
         """Return these baselines' vectors on the ground, antenna1 to antenna2, as [baseline, (east,
         north)].
         """
@@ -74,7 +74,10 @@ class Tracks:
         No multiply and add are fused, so that all processors agree.
         """
         dumps, baselines = self.locate(rows)
-        ground, projections = self.ground(baselines), self.projections.take(dumps, axis=0)
+        ground, projections = (
+            self.ground_baseline_vectors(baselines),
+            self.projections.take(dumps, axis=0),
+        )
         return ground[:, :1] * projections[:, 0] + ground[:, 1:] * projections[:, 1]
 
     def uvw_of_dumps(self, dumps: range) -> NDArray[np.float64]:
@@ -109,7 +112,7 @@ class Tracks:
             found.append(order[part][inside])
         return np.concatenate(found)
 
-    def wedge(self, share: float) -> "Tracks":
+    def keep_baseline_wedge(self, share: float) -> "Tracks":
         """Keep, in each dump, only this share of the baselines, all in neighbouring directions."""
         order, steps = self._by_direction[0], np.arange(math.ceil(share * self.baselines))
         firsts = (self._direction_index(dump, _WEDGE_START) for dump in range(self.dumps))
@@ -179,7 +182,7 @@ def _extent(uvw: NDArray[np.float64]) -> tuple[float, float]:
     return math.sqrt(squares.max()), float(np.abs(uvw[..., 2]).max())
 
 
-def design(
+def design_array_and_image(
     preset: Preset,
     frequencies: NDArray[np.float64],
     seconds: NDArray[np.float64],
@@ -191,7 +194,9 @@ def design(
     shape = _concentrated_array(preset, frequencies, _ground_to_uvw_matrices(preset, seconds), rng)
     longest, deepest = shape.extent
     if preset.directions < 1:
-        shape = replace(shape, antennas=shape.antennas.round(9)).wedge(preset.directions)
+        shape = replace(shape, antennas=shape.antennas.round(9)).keep_baseline_wedge(
+            preset.directions
+        )
         _, deepest = shape.extent
 
     # w depth = max|w| (1 - sqrt(1 - field^2 / 2)), and max|w| is inversely as the field.

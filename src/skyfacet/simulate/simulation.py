@@ -69,7 +69,9 @@ class Simulation:
             start=float(self._times[0]),
             telescope="Karoo Ridge",
         )
-        self.tracks, self.image = arrays.design(figures, self.frequencies, seconds, array_rng)
+        self.tracks, self.image = arrays.design_array_and_image(
+            figures, self.frequencies, seconds, array_rng
+        )
         self.antenna_positions = self.tracks.itrf()
         self.sky = Sky(self.image, scenes.make_sources(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
@@ -181,7 +183,7 @@ class Simulation:
             "longest_baseline_metres": self.tracks.extent[0],
             "reach": float(2 * longest * self.image.pixel),
             "density_ratio": self.tracks.density_ratio(self.frequencies),
-            "w_depth": float(deepest * self.image.depth),
+            "w_depth": float(deepest * self.image.max_abs_n_minus_one),
         }
 
     def model(self, y: slice, x: slice) -> NDArray[np.float32]:

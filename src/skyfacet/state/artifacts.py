@@ -2,7 +2,7 @@
 
 An artifact is a small description that names its objects in the store, each with its checksum. A
 step's manifest holds its artifacts, and a run's record names its manifests. An object is kept for
-as long as it can be reached from a record in this way: see `Runs.reachable`.
+as long as it can be reached from a record in this way: see `Runs.referenced_objects`.
 
 Visibilities are too many for a manifest. Each unit has a receipt in the catalog, which names an
 index in the store, which names the unit's chunks.

@@ -30,15 +30,24 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
-from skyfacet.state.records import Agenda, Checkpoint, Live, Run, Standing, Step, decode, encode
+from skyfacet.state.records import (
+    Agenda,
+    Checkpoint,
+    LivePassProgress,
+    QueueState,
+    Run,
+    Step,
+    decode,
+    encode,
+)
 from skyfacet.state.runs import (
     ACTIVE,
     Runs,
-    changes,
+    catalog_changes_for,
     count_mismatches,
-    ended,
     receipt_key,
     step_key,
+    with_final_state,
     write_document,
 )
 from skyfacet.store import Ref, delete_many, read
@@ -68,7 +77,7 @@ def check_fence(catalog: Catalog, fence: int) -> None:
         raise DeposedError
 
 
-def publish_standing(catalog: Catalog, fence: int, standing: Standing) -> None:
+def publish_standing(catalog: Catalog, fence: int, standing: QueueState) -> None:
     catalog.commit({"leader": fence}, {"standing": encode(standing)})
 
 
@@ -148,7 +157,7 @@ class FencedRun:
         """
         id, step = self.run.id, self.run.step.name
         new = {receipt_key(id, step, unit): encode(each) for unit, each in receipts.items()}
-        self._commit(lambda run: _with_progress(run, run.worth(share)), new)
+        self._commit(lambda run: _with_progress(run, run.overall_progress(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
         """Check that a step's manifest counts every chunk once, then store it and read it back."""
@@ -188,19 +197,19 @@ class FencedRun:
             )
             run = _with_warnings(run, agenda.warnings)
             if not is_last:
-                return _with_progress(run, run.worth(0))
+                return _with_progress(run, run.overall_progress(0))
             run = replace(
                 run, progress=1.0, statistics=finished.statistics, off_grid=self._off_grid
             )
-            return ended(run, "complete")
+            return with_final_state(run, "complete")
 
         self._commit(change, {} if is_last else {step_key(before.id, self._step): encode(finished)})
         if is_last:
             return []  # the sweep takes them
         if agenda.expired != before.agenda.expired:
             with suppress(UnavailableError, DamagedError):  # the sweep will find them
-                kept = set(self._runs.reachable(self.run))
-                return [ref for ref in self._runs.reachable(before) if ref not in kept]
+                kept = set(self._runs.referenced_objects(self.run))
+                return [ref for ref in self._runs.referenced_objects(before) if ref not in kept]
         return list(refs_in(before.checkpoints))
 
     def warn(self, warning: str) -> None:
@@ -208,9 +217,9 @@ class FencedRun:
         self._commit(lambda run: _with_warnings(run, [warning]))
 
     def fail(self, reason: str) -> None:
-        self._commit(lambda run: replace(ended(run, "failed"), error=reason))
+        self._commit(lambda run: replace(with_final_state(run, "failed"), error=reason))
 
-    def publish(self, live: Live) -> None:
+    def publish(self, live: LivePassProgress) -> None:
         """Publish the pass's live progress, unless the run has ended.
 
         May overlap the other commits.
@@ -239,7 +248,7 @@ class FencedRun:
             if run.steps_done != self._step:
                 raise StepEndedError
             run = change(run)
-            put, delete = changes(run)
+            put, delete = catalog_changes_for(run)
             delete += [f"live/{run.id}"] if ends_wait and not run.paused else []
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
             if catalog.commit(expect, put | new, delete) is not None:
@@ -266,7 +275,7 @@ def _clamp_infinities(statistics: dict[str, float]) -> dict[str, float]:
 
 
 def _with_checkpoints(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:
-    share = run.worth(sum(each.done for each in checkpoints.values()) / facet_count)
+    share = run.overall_progress(sum(each.done for each in checkpoints.values()) / facet_count)
     lost = max(run.progress - share, 0.0)
     return _with_progress(replace(run, checkpoints=checkpoints, lost_progress=lost), share)
 

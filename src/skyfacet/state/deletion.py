@@ -67,9 +67,9 @@ class Deletion:
     def delete_model(self, id: str, by: User) -> None:
         models = Models(self._catalog, self._store)
         key = f"models/{id}"
-        self._delete(f"{key}/", key, f"the model {id}", lambda: models.removal(id, by))
+        self._delete(f"{key}/", key, f"the model {id}", lambda: models.deletion_change(id, by))
 
-    def trash(self) -> list[str]:
+    def list_deleted_folders(self) -> list[str]:
         """List the folders of deleted runs, observations and models that may still hold objects."""
         return [key.removeprefix("trash/") for key in self._catalog.scan("trash/")]
 

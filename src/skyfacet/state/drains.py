@@ -9,7 +9,7 @@ from functools import partial
 
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.state.nodes import LEADER
-from skyfacet.state.records import Drain, Node, decode, encode, readable
+from skyfacet.state.records import Drain, Node, decode, decode_readable_entries, encode
 
 DRAINS = "drains/"
 
@@ -28,7 +28,7 @@ def all_drains(catalog: Catalog) -> dict[str, tuple[Drain, int]]:
     entries = catalog.scan(DRAINS)
     return {
         key.removeprefix(DRAINS): (drain, entries[key].version)
-        for key, drain in readable(entries, partial(decode, Drain)).items()
+        for key, drain in decode_readable_entries(entries, partial(decode, Drain)).items()
     }
 
 
@@ -41,6 +41,6 @@ def advance_drain(catalog: Catalog, node: str, drain: Drain, version: int, fence
     return catalog.commit({key: version, LEADER: fence}, {key: encode(drain)}) is not None
 
 
-def heirs(live: Iterable[Node], drained: Collection[str]) -> list[Node]:
+def possible_next_leaders(live: Iterable[Node], drained: Collection[str]) -> list[Node]:
     """List the nodes that could take over from a leader that is being drained."""
     return [n for n in live if n.may_lead and n.reaches_store and n.name not in drained]

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import NotFoundError
 from skyfacet.planning.memory import GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, GainSolveSetup
-from skyfacet.science.calibration.centring import centred
+from skyfacet.science.calibration.centring import gains_for_shifted_model
 from skyfacet.science.calibration.gain_table import SOLUTION, GainTable, solution_dtype
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.records import Run
@@ -50,7 +50,9 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     solved = np.frombuffer(read(store, stored.tiles[index]), solution_dtype(stored.solving.centred))
     solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)
     if stored.solving.centred:
-        solutions["gain"] = centred(solved["gain"], solved["place"], stored.summary.shift)
+        solutions["gain"] = gains_for_shifted_model(
+            solved["gain"], solved["place"], stored.summary.shift
+        )
     calibration = stored.solving.calibration
     if not stored.amplitudes_applied:
         solutions["gain"] /= np.abs(solutions["gain"])

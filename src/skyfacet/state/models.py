@@ -18,7 +18,7 @@ from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.records import ModelClaim, decode, encode, readable
+from skyfacet.state.records import ModelClaim, decode, decode_readable_entries, encode
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing
 
@@ -88,9 +88,9 @@ class Models:
     def all(self) -> dict[str, tuple[ModelClaim, StoredImage]]:
         entries = self._catalog.scan("models/")
         kept = {key: entry for key, entry in entries.items() if entry.value != _GIVEN_UP}
-        claims = readable(self._catalog.scan("claims/"), partial(decode, ModelClaim))
+        claims = decode_readable_entries(self._catalog.scan("claims/"), partial(decode, ModelClaim))
         found = {}
-        for key, image in readable(kept, partial(decode, StoredImage)).items():
+        for key, image in decode_readable_entries(kept, partial(decode, StoredImage)).items():
             model = key.removeprefix("models/")
             found[model] = claims.get(f"claims/{model}", _UNCLAIMED), image
         return found
@@ -99,7 +99,7 @@ class Models:
         """Return who owns each model id, including those of unfinished uploads and
         deleted models.
         """
-        claims = readable(self._catalog.scan("claims/"), partial(decode, ModelClaim))
+        claims = decode_readable_entries(self._catalog.scan("claims/"), partial(decode, ModelClaim))
         return {key.removeprefix("claims/"): claim for key, claim in claims.items()}
 
     def is_claimed(self, model: str, by: User) -> bool:
@@ -116,7 +116,7 @@ class Models:
         names = (key.rpartition("/")[2].split("-") for key in self._store.keys(f"models/{model}/"))
         return sum(int(tile) ** 2 * np.dtype(dtype).itemsize for tile, dtype, _ in names)
 
-    def removal(self, model: str, by: User) -> Change:
+    def deletion_change(self, model: str, by: User) -> Change:
         """Return the catalog change that deletes a model and keeps its id from being used again."""
         entry = self._catalog.get(f"models/{model}")
         if entry is None or entry.value == _GIVEN_UP:

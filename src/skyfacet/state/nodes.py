@@ -8,7 +8,15 @@ from collections.abc import Mapping
 from functools import partial
 
 from skyfacet.catalog import Catalog
-from skyfacet.state.records import Leader, Lease, Node, Roster, decode, encode, readable
+from skyfacet.state.records import (
+    Leader,
+    Lease,
+    Node,
+    Roster,
+    decode,
+    decode_readable_entries,
+    encode,
+)
 
 LEADER = "leader"
 LEASE = "lease"
@@ -29,17 +37,17 @@ def withdraw(catalog: Catalog, name: str) -> None:
 
 def all_nodes(catalog: Catalog) -> list[Node]:
     """List the nodes that have reported and have not shut down cleanly, in order of name."""
-    return list(readable(catalog.scan(NODES), partial(decode, Node)).values())
+    return list(decode_readable_entries(catalog.scan(NODES), partial(decode, Node)).values())
 
 
 def lease_beat(catalog: Catalog) -> int:
-    lease = readable(catalog.get_many([LEASE]), partial(decode, Lease)).get(LEASE)
+    lease = decode_readable_entries(catalog.get_many([LEASE]), partial(decode, Lease)).get(LEASE)
     return lease.beat if lease else 0
 
 
 def leader_of(catalog: Catalog) -> Leader | None:
     """Return the record of the current leader, or None if there is none that can be read."""
-    return readable(catalog.get_many([LEADER]), partial(decode, Leader)).get(LEADER)
+    return decode_readable_entries(catalog.get_many([LEADER]), partial(decode, Leader)).get(LEADER)
 
 
 def live_nodes(catalog: Catalog) -> list[Node]:
@@ -49,7 +57,7 @@ def live_nodes(catalog: Catalog) -> list[Node]:
 
 def all_rosters(catalog: Catalog) -> dict[str, Roster]:
     """Return the roster of workers that each node should be running, by the node's name."""
-    rosters = readable(catalog.scan(ROSTERS), partial(decode, Roster))
+    rosters = decode_readable_entries(catalog.scan(ROSTERS), partial(decode, Roster))
     return {key.removeprefix(ROSTERS): roster for key, roster in rosters.items()}
 
 

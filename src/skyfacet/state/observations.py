@@ -38,7 +38,14 @@ from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
-from skyfacet.state.records import Observation, SimulationSpec, StoredPage, decode, encode, readable
+from skyfacet.state.records import (
+    Observation,
+    SimulationSpec,
+    StoredPage,
+    decode,
+    decode_readable_entries,
+    encode,
+)
 from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, Replayer, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
@@ -102,7 +109,7 @@ class Observations:
 
     def all(self) -> list[Observation]:
         entries = self._catalog.scan("observations/")
-        return list(readable(entries, partial(decode, Observation)).values())
+        return list(decode_readable_entries(entries, partial(decode, Observation)).values())
 
     def open(
         self,
@@ -245,7 +252,7 @@ class Observations:
         rows["location"] = locate({index: chunks[index] for index in new})
         key = StoredChunk.at(observation.id, rows["location"][0]).key
         self._store.put(key, *([data] if len(new) == len(chunks) else map(chunks.__getitem__, new)))
-        named = self._name(observation, version, dict(zip(new, rows, strict=True)))
+        named = self._commit_chunk_rows(observation, version, dict(zip(new, rows, strict=True)))
         if not named:
             self._delete_unless_named(observation, key, new)
         for page in {index // chunk_table.PAGE_ROWS for index in named}:
@@ -470,7 +477,9 @@ class Observations:
         present = self._catalog.get_many({key for pair in keys.values() for key in pair})
         return [index for index in indices if present.keys().isdisjoint(keys[index])]
 
-    def _name(self, observation: Observation, version: int, rows: dict[int, np.void]) -> set[int]:
+    def _commit_chunk_rows(
+        self, observation: Observation, version: int, rows: dict[int, np.void]
+    ) -> set[int]:
         """Commit these rows of the chunk table, and return the indices that were new."""
 
         def commit(indices: Collection[int]) -> bool:

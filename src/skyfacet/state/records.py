@@ -296,7 +296,7 @@ class Run:
         """The fraction of the current step that has been saved durably."""
         if self.step.manifest:
             return 1.0
-        return max(self.progress - self.worth(0), 0) / (self.step.share or 1)
+        return max(self.progress - self.overall_progress(0), 0) / (self.step.share or 1)
 
     @property
     def cleans(self) -> bool:
@@ -326,7 +326,7 @@ class Run:
             return self.step.name
         return self.agenda.aliases.get(name, name)
 
-    def worth(self, part: float) -> float:
+    def overall_progress(self, part: float) -> float:
         """Return the whole run's progress, from 0 to 1, when `part` of the current step is done."""
         return sum(step.share for step in self.steps[:-1]) + part * self.step.share
 
@@ -336,7 +336,7 @@ class Run:
 
 
 @dataclass(frozen=True)
-class Ticket:
+class QueueEntry:
     """A run's entry in the queue, with all that scheduling needs, so one scan covers every run."""
 
     owner: str = ""
@@ -348,7 +348,7 @@ class Ticket:
 
 
 @dataclass(frozen=True)
-class Standing:
+class QueueState:
     """The state of the queue: each user's recent use of the cluster, and the waiting
     runs in order.
     """
@@ -358,7 +358,7 @@ class Standing:
 
 
 @dataclass(frozen=True)
-class Live:
+class LivePassProgress:
     """The live progress of a run's current pass, which is not durable."""
 
     streamed: float  # share of the run that is done or in workers' memory; a fault may lower it
@@ -372,7 +372,7 @@ class Live:
     cache_read_bytes: int = 0  # of chunks that this pass has found in the nodes' caches
     store_read_bytes: int = 0  # and of those that it has read from the store
 
-    def of(self, run: Run) -> "Live":
+    def of(self, run: Run) -> "LivePassProgress":
         """Return this progress as users see it, saying so if the run is paused and at rest.
 
         Only the record says whether a run is paused, so the two agree.
@@ -409,7 +409,9 @@ def decode(kind: type[T], data: Bytes) -> T:
         ) from error
 
 
-def readable(entries: Mapping[str, Entry], decoder: Callable[[bytes], T]) -> dict[str, T]:
+def decode_readable_entries(
+    entries: Mapping[str, Entry], decoder: Callable[[bytes], T]
+) -> dict[str, T]:
     """Decode catalog entries, by key. Any that cannot be read is logged and left out.
 
     Every loop over many records uses this, so that one bad record cannot stop it.

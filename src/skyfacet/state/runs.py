@@ -27,16 +27,16 @@ from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_in
 from skyfacet.state.records import (
     VISIBILITY_BYTES,
     Agenda,
-    Live,
+    LivePassProgress,
     Observation,
+    QueueEntry,
+    QueueState,
     Run,
     RunState,
-    Standing,
     Step,
-    Ticket,
     decode,
+    decode_readable_entries,
     encode,
-    readable,
 )
 from skyfacet.state.sources import whole_source
 from skyfacet.store import Ref, Store, checksum, delete_many, find_damage, read, write
@@ -99,7 +99,7 @@ def write_document(store: Store, run_id: str, name: str, data: bytes) -> Ref:
     return write(store, document_ref(run_id, name, data).key, data)
 
 
-def ended(run: Run, state: RunState) -> Run:
+def with_final_state(run: Run, state: RunState) -> Run:
     """Return the record in a final state. It now counts for only what it has stored."""
     held = run.agenda.held_bytes
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
@@ -108,7 +108,7 @@ def ended(run: Run, state: RunState) -> Run:
     return replace(run, checkpoints={}, paused=False)
 
 
-def changes(run: Run) -> tuple[dict[str, bytes], list[str]]:
+def catalog_changes_for(run: Run) -> tuple[dict[str, bytes], list[str]]:
     """Return the catalog keys to put and to delete, in one commit, to save `run`'s record.
 
     Its earlier steps are not among them, because each has been put under its own key.
@@ -141,7 +141,7 @@ class Submission:
     """A new run, with the objects that must be stored before it is queued."""
 
     run: Run
-    ticket: Ticket
+    ticket: QueueEntry
     documents: dict[Ref, bytes]
     max_facets: int
 
@@ -165,8 +165,8 @@ def _no_result(run: Run) -> ConflictError:
     return ConflictError(f"Run {run.id} has no result: its state is {state}.")
 
 
-def _decode_ticket(entry: Entry) -> Ticket:
-    ticket = _decode_or(Ticket(), entry)
+def _decode_ticket(entry: Entry) -> QueueEntry:
+    ticket = _decode_or(QueueEntry(), entry)
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
 
 
@@ -176,15 +176,15 @@ def _require_run_entry(id: str, entry: Entry | None) -> Entry:
     return entry
 
 
-def _decode_live_progress(entry: Entry | None) -> Live | None:
+def _decode_live_progress(entry: Entry | None) -> LivePassProgress | None:
     """Decode a run's live progress, or return None if it is absent or unreadable."""
     with suppress(UnreadableError):
-        return decode(Live, entry.value) if entry else None
+        return decode(LivePassProgress, entry.value) if entry else None
     return None
 
 
-def _decode_queue_state(entry: Entry | None) -> Standing:
-    return _decode_or(Standing(), entry)
+def _decode_queue_state(entry: Entry | None) -> QueueState:
+    return _decode_or(QueueState(), entry)
 
 
 def _decode_or(default: T, entry: Entry | None) -> T:
@@ -201,7 +201,7 @@ class _RunOwner:
 
 def _placeholder_run(id: str, entry: Entry, ticket: Entry | None) -> Run:
     """Build a stand-in for a run's unreadable record, with just enough to cancel or delete it."""
-    owner = _decode_or(_RunOwner(_decode_or(Ticket(), ticket).owner), entry).owner
+    owner = _decode_or(_RunOwner(_decode_or(QueueEntry(), ticket).owner), entry).owner
     observation = Observation("unknown", "unknown", owner, Pointing(0.0, 0.0, 1.0, 1.0), "")
     unknown = Ref(f"{folder(id)}unknown", 0, "")
     agenda = Agenda((Step("image", "image", observation, unknown, {}),))
@@ -246,7 +246,7 @@ class Runs:
             submission.require_room_to_grow()
             for ref, document in submission.documents.items():  # a refusal leaves none of them
                 self.store.put(ref.key, document)
-            put = changes(new)[0] | {f"queue/{id}": encode(submission.ticket)}
+            put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(submission.ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
             while self.catalog.commit(expect, put) is None:
                 if self.catalog.get(f"runs/{id}"):
@@ -283,7 +283,7 @@ class Runs:
                 raise ConflictError(f"Run {id} can no longer be changed: it is {run.state}.")
             if entry := self.catalog.get(f"queue/{id}"):
                 run, ticket = replace(run, **wishes), replace(_decode_ticket(entry), **wishes)
-                put = changes(run)[0] | {f"queue/{id}": encode(ticket)}
+                put = catalog_changes_for(run)[0] | {f"queue/{id}": encode(ticket)}
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
 
@@ -295,8 +295,8 @@ class Runs:
                 return run
             if run.state not in ACTIVE:
                 raise ConflictError(f"Run {id} cannot be cancelled: its state is {run.state}.")
-            run = ended(run, "cancelled")
-            put, delete = changes(run)
+            run = with_final_state(run, "cancelled")
+            put, delete = catalog_changes_for(run)
             if run.error == _UNREADABLE:  # a sweep would take all its results for orphans
                 del put[f"sweep/{id}"]
             if self.catalog.commit({f"runs/{id}": version}, put, delete) is not None:
@@ -343,7 +343,9 @@ class Runs:
         except UnreadableError:
             return _placeholder_run(id, entry, found.get(f"queue/{id}")), entry.version
 
-    def glance(self, id: str) -> tuple[Run, Live | None, Standing]:
+    def read_run_progress_and_queue(
+        self, id: str
+    ) -> tuple[Run, LivePassProgress | None, QueueState]:
         """Return a run, its live progress and the state of the queue, in one read of
         the catalog.
         """
@@ -358,14 +360,14 @@ class Runs:
     def all(self) -> list[Run]:
         """List every run, oldest first."""
         records, steps = self.catalog.scan("runs/"), self.catalog.scan("steps/")
-        runs = readable(records, lambda data: self.decode(data, steps)).values()
+        runs = decode_readable_entries(records, lambda data: self.decode(data, steps)).values()
         return sorted(runs, key=lambda run: run.submitted)
 
     def waiting(self) -> list[str]:
         """List the ids of queued and running runs, in the order that they were accepted."""
         return list(self.tickets())
 
-    def tickets(self) -> dict[str, Ticket]:
+    def tickets(self) -> dict[str, QueueEntry]:
         """Return the queue entries of queued and running runs, by id, in order of acceptance."""
         entries = self.catalog.scan("queue/").items()
         tickets = [(key.removeprefix("queue/"), _decode_ticket(entry)) for key, entry in entries]
@@ -375,7 +377,9 @@ class Runs:
         """List the active runs and the last few to end, oldest first, without reading all runs."""
         # The queue first, so that a run which ends meanwhile is not missed.
         queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
-        runs = {run.id: run for run in readable(queued, self._decode_queued).values()}
+        runs = {
+            run.id: run for run in decode_readable_entries(queued, self._decode_queued).values()
+        }
         if len(copies := self._recently_ended_keys()) >= RECENT:
             latest = self._ended(copies[-RECENT:])
         else:  # the history is short, or is older than the copies
@@ -392,17 +396,17 @@ class Runs:
         """Fetch the records of recently ended runs, caching them because they never change."""
         known = self._lately_ended
         new = get_all(self.catalog, [key for key in copies if key not in known])
-        known = known | readable(new, self.decode)
+        known = known | decode_readable_entries(new, self.decode)
         self._lately_ended = kept = {key: known[key] for key in copies if key in known}
         return list(kept.values())
 
     def trim_recent(self) -> None:
         delete_all(self.catalog, self._recently_ended_keys()[: -2 * RECENT])
 
-    def standing(self) -> Standing:
+    def standing(self) -> QueueState:
         return _decode_queue_state(self.catalog.get("standing"))
 
-    def live(self, id: str) -> Live | None:
+    def live(self, id: str) -> LivePassProgress | None:
         return _decode_live_progress(self.catalog.get(f"live/{id}"))
 
     def plan(self, run: Run, step: Step | None = None) -> Plan:
@@ -489,7 +493,7 @@ class Runs:
             yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
         yield from find_damage(self.store, self._artifacts(run, step, skip_damaged=True))
 
-    def reachable(self, run: Run) -> list[Ref]:
+    def referenced_objects(self, run: Run) -> list[Ref]:
         """Return every object in a run's folder that its record leads to, the manifests last.
 
         This is the one rule for keeping things. A commit frees what is no longer reachable, a sweep
@@ -524,7 +528,7 @@ class Runs:
         if run.state in ACTIVE:
             raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
         try:
-            named = {ref.key for ref in self.reachable(run)}
+            named = {ref.key for ref in self.referenced_objects(run)}
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:

@@ -112,7 +112,7 @@ class _ScrubChecks:
 
     def _check_run(self, id: str) -> Iterator[str]:
         run = self._runs.get(id)
-        yield from self._check_objects(self._runs.reachable(run))
+        yield from self._check_objects(self._runs.referenced_objects(run))
 
     def _check_objects(self, refs: list[Ref]) -> Iterator[str]:
         if self._read_all:

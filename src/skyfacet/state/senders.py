@@ -84,7 +84,7 @@ class DeclaredFiles:
 
 
 @dataclass(frozen=True)
-class Backlog:
+class UnmergedDeclarations:
     """Declarations that a process has not merged yet, and the result of those before them."""
 
     known: DeclaredFiles
@@ -109,8 +109,8 @@ class Backlog:
         return len(self.declarations) == 1 or len(self.declarations) * size <= _QUICK_BYTES
 
 
-Replayer = Callable[[Backlog], DeclaredFiles]
-"""Returns the result of `Backlog.replay`, and may compute it in another process."""
+Replayer = Callable[[UnmergedDeclarations], DeclaredFiles]
+"""Returns the result of `UnmergedDeclarations.replay`, and may compute it in another process."""
 
 
 class _DeclarationLog:
@@ -142,7 +142,7 @@ class Senders:
             backlog = self._backlog(observation, known)
             if not backlog.declarations:
                 break
-            with self._turn(observation.owner):
+            with self._owner_replay_lock(observation.owner):
                 if log.deliveries is not known:
                     continue
                 if self._replayer and not backlog.is_quick:
@@ -151,16 +151,18 @@ class Senders:
                     log.deliveries = backlog.replay(self._store)
         return log.deliveries
 
-    def _backlog(self, observation: Observation, known: DeclaredFiles) -> Backlog:
+    def _backlog(self, observation: Observation, known: DeclaredFiles) -> UnmergedDeclarations:
         """Read the next declarations: so few that a replay which is stopped loses little."""
         places = range(observation.senders)[len(known.each) :][:_READ_AT_ONCE]
         keys = [_key(observation.id, place) for place in places]
         entries = self._catalog.get_many(keys) if keys else {}
         found = takewhile(entries.__contains__, keys)
-        return Backlog(known, [decode(_Declaration, entries[key].value) for key in found])
+        return UnmergedDeclarations(
+            known, [decode(_Declaration, entries[key].value) for key in found]
+        )
 
     @contextmanager
-    def _turn(self, owner: str) -> Iterator[None]:
+    def _owner_replay_lock(self, owner: str) -> Iterator[None]:
         """Let each owner's observations have one replay at a time."""
         lock = self._turns.setdefault(owner, threading.Lock())
         if not lock.acquire(timeout=_WAIT_SECONDS):

@@ -20,7 +20,7 @@ from skyfacet.errors import (
     ForbiddenError,
     NotFoundError,
 )
-from skyfacet.state.records import decode, encode, readable
+from skyfacet.state.records import decode, decode_readable_entries, encode
 
 MAX_TOKENS = 50
 
@@ -89,7 +89,9 @@ class Users:
         return self._versioned(name)[0]
 
     def all(self) -> list[User]:
-        return list(readable(self._catalog.scan("users/"), partial(decode, User)).values())
+        return list(
+            decode_readable_entries(self._catalog.scan("users/"), partial(decode, User)).values()
+        )
 
     def add(self, user: User) -> User:
         """Create a user. Adding the same user again is harmless until they have a token."""

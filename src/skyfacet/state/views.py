@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally, tally_of
-from skyfacet.data.contents import Contents, band
+from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
@@ -69,7 +69,7 @@ class View(ChunkSource):
             if selection:
                 cut = ChunkSelector(selection, source.contents)
                 for summaries in source.summaries():
-                    picks.append(cut.touches(summaries))
+                    picks.append(cut.selected_chunks_mask(summaries))
                     accepted += tally_of(summaries.compress(picks[-1]))
             else:
                 picks.append(np.ones(member.accepted.chunks, bool))
@@ -215,13 +215,15 @@ def _selected_pointing(pointing: Pointing, source: WholeSource, selection: Selec
     if not selection:
         return pointing
     contents = source.contents
-    frequency, bandwidth = band(selection.channels_of(contents))
+    frequency, bandwidth = band_centre_and_width(selection.channels_of(contents))
     earliest = max(selection.times_of(contents)[0], contents.times[0])
     start = next((time for time in contents.dumps if time >= earliest), earliest)
     return replace(pointing, frequency=frequency, bandwidth=bandwidth, start=start)
 
 
 def _combined_pointing(pointings: list[Pointing]) -> Pointing:
-    frequency, bandwidth = band((each.frequency, each.bandwidth) for each in pointings)
+    frequency, bandwidth = band_centre_and_width(
+        (each.frequency, each.bandwidth) for each in pointings
+    )
     start = min(each.start for each in pointings)
     return replace(pointings[0], frequency=frequency, bandwidth=bandwidth, start=start)

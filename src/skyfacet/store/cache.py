@@ -59,7 +59,7 @@ _COPY_BYTES = 1 << 20
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
-class Disk(Protocol):
+class CacheDisk(Protocol):
     """The storage behind a node's cache of chunks.
 
     A call may take any time, raise `OSError` or give wrong bytes.
@@ -72,7 +72,7 @@ class Disk(Protocol):
         """Add or replace an entry, if there is room for it."""
 
 
-def node_disk() -> Disk | None:
+def node_disk() -> CacheDisk | None:
     """Return the cache's folder on this node, or None if the node has no cache."""
     folder, size = os.environ.get(FOLDER_VARIABLE), os.environ.get(BYTES_VARIABLE)
     if not folder or size == "0":
@@ -83,7 +83,7 @@ def node_disk() -> Disk | None:
 class ChunkCache:
     """One process's client of its node's cache of chunks, for up to `threads` readers at once."""
 
-    def __init__(self, disk: Disk, threads: int) -> None:
+    def __init__(self, disk: CacheDisk, threads: int) -> None:
         self._disk = disk
         self._reads, self._writes = _TimedRequests(threads), _TimedRequests(threads)
 
@@ -91,7 +91,7 @@ class ChunkCache:
         """Return a range of an object, if it is here and has the expected checksum."""
 
         def read() -> memoryview | None:
-            data = self._disk.read(*_entry(key, start, expected), size)
+            data = self._disk.read(*_cache_entry_name(key, start, expected), size)
             return data if data is not None and checksum(data) == expected else None
 
         return self._reads.run(read, size)
@@ -101,7 +101,9 @@ class ChunkCache:
 
         The caller waits, so that the data stay within its budget of memory.
         """
-        self._writes.run(partial(self._disk.write, *_entry(key, start, expected), data), len(data))
+        self._writes.run(
+            partial(self._disk.write, *_cache_entry_name(key, start, expected), data), len(data)
+        )
 
 
 class CountingReader:
@@ -140,7 +142,7 @@ class CountingReader:
         return dict(counts)
 
 
-def _entry(key: str, start: int, expected: str) -> tuple[str, str]:
+def _cache_entry_name(key: str, start: int, expected: str) -> tuple[str, str]:
     """Return the group and the name under which a range of an object is cached.
 
     The key is in the name because a checksum can be forged.
@@ -181,7 +183,7 @@ class _TimedRequests:
 
 
 class CacheFolder:
-    """A `Disk` with a folder for each group and a file for each entry, for any number of processes.
+    """A `CacheDisk` with a folder for each group and a file for each entry, shared by processes.
 
     A ledger holds each group's bytes, and is raised under a lock before an entry is written. A
     process that is killed can therefore leave it too high, but never too low. Nothing is synced,
@@ -233,7 +235,7 @@ class CacheFolder:
 
     def _reserve(self, group: str, size: int) -> bool:
         """Enter `size` more bytes in the ledger, if there is room or room can be made."""
-        with self._ledger() as sizes:
+        with self._locked_size_ledger() as sizes:
             while size > 0 and not self._fits(sum(sizes.values()), size):
                 used = {other: self._last_used(other) for other in sizes if other != group}
                 oldest = min(used, key=used.__getitem__, default=None)
@@ -259,7 +261,7 @@ class CacheFolder:
             return 0.0
 
     @contextmanager
-    def _ledger(self) -> Iterator[dict[str, int]]:
+    def _locked_size_ledger(self) -> Iterator[dict[str, int]]:
         """Lock the ledger, give the bytes of each group, and write them back afterwards."""
         descriptor = os.open(self._root / ".ledger", os.O_RDWR | os.O_CREAT, 0o600)
         with os.fdopen(descriptor, "r+b") as file:

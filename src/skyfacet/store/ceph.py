@@ -36,8 +36,8 @@ import xxhash
 
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.store import Bytes, Health, check_key
-from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Placement, Table
-from skyfacet.store.rados import Connection, Copy
+from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
+from skyfacet.store.rados import Connection, ReplicaChoice
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -74,7 +74,7 @@ _STRIPES_AT_ONCE = 4
 _SHARDS_AT_ONCE = 16
 
 
-class _Entry(msgspec.Struct, frozen=True, array_like=True):
+class _IndexEntry(msgspec.Struct, frozen=True, array_like=True):
     """An object's entry in the Ceph index.
 
     The bytes are `inline`, or in one stripe for each of `numbers`.
@@ -91,7 +91,7 @@ class _Entry(msgspec.Struct, frozen=True, array_like=True):
         return [f"{_stem(key, self.upload)}{number}" for number in self.numbers]
 
 
-_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_Entry).decode
+_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_IndexEntry).decode
 
 
 def index_pool(pool: str) -> str:
@@ -158,7 +158,7 @@ class CephStore:
         self._pool, self._prefix = pool, f"{check_key(prefix)}/" if prefix else ""
         self._local_writes = local_writes
         self._connecting = threading.Lock()
-        self._placement, self._placement_expires = Placement(Table(), local_writes), 0.0
+        self._placement, self._placement_expires = ObjectNameChooser(Table(), local_writes), 0.0
         self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
         self._is_alternative = False
 
@@ -177,20 +177,26 @@ class CephStore:
         size = sum(map(len, views))
         with self._session() as session:
             if size <= MAX_INLINE_BYTES:
-                session.index.update(_shard(key), {key: _encode(_Entry(size, b"".join(views)))})
+                session.index.update(
+                    _shard(key), {key: _encode(_IndexEntry(size, b"".join(views)))}
+                )
             else:
                 self._put_stripes(session, key, views, size)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         name = self._prefix + check_key(key)
         # Only the primary is believed when it says that something is absent.
-        first = (Copy.ANY, Copy.ANY) if self._is_alternative else (Copy.PRIMARY, Copy.NEAREST)
+        first = (
+            (ReplicaChoice.ANY, ReplicaChoice.ANY)
+            if self._is_alternative
+            else (ReplicaChoice.PRIMARY, ReplicaChoice.NEAREST)
+        )
         with self._session() as session:
-            for index_copy, data_copy in (first, (Copy.PRIMARY, Copy.PRIMARY)):
+            for index_copy, data_copy in (first, (ReplicaChoice.PRIMARY, ReplicaChoice.PRIMARY)):
                 if value := session.index.entry(_shard(name), name, index_copy):
                     with suppress(FileNotFoundError):
                         return self._read(session, name, _decode(value), length, start, data_copy)
-                elif index_copy is Copy.PRIMARY:
+                elif index_copy is ReplicaChoice.PRIMARY:
                     break
         raise NotFoundError(f"The store has no object {key}.")
 
@@ -204,7 +210,7 @@ class CephStore:
 
             for first in range(0, SHARDS, 4 * _SHARDS_AT_ONCE):
                 numbers = range(first, first + 4 * _SHARDS_AT_ONCE)
-                yield from itertools.chain(*_map(list_shard, numbers, _SHARDS_AT_ONCE))
+                yield from itertools.chain(*_map_concurrently(list_shard, numbers, _SHARDS_AT_ONCE))
 
     def delete(self, key: str) -> None:
         key = self._prefix + check_key(key)
@@ -217,11 +223,11 @@ class CephStore:
             }
             with suppress(FileNotFoundError):  # the shard has never been written
                 session.index.update(_shard(key), cancelled, delete=[key])
-            _discard(session, key, uploads)
+            _delete_superseded_uploads(session, key, uploads)
 
     def health(self) -> Health:
         with self._session() as session:
-            status, space = map(session.connection.monitor, ("status", "df"))
+            status, space = map(session.connection.monitor_command, ("status", "df"))
         pool = {each["name"]: each["stats"] for each in space["pools"]}.get(self._pool, {})
         # While placement groups move, Ceph's estimates can briefly be 16 EiB.
         pool = {name: value for name, value in pool.items() if value < 2**62}
@@ -239,28 +245,34 @@ class CephStore:
         avoid = {osd for other, osds in held_up if other == key for osd in osds}
         starts, drawn = range(0, size, STRIPE_BYTES), itertools.count()
         numbers = [placement.choose(_stem(key, upload), drawn, avoid) for _ in starts]
-        entry = _Entry(size, b"", upload, STRIPE_BYTES, numbers)
+        entry = _IndexEntry(size, b"", upload, STRIPE_BYTES, numbers)
         record, value = f"{key}#{upload}", _encode(entry)
 
         def write(stripe: tuple[str, int]) -> None:
             name, start = stripe
             self._writing[name] = key, placement.osds_of(name)
             try:
-                session.data.write(name, _cut(views, start, STRIPE_BYTES))
+                session.data.write(name, _slice_buffers(views, start, STRIPE_BYTES))
             finally:
                 del self._writing[name]
 
         session.index.update(_shard(key), {record: value})
         try:
-            _map(write, zip(entry.stripes(key), starts, strict=True), _STRIPES_AT_ONCE)
+            _map_concurrently(write, zip(entry.stripes(key), starts, strict=True), _STRIPES_AT_ONCE)
             session.index.update(_shard(key), {key: value}, expect=(record, value))
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.ECANCELED):  # so KEY was not set
-                _discard(session, key, {record: entry})
+                _delete_superseded_uploads(session, key, {record: entry})
             raise
 
     def _read(
-        self, session: _Session, key: str, entry: _Entry, length: int | None, start: int, by: Copy
+        self,
+        session: _Session,
+        key: str,
+        entry: _IndexEntry,
+        length: int | None,
+        start: int,
+        by: ReplicaChoice,
     ) -> memoryview:
         if not entry.numbers:
             return memoryview(entry.inline)[start:][:length]
@@ -277,11 +289,11 @@ class CephStore:
             return session.data.read_into(names[number], low - base, piece, by) == len(piece)
 
         numbers = range(start // entry.stripe_bytes, -(-stop // entry.stripe_bytes))
-        if not all(_map(read, numbers, _STRIPES_AT_ONCE)):
+        if not all(_map_concurrently(read, numbers, _STRIPES_AT_ONCE)):
             raise FileNotFoundError
         return out
 
-    def _current_placement(self, session: _Session) -> Placement:
+    def _current_placement(self, session: _Session) -> ObjectNameChooser:
         """Return the cached map of where Ceph places objects, refreshing it when it expires.
 
         One caller at a time reads it again. The others carry on with the old one.
@@ -289,8 +301,10 @@ class CephStore:
         if time.monotonic() >= self._placement_expires:
             self._placement_expires = time.monotonic() + max(5.0, self._placement.size / 10)
             with suppress(OSError, msgspec.DecodeError):
-                value = session.index.entry(TABLE_OBJECT, TABLE_ENTRY, Copy.ANY) or b""
-                placement = Placement(msgspec.msgpack.decode(value, type=Table), self._local_writes)
+                value = session.index.entry(TABLE_OBJECT, TABLE_ENTRY, ReplicaChoice.ANY) or b""
+                placement = ObjectNameChooser(
+                    msgspec.msgpack.decode(value, type=Table), self._local_writes
+                )
                 if placement.host and placement.host != self._placement.host:
                     session.connection.configure("crush_location", f"host={placement.host}")
                 self._placement = placement
@@ -326,11 +340,13 @@ class CephStore:
             self._connecting.release()
 
 
-def _discard(session: _Session, key: str, uploads: Mapping[str, _Entry]) -> None:
+def _delete_superseded_uploads(
+    session: _Session, key: str, uploads: Mapping[str, _IndexEntry]
+) -> None:
     """Delete the stripes of an object's superseded uploads, and only then the record of them."""
     if uploads:
         stripes = [name for upload in uploads.values() for name in upload.stripes(key)]
-        _map(session.data.remove, stripes, _STRIPES_AT_ONCE)
+        _map_concurrently(session.data.remove, stripes, _STRIPES_AT_ONCE)
         session.index.update(_shard(key), {}, delete=uploads)
 
 
@@ -342,7 +358,7 @@ def _stem(key: str, upload: str) -> str:
     return f"{key}#{upload}."
 
 
-def _cut(views: list[memoryview], start: int, size: int) -> memoryview:
+def _slice_buffers(views: list[memoryview], start: int, size: int) -> memoryview:
     """Return up to `size` bytes from `start` on, of several buffers laid end to end.
 
     Copies only at a join.
@@ -355,7 +371,7 @@ def _cut(views: list[memoryview], start: int, size: int) -> memoryview:
     return pieces[0] if len(pieces) == 1 else memoryview(b"".join(pieces))
 
 
-def _map(function: Callable[[T], U], items: Iterable[T], threads: int) -> list[U]:
+def _map_concurrently(function: Callable[[T], U], items: Iterable[T], threads: int) -> list[U]:
     """Call `function` on several items at once. No call is under way once it returns or raises."""
     items = list(items)
     if len(items) <= 1:

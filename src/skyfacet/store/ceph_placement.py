@@ -36,7 +36,7 @@ class Table(msgspec.Struct, frozen=True):
     """The OSDs of each placement group of the data pool, primary first."""
 
 
-class Placement:
+class ObjectNameChooser:
     """A chooser of object names that Ceph will place well for this machine.
 
     Without a table of placement groups, it takes every name that it is offered.

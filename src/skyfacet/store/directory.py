@@ -63,7 +63,9 @@ class DirectoryStore:
             try:
                 with temporary.open("xb") as file:
                     if not self._cache_puts and len(parts) == 1:
-                        parts = (_write_directly(file.fileno(), memoryview(parts[0]).cast("B")),)
+                        parts = (
+                            _write_with_direct_io(file.fileno(), memoryview(parts[0]).cast("B")),
+                        )
                     file.writelines(parts)
                     file.flush()
                     os.fsync(file.fileno())
@@ -184,7 +186,7 @@ class DirectoryStore:
             ) from error
 
 
-def _write_directly(descriptor: int, data: memoryview) -> memoryview:
+def _write_with_direct_io(descriptor: int, data: memoryview) -> memoryview:
     """Write as many whole pages as possible past the page cache, and return the remaining bytes.
 
     Returns the rest.

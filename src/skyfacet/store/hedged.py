@@ -35,7 +35,7 @@ _UNIT_BYTES = 4 * 2**20
 _TOO_SLOW = "The store did not answer in time: check its servers."
 
 
-class _UsualTime:
+class _TypicalRequestTime:
     """The usual time of a request: the lower quartile of recent ones, which one slow
     server spares.
     """
@@ -62,7 +62,7 @@ class HedgedStore:
 
     def __init__(self, store: Store, alternative: Store) -> None:
         self._routes = store, alternative
-        self._reads, self._writes = _UsualTime(), _UsualTime()
+        self._reads, self._writes = _TypicalRequestTime(), _TypicalRequestTime()
         self._lock = threading.Lock()
         self._spare_bytes = self._spare_requests = 0
         self.hedges = 0
@@ -90,19 +90,19 @@ class HedgedStore:
         self._routes[0].delete(key)
 
     def health(self) -> Health:
-        race = _Race(lambda store: store.health())
+        race = _HedgedRequest(lambda store: store.health())
         race.start(self._routes[0])
         if not race.wait(time.monotonic() + HEALTH_SECONDS):
             raise UnavailableError(_TOO_SLOW)
         return race.result()
 
-    def _race(self, request: Callable[[Store], T], size: int, usual: _UsualTime) -> T:
+    def _race(self, request: Callable[[Store], T], size: int, usual: _TypicalRequestTime) -> T:
         started, expected = time.monotonic(), usual.of(size)
         hedge_at = started + max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * expected)
         deadline = started + max(
             MIN_DEADLINE_SECONDS + size / _UNIT_BYTES, DEADLINE_FACTOR * expected
         )
-        race = _Race(request)
+        race = _HedgedRequest(request)
         race.start(self._routes[0])
         try:
             while not race.wait(min(hedge_at, deadline)):
@@ -135,7 +135,7 @@ class HedgedStore:
             self._spare_requests -= 1
 
 
-class _Race(Generic[T]):
+class _HedgedRequest(Generic[T]):
     """Concurrent attempts at one request, which are settled by the first answer, or
     when all fail.
     """

@@ -59,7 +59,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
 }
 
 
-class Copy(IntEnum):
+class ReplicaChoice(IntEnum):
     """The choice of which replica Ceph reads from.
 
     An erasure-coded pool always reads through the primary.
@@ -97,11 +97,11 @@ class Connection:
         _check(_library().rados_ioctx_create(self._handle, name.encode(), byref(handle)), name)
         return Pool(handle)
 
-    def monitor(self, prefix: str, data: bytes = b"", **arguments: object) -> Any:
+    def monitor_command(self, prefix: str, data: bytes = b"", **arguments: object) -> Any:
         """Send a command to Ceph's monitors. Return its decoded JSON, or else its bytes."""
         return self._command(_library().rados_mon_command, (), prefix, data, arguments)
 
-    def manager(self, prefix: str, **arguments: object) -> Any:
+    def manager_command(self, prefix: str, **arguments: object) -> Any:
         """Send a command to Ceph's active manager."""
         return self._command(_library().rados_mgr_command, (), prefix, b"", arguments)
 
@@ -116,7 +116,10 @@ class Connection:
         output, status, sizes = c_void_p(), c_void_p(), (c_size_t(), c_size_t())
         replies = byref(output), byref(sizes[0]), byref(status), byref(sizes[1])
         code = call(self._handle, *target, request, 1, data, len(data), *replies)
-        answer, message = _take(output, sizes[0]), _take(status, sizes[1])
+        answer, message = (
+            _copy_and_free_buffer(output, sizes[0]),
+            _copy_and_free_buffer(status, sizes[1]),
+        )
         _check(code, f"{prefix}: {message.decode(errors='replace')}")
         try:
             return json.loads(answer)
@@ -135,22 +138,24 @@ class Pool:
 
     def write(self, name: str, data: memoryview) -> None:
         """Replace the object's bytes atomically. They are on every copy's disk on return."""
-        with self._writing(name) as operation:
+        with self._write_operation(name) as operation:
             _library().rados_write_op_write_full(operation, _address(data), len(data))
             _library().rados_write_op_set_flags(operation, _DO_NOT_CACHE)
 
     def remove(self, name: str) -> None:
         """Remove the object, if it is there."""
         try:
-            with self._writing(name) as operation:
+            with self._write_operation(name) as operation:
                 _library().rados_write_op_remove(operation)
         except FileNotFoundError:
             pass
 
-    def read_into(self, name: str, start: int, out: memoryview, copy: Copy = Copy.PRIMARY) -> int:
+    def read_into(
+        self, name: str, start: int, out: memoryview, copy: ReplicaChoice = ReplicaChoice.PRIMARY
+    ) -> int:
         """Fill `out` from byte `start` on, and return how many bytes the object had for it."""
         size, code = c_size_t(), c_int()
-        with self._reading(name, copy) as operation:
+        with self._read_operation(name, copy) as operation:
             arguments = start, len(out), _address(out), byref(size), byref(code)
             _library().rados_read_op_read(operation, *arguments)
         _check(code.value)
@@ -165,7 +170,7 @@ class Pool:
     ) -> None:
         """Change the object's map atomically. Fails with `ECANCELED` unless it holds `expect`."""
         library = _library()
-        with self._writing(name) as operation:
+        with self._write_operation(name) as operation:
             if expect:
                 key, value = expect
                 library.rados_write_op_omap_cmp(
@@ -178,7 +183,9 @@ class Pool:
             if delete:
                 library.rados_write_op_omap_rm_keys(operation, _texts(delete), len(delete))
 
-    def entry(self, name: str, key: str, copy: Copy = Copy.PRIMARY) -> bytes | None:
+    def entry(
+        self, name: str, key: str, copy: ReplicaChoice = ReplicaChoice.PRIMARY
+    ) -> bytes | None:
         """Return one value of the object's map, or None if it or the object is absent."""
         request = _library().rados_read_op_omap_get_vals_by_keys
         found = self._read_map(name, copy, lambda op, out: request(op, _texts([key]), 1, out, None))
@@ -197,15 +204,15 @@ class Pool:
 
         while True:
             more.value = 0
-            found |= self._read_map(name, Copy.PRIMARY, request)
+            found |= self._read_map(name, ReplicaChoice.PRIMARY, request)
             if not more.value:
                 return found
 
-    def _read_map(self, name: str, copy: Copy, request: Any) -> dict[str, bytes]:
+    def _read_map(self, name: str, copy: ReplicaChoice, request: Any) -> dict[str, bytes]:
         found: dict[str, bytes] = {}
         iterator, key, value, size = c_void_p(), c_char_p(), c_void_p(), c_size_t()
         try:
-            with self._reading(name, copy) as operation:
+            with self._read_operation(name, copy) as operation:
                 request(operation, byref(iterator))
             while True:
                 _library().rados_omap_get_next(iterator, byref(key), byref(value), byref(size))
@@ -218,7 +225,7 @@ class Pool:
             _library().rados_omap_get_end(iterator)
 
     @contextmanager
-    def _reading(self, name: str, copy: Copy) -> Iterator[int]:
+    def _read_operation(self, name: str, copy: ReplicaChoice) -> Iterator[int]:
         """Yield an operation to be filled with steps, and carry it out on leaving."""
         library = _library()
         operation = library.rados_create_read_op()
@@ -229,7 +236,7 @@ class Pool:
             library.rados_release_read_op(operation)
 
     @contextmanager
-    def _writing(self, name: str) -> Iterator[int]:
+    def _write_operation(self, name: str) -> Iterator[int]:
         library = _library()
         operation = library.rados_create_write_op()
         try:
@@ -284,7 +291,7 @@ def _texts(values: Collection[str]) -> Any:
     return (c_char_p * len(values))(*(value.encode() for value in values))
 
 
-def _take(buffer: c_void_p, size: c_size_t) -> bytes:
+def _copy_and_free_buffer(buffer: c_void_p, size: c_size_t) -> bytes:
     """Copy a buffer that the library allocated, and free it."""
     data = ctypes.string_at(buffer, size.value) if buffer else b""
     _library().rados_buffer_free(buffer)

@@ -60,32 +60,32 @@ class S3Store:
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         if sum(map(len, views)) <= LARGEST_SINGLE_PUT:
             body = b"".join(parts)
-            self._ask(lambda bucket: bucket.put(key, body, use_multipart=False))
+            self._request_with_failover(lambda bucket: bucket.put(key, body, use_multipart=False))
         else:
-            self._ask(
+            self._request_with_failover(
                 lambda bucket: bucket.put(
                     key, _pieces(views), chunk_size=PART_BYTES, max_concurrency=3
                 )
             )
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
-        return self._ask(partial(_download, check_key(key), length, start))
+        return self._request_with_failover(partial(_download, check_key(key), length, start))
 
     def keys(self, prefix: str) -> Iterator[str]:
         folder = check_key(prefix.removesuffix("/")) if prefix else None
-        yield from self._ask(
+        yield from self._request_with_failover(
             lambda bucket: [item["path"] for page in bucket.list(folder) for item in page]
         )
 
     def delete(self, key: str) -> None:
         check_key(key)
-        self._ask(lambda bucket: bucket.delete(key))
+        self._request_with_failover(lambda bucket: bucket.delete(key))
 
     def health(self) -> Health:
         """Return an empty report, since S3 has no way to ask about space or copies."""
         return Health()
 
-    def _ask(self, request: Callable[[Bucket], T]) -> T:
+    def _request_with_failover(self, request: Callable[[Bucket], T]) -> T:
         """Send a request to the bucket, retrying on other gateways.
 
         Every request may be repeated, because a key only ever gets the same bytes.

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform._native import PrunedTransform
-from skyfacet.transform.layout import FACET_QUANTA, Band, Faceting, Subgrid
+from skyfacet.transform.layout import FACET_QUANTA, Faceting, FourierBinRange, Subgrid
 
 Array = NDArray[np.complex128]
 
@@ -68,17 +68,17 @@ def join_contributions(
     return image
 
 
-def _points_under_facet(position: int, band: Band) -> slice:
+def _points_under_facet(position: int, band: FourierBinRange) -> slice:
     """Return the points of a subgrid's image that lie under one padded facet, along one axis."""
     first = position * FACET_QUANTA * band.order
     return slice(first, first + band.bins)
 
 
 @lru_cache(maxsize=64)  # each facet worker asks for the same subgrids
-def _windowed_transform(faceting: Faceting, band: Band) -> PrunedTransform:
+def _windowed_transform(faceting: Faceting, band: FourierBinRange) -> PrunedTransform:
     """Build the windowed FFT from a subgrid's image under one facet to the band's bins,
     in order.
     """
     turns = band.first_bin * np.arange(band.bins) % band.bins / band.bins
-    window = faceting.window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
+    window = faceting.facet_window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
     return PrunedTransform(band.bins, 0, window)

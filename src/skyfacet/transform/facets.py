@@ -35,9 +35,11 @@ class _Axis:
         margin = MARGIN_QUANTA * layout.quantum
         kept = slice(margin, margin + len(self.pixels))
         first_bin = bins.start * np.arange(kept.start, kept.stop) % period / period
-        unwindow = _native.phasors(first_bin) / layout.window(period)[kept]
+        unwindow = _native.phasors(first_bin) / layout.facet_window(period)[kept]
         self.transform = _native.PrunedTransform(period, margin, unwindow)
-        self.correction = layout.kernel.correction((self.pixels - layout.middle) / layout.cells)
+        self.correction = layout.kernel.correction(
+            (self.pixels - layout.centre_pixel) / layout.grid_cells_across
+        )
 
 
 class _Facet:
@@ -82,7 +84,7 @@ class _Facet:
 
     def _w_screen(self, plane: int, columns: slice) -> _native.Screen:
         height = self._layout.plane_height(plane)
-        return self._layout.screen(self._y.pixels, self._x.pixels[columns], height)
+        return self._layout.w_screen(self._y.pixels, self._x.pixels[columns], height)
 
     def _apply_grid_correction(
         self, pixels: NDArray[np.floating], out: NDArray[np.floating], gain: float
@@ -91,7 +93,7 @@ class _Facet:
         terms = self._layout.w_kernel.correction_terms
 
         def correct(rows: slice) -> None:
-            factors = self._layout.screen(self._y.pixels[rows], self._x.pixels).evaluate(terms)
+            factors = self._layout.w_screen(self._y.pixels[rows], self._x.pixels).evaluate(terms)
             factors *= gain * self._y.correction[rows, None]
             factors *= self._x.correction
             np.multiply(pixels[rows], factors, out=out[rows], casting="same_kind")
@@ -107,7 +109,7 @@ class _Facet:
 class FacetAccumulator(_Facet):
     """The running sum of the contributions to one facet of a dirty image.
 
-    `pixels` is the result of an earlier `fold`.
+    `pixels` is the result of an earlier `current_pixels`.
     """
 
     def __init__(
@@ -120,7 +122,7 @@ class FacetAccumulator(_Facet):
     ) -> None:
         super().__init__(layout, facet, slots, spread)
         self._pixels = (
-            self._zeros(self.shape, np.float64)
+            self._touched_zeros(self.shape, np.float64)
             if pixels is None
             else np.array(self._checked(pixels), np.float64)
         )
@@ -128,7 +130,7 @@ class FacetAccumulator(_Facet):
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
         self._exchange_with_spectra(_native.add_bins, self._spectrum, subgrids, contributions)
 
-    def fold(self) -> NDArray[np.float64]:
+    def current_pixels(self) -> NDArray[np.float64]:
         """Transform all pending spectra into the facet's pixels, and return those, uncorrected, as
         [y, x]. Later calls change the same array.
         """
@@ -141,10 +143,10 @@ class FacetAccumulator(_Facet):
         the weight.
         """
         out = np.empty(self.shape, np.float32)
-        self._apply_grid_correction(self.fold(), out, 1 / gridded_weight)
+        self._apply_grid_correction(self.current_pixels(), out, 1 / gridded_weight)
         return out
 
-    def _zeros(self, shape: tuple[int, int], dtype: type) -> NDArray[Any]:
+    def _touched_zeros(self, shape: tuple[int, int], dtype: type) -> NDArray[Any]:
         """Allocate an array of zeros, and touch all its pages at once.
 
         A page of `np.zeros` that is read first is faulted in twice, and the second time interrupts
@@ -159,7 +161,7 @@ class FacetAccumulator(_Facet):
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 self._fold_oldest()
-            spectrum = self._zeros(self._layout.spectrum_shape, np.complex128)
+            spectrum = self._touched_zeros(self._layout.spectrum_shape, np.complex128)
         self._spectra[plane] = spectrum
         return spectrum
 

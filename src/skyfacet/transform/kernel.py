@@ -44,26 +44,30 @@ class Kernel:
         return (terms / reach**powers)[::-1].tolist()
 
     @property
-    def terms(self) -> NDArray[np.float64]:
+    def polynomial_coefficients(self) -> NDArray[np.float64]:
         """The kernel's taps as polynomials in the offset from -1 to 1, as [power, tap], highest
         first.
         """
         x = chebyshev.chebpts1(48) / (2 * self.oversampling)
         offsets = chebyshev.chebpts1(32)
-        taps, wanted = self._responses(x, offsets)
+        taps, wanted = self._tap_responses(x, offsets)
         weights, *_ = np.linalg.lstsq(
             np.vstack([taps.real, taps.imag]), np.vstack([wanted.real, wanted.imag])
         )
         return np.ascontiguousarray(polynomial.polyfit(offsets, weights.T, TERMS - 1)[::-1])
 
     @property
-    def error(self) -> float:
+    def worst_relative_error(self) -> float:
         """The kernel's worst relative error along one axis, over all pixels and sample
         positions.
         """
         offsets = np.linspace(-1, 1, 65)
-        taps, wanted = self._responses(np.linspace(0, 0.5 / self.oversampling, 65), offsets)
-        return float(np.abs(taps @ polynomial.polyval(offsets, self.terms[::-1]) - wanted).max())
+        taps, wanted = self._tap_responses(np.linspace(0, 0.5 / self.oversampling, 65), offsets)
+        return float(
+            np.abs(
+                taps @ polynomial.polyval(offsets, self.polynomial_coefficients[::-1]) - wanted
+            ).max()
+        )
 
     def fit_filter(
         self, reach: int, x: NDArray[np.floating], wanted: NDArray[np.floating]
@@ -82,7 +86,7 @@ class Kernel:
         responses = np.cos(2 * np.pi * np.outer(x, apart)) * np.where(apart, 2, 1)
         return np.linalg.lstsq(responses / self.correction(x)[:, None], wanted)[0]
 
-    def _responses(
+    def _tap_responses(
         self, x: NDArray[np.floating], offsets: NDArray[np.floating]
     ) -> tuple[np.ndarray, np.ndarray]:
         """Return each tap's corrected response at x, and the exact response of a sample at each

@@ -78,7 +78,7 @@ class RayLattice:
         rays["offset"] = offset + nodes * BLOCK_DOUBLES + blocks_in * rays["stride"]
         return rays
 
-    def cleared(self, store: NDArray[np.float64], offset: int) -> _native.LatticeValues:
+    def zero_values(self, store: NDArray[np.float64], offset: int) -> _native.LatticeValues:
         """Zero the lattice's values at `offset` in the unit's buffer, and return a native view of
         them.
         """
@@ -191,4 +191,6 @@ def _cells_per_node(layout: Layout) -> NDArray[np.float64]:
 @cache
 def _terms_and_filter(kernel: Kernel) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     rates = np.cos(np.linspace(0, np.pi / 2, 200)) / (2 * kernel.oversampling)
-    return kernel.terms, kernel.fit_filter(LATTICE_REACH, rates, np.ones(len(rates)))
+    return kernel.polynomial_coefficients, kernel.fit_filter(
+        LATTICE_REACH, rates, np.ones(len(rates))
+    )

@@ -51,7 +51,7 @@ def fast_size(least: ArrayLike) -> NDArray[np.int64]:
 
 
 @dataclass(frozen=True)
-class Band:
+class FourierBinRange:
     """A subgrid's range of Fourier bins along one axis: 6 * order of them, from `first_bin` on."""
 
     first_bin: int
@@ -67,8 +67,8 @@ class Subgrid:
     """A rectangle of the uv grid on one w-plane, which a gridder transforms by itself."""
 
     plane: int
-    y: Band
-    x: Band
+    y: FourierBinRange
+    x: FourierBinRange
 
 
 @dataclass(frozen=True)
@@ -108,14 +108,14 @@ class Faceting:
         return FACET_QUANTA * self.facets_per_axis + 2 * MARGIN_QUANTA
 
     @property
-    def cells(self) -> int:
+    def grid_cells_across(self) -> int:
         """The number of cells across the whole oversampled uv grid, which is never held
         in memory.
         """
         return self.period * self.quantum
 
     @property
-    def middle(self) -> int:
+    def centre_pixel(self) -> int:
         """The pixel at the centre of the array of facets.
 
         The last facet may overhang the image, so it can exceed size/2.
@@ -136,27 +136,27 @@ class Faceting:
 
         The signs are those of l and m against x and y.
         """
-        across = self.cells * self.image.pixel
-        return np.array([across, -across, self.w_oversampling * self.image.depth])
+        across = self.grid_cells_across * self.image.pixel
+        return np.array([across, -across, self.w_oversampling * self.image.max_abs_n_minus_one])
 
     @property
     def turns_per_cell(self) -> tuple[float, float, float]:
         """The phase, in turns for each cell along each axis, that shifts the origin to the phase
         centre.
         """
-        shift = (self.middle - self.image.size // 2) / self.cells
+        shift = (self.centre_pixel - self.image.size // 2) / self.grid_cells_across
         return shift, shift, 0.5 / self.w_oversampling
 
     @property
-    def farthest(self) -> float:
+    def max_direction_cosine(self) -> float:
         """The greatest |l| or |m| in the padding of any facet."""
-        last = 2 * self.middle + MARGIN_QUANTA * self.quantum
+        last = 2 * self.centre_pixel + MARGIN_QUANTA * self.quantum
         return (last - self.image.size // 2) * self.image.pixel
 
     @property
-    def drift(self) -> float:
+    def uv_spread_per_w_layer(self) -> float:
         """The cells by which the w term spreads a sample along u or v, for each layer of w."""
-        slope = self.farthest / math.sqrt(1 - 2 * self.farthest**2)
+        slope = self.max_direction_cosine / math.sqrt(1 - 2 * self.max_direction_cosine**2)
         across, _, up = self.cells_per_wavelength
         return float(slope * across / up)
 
@@ -171,34 +171,40 @@ class Faceting:
         )
         return y, x
 
-    def screen(self, y: NDArray[np.number], x: NDArray[np.number], height: float = 1) -> Screen:
+    def w_screen(self, y: NDArray[np.number], x: NDArray[np.number], height: float = 1) -> Screen:
         """Return the w-screen for a plane at `height`: the phase height * z[y, x], in turns."""
         y_squared, x_squared = (
             ((along - self.image.size / 2) * self.image.pixel) ** 2 for along in (y, x)
         )
         scale = height / self.w_oversampling
-        return Screen(y_squared, x_squared, scale / self.image.depth, scale / 2)
+        return Screen(y_squared, x_squared, scale / self.image.max_abs_n_minus_one, scale / 2)
 
-    def window(self, points: int) -> NDArray[np.float64]:
+    def facet_window(self, points: int) -> NDArray[np.float64]:
         """Return the facets' Kaiser-Bessel window at evenly spaced points across a padded facet."""
         beta = np.pi * self.window_bins / 2
         across = np.arange(points) * (2 / points) - 1
         return np.i0(beta * np.sqrt(1 - across**2)) / np.i0(beta)
 
-    def bleed(self, slabs: ArrayLike) -> NDArray[np.float64]:
+    def contribution_spread_cells(self, slabs: ArrayLike) -> NDArray[np.float64]:
         """Return the cells by which samples spread in a contribution, `slabs` away from their
         w-plane.
         """
         from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
-        return self.support / 2 + (np.asarray(slabs) + GROUP / 2) * self.drift + from_window
+        return (
+            self.support / 2
+            + (np.asarray(slabs) + GROUP / 2) * self.uv_spread_per_w_layer
+            + from_window
+        )
 
-    def band(self, low: float, high: float, slabs: float) -> Band:
+    def fourier_bin_range(self, low: float, high: float, slabs: float) -> FourierBinRange:
         """Return the range of bins that holds the contributions of samples between two cell
         positions.
         """
-        order = int(fast_size((high - low + 2 * self.bleed(slabs) + 2) / self.period))
+        order = int(
+            fast_size((high - low + 2 * self.contribution_spread_cells(slabs) + 2) / self.period)
+        )
         middle = (low + high) / 2 * PADDED_QUANTA / self.period
-        return Band(round(middle - (PADDED_QUANTA * order - 1) / 2), order)
+        return FourierBinRange(round(middle - (PADDED_QUANTA * order - 1) / 2), order)
 
     def image_shape(self, subgrid: Subgrid) -> tuple[int, int]:
         return self.covered_quanta * subgrid.y.order, self.covered_quanta * subgrid.x.order
@@ -241,14 +247,16 @@ class Layout(Faceting):
         slabs.
         """
         reach = max(abs(slab - self.plane_height(plane)) for slab in (slabs[0], slabs[-1])) + 0.5
-        y, x = (self.band(t.start * TILE, t.stop * TILE, reach) for t in (tiles_v, tiles_u))
+        y, x = (
+            self.fourier_bin_range(t.start * TILE, t.stop * TILE, reach) for t in (tiles_v, tiles_u)
+        )
         return Subgrid(plane, y, x)
 
     def spectrum_bins(self, axis: int) -> range:
         """Return the bins of a facet's spectrum, along u (0) or v (1), that the observation can
         reach.
         """
-        bleed = self.bleed(self.plane_slabs / 2 + MARGIN_SLABS) + MARGIN_CELLS
+        bleed = self.contribution_spread_cells(self.plane_slabs / 2 + MARGIN_SLABS) + MARGIN_CELLS
         scale = PADDED_QUANTA / self.period
         first = math.floor((self.low[axis] - bleed) * scale)
         stop = math.ceil((self.high[axis] + 1 + bleed) * scale) + 1

@@ -70,7 +70,9 @@ class PointRows:
             own = weights[:, channels] if weights.shape[1] > 1 else weights
             _native.widen(visibilities[:, channels], own, self._rows, values)
 
-    def unload(self, band: SubBand, store: NDArray[np.float64], out: NDArray[np.complex64]) -> None:
+    def copy_degridded_to_chunk(
+        self, band: SubBand, store: NDArray[np.float64], out: NDArray[np.complex64]
+    ) -> None:
         """Copy these rows' degridded values into a chunk's [row, channel]: the adjoint
         of `load`.
         """

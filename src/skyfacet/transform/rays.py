@@ -126,7 +126,7 @@ def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     kernel = Kernel(GROUP, 2 * OVERSAMPLING)
     within = (chebyshev.chebpts1(4) + 1) / 2
     offsets = 2 * np.add.outer(within, np.arange(PIECES)) / PIECES - 1
-    taps = np.moveaxis(polynomial.polyval(offsets, kernel.terms[::-1]), 0, -1)
+    taps = np.moveaxis(polynomial.polyval(offsets, kernel.polynomial_coefficients[::-1]), 0, -1)
     cubics = np.linalg.solve(np.vander(within), taps.reshape(4, -1)).reshape(4, PIECES, GROUP)
 
     kept = np.cos(np.linspace(0, np.pi / 2, 200)) / (4 * OVERSAMPLING)  # turns for each half step

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from skyfacet.transform import _native
 from skyfacet.transform._native import TILE
 from skyfacet.transform.kernel import Kernel
-from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, Band, Layout, Subgrid
+from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, FourierBinRange, Layout, Subgrid
 from skyfacet.transform.points import PointRows
 
 Image = NDArray[np.complex128]
@@ -43,10 +43,10 @@ class TowerSamples:
 
 
 @dataclass(frozen=True)
-class Tower:
+class WTower:
     """A w-tower: the stack of w layers of one subgrid, shrunk to the box around its samples."""
 
-    index: int  # of its subgrid, among those of its `Towers`
+    index: int  # of its subgrid, among those of its `WTowers`
     position: tuple[int, int, int]  # its column, row and plane among them, each from 0
     box: tuple[range, range, range]  # tiles along the radial axis, tiles across it, and slabs
 
@@ -99,7 +99,7 @@ class Workspace:
         return self._store
 
 
-class Towers:
+class WTowers:
     """The w-towers of a work unit: the box around its samples, cut along u and v, and by w-plane.
 
     Only towers that hold samples exist.
@@ -130,22 +130,22 @@ class Towers:
             _scratch_bytes(layout, self.bands(tower), tower.box) for tower in self.whole
         )
 
-    def around(self, contents: TowerSamples) -> list[Tower]:
+    def around(self, contents: TowerSamples) -> list[WTower]:
         """Return the towers that hold any of these contents, each shrunk to fit them."""
         towers = []
         survey = _native.Survey(self.origin, self.size, self.count)
         for (column, row, plane), low, high in contents.survey(survey).tolist():
             index = self._indices.setdefault((column, row, plane), len(self._indices))
             along, across, slabs = (range(a, b + 1) for a, b in zip(low, high, strict=True))
-            towers.append(Tower(index, (column, row, plane), (along, across, slabs)))
+            towers.append(WTower(index, (column, row, plane), (along, across, slabs)))
         return towers
 
-    def bands(self, tower: Tower) -> tuple[Band, Band]:
+    def bands(self, tower: WTower) -> tuple[FourierBinRange, FourierBinRange]:
         """Return the bands of a tower's subgrid, along its radial axis and across it."""
         subgrid = self.subgrids[tower.index]
         return (subgrid.y, subgrid.x) if self.swapped else (subgrid.x, subgrid.y)
 
-    def _subgrid(self, tower: Tower) -> Subgrid:
+    def _subgrid(self, tower: WTower) -> Subgrid:
         along, across, slabs = tower.box
         u, v = (across, along) if self.swapped else (along, across)
         return self.layout.subgrid(self._planes[tower.position[2]], u, v, slabs)
@@ -156,7 +156,7 @@ class SortedBatch:
 
     def __init__(
         self,
-        towers: Towers,
+        towers: WTowers,
         contents: TowerSamples,
         store: NDArray[np.float64],
         workspace: Workspace,
@@ -172,7 +172,7 @@ class SortedBatch:
         self._sort_runs()
         self._rays = rays.take(np.argsort(rays["across"] + 8.0 * rays["density"]))
 
-    def grid(self, tower: Tower) -> Image:
+    def grid(self, tower: WTower) -> Image:
         """Make the [y, x] image of the batch's samples in one tower."""
         along, across = (band.order for band in self._towers.bands(tower))
         quanta = self._towers.layout.covered_quanta
@@ -180,16 +180,16 @@ class SortedBatch:
         self._transform_tower(self._tracks.grid, tower, image)
         return image.T if self._towers.swapped else image
 
-    def degrid(self, tower: Tower, image: Image) -> None:
+    def degrid(self, tower: WTower, image: Image) -> None:
         """Give the tower's samples their values from its [y, x] image: the adjoint of `grid`."""
         self._transform_tower(
             self._tracks.degrid, tower, image.T if self._towers.swapped else image
         )
 
-    def _transform_tower(self, step: Callable[..., None], tower: Tower, image: Image) -> None:
+    def _transform_tower(self, step: Callable[..., None], tower: WTower, image: Image) -> None:
         layout, bands, slabs = self._towers.layout, self._towers.bands(tower), tower.box[2]
         along, across = (_image_points(layout, band) for band in bands)
-        z = layout.screen(across, along).evaluate([1, 0])
+        z = layout.w_screen(across, along).evaluate([1, 0])
         height = layout.first_layer_height(slabs[0], self._towers.subgrids[tower.index].plane)
         points = self._runs, self._bases[5], self._edges(tower)
         place = *_axes(layout, bands, tower.box), slabs[0]
@@ -220,7 +220,7 @@ class SortedBatch:
         self._runs = self._tracks.cut(tables[0], tables[1], tables[2], tuple(towers.low))
         self._runs.sort()
 
-    def _edges(self, tower: Tower) -> NDArray[np.int64]:
+    def _edges(self, tower: WTower) -> NDArray[np.int64]:
         """Find where each [strip, slab] of a w-tower starts among the sorted samples, and where
         they end.
         """
@@ -235,28 +235,28 @@ class SortedBatch:
         return np.searchsorted(self._runs, keys << self._tracks.key_shift)
 
 
-def _scratch_bytes(layout: Layout, bands: Sequence[Band], box: Sequence[range]) -> int:
+def _scratch_bytes(layout: Layout, bands: Sequence[FourierBinRange], box: Sequence[range]) -> int:
     width, height = (layout.covered_quanta * band.order for band in bands)
     along, across = _axes(layout, bands, box)
     return _native.scratch_bytes(along, across, width, height, len(box[2]))
 
 
 def _axes(
-    layout: Layout, bands: Sequence[Band], box: Sequence[range]
+    layout: Layout, bands: Sequence[FourierBinRange], box: Sequence[range]
 ) -> list[tuple[int, int, int]]:
     pairs = zip(box[:2], bands, strict=True)
     return [(tiles.start, len(tiles), layout.period * band.order) for tiles, band in pairs]
 
 
-def _image_points(layout: Layout, band: Band) -> NDArray[np.float64]:
+def _image_points(layout: Layout, band: FourierBinRange) -> NDArray[np.float64]:
     """Return the pixel positions at which a subgrid's image is sampled."""
     half = layout.covered_quanta * band.order // 2
-    return layout.middle + np.arange(-half, half) * (layout.quantum / band.order)
+    return layout.centre_pixel + np.arange(-half, half) * (layout.quantum / band.order)
 
 
 @lru_cache(maxsize=16)
 def _kernel_terms(kernel: Kernel) -> NDArray[np.float64]:
-    return kernel.terms
+    return kernel.polynomial_coefficients
 
 
 def _aligned_bytes(size: int) -> NDArray[np.uint8]:

@@ -30,10 +30,10 @@ from skyfacet.transform.rows import RowSet, SubBand, max_joined_samples, row_set
 from skyfacet.transform.towers import (
     Image,
     SortedBatch,
-    Tower,
-    Towers,
     TowerSamples,
     Workspace,
+    WTower,
+    WTowers,
     whole_survey,
 )
 
@@ -122,12 +122,12 @@ class Unit:
         everything = range(len(self._sets))
         sides = {swapped: self._tower_samples(swapped, everything, 0) for swapped in (False, True)}
         self._towers = [
-            Towers(layout, contents, planes, swapped)
+            WTowers(layout, contents, planes, swapped)
             for swapped, contents in sides.items()
             if contents.points or len(contents.rays)
         ]
         self.subgrids: list[Subgrid] = [each for side in self._towers for each in side.subgrids]
-        self._sorted: tuple[object, list[tuple[int, SortedBatch, Tower]]] = None, []
+        self._sorted: tuple[object, list[tuple[int, SortedBatch, WTower]]] = None, []
 
     def invert(self, chunks: Iterable[Chunk]) -> list[Image]:
         """Grid the chunks, which come in the order of the samplings, and are not kept.
@@ -244,7 +244,9 @@ class Unit:
         return self._methods.rays.take(merging.members[first:stop])
 
     def _cleared_lattices(self, offset: int) -> list[_native.LatticeValues]:
-        return [each.lattice.cleared(self._store, offset + each.offset) for each in self._mergings]
+        return [
+            each.lattice.zero_values(self._store, offset + each.offset) for each in self._mergings
+        ]
 
     def _tower_samples(
         self, swapped: bool, sets: range, lattice_offset: int | None
@@ -265,7 +267,7 @@ class Unit:
 
     def _sort_into_towers(
         self, sets: range, lattice_offset: int | None
-    ) -> list[tuple[int, SortedBatch, Tower]]:
+    ) -> list[tuple[int, SortedBatch, WTower]]:
         """List a batch's towers, each with the index of its subgrid and the sorted samples.
 
         The last answer is kept, since gridding a residual asks for what degridding just did.
@@ -291,7 +293,7 @@ class Unit:
         for band, chunk in zip(rows.sub_bands, islice(arriving, len(rows.sub_bands)), strict=True):
             if chunk.visibilities.shape != (rows.shape[0], len(band.waves)):
                 raise ValueError("a chunk does not match its sampling")
-            chunk = chunk.multiplied() if self._methods.points[index] else chunk
+            chunk = chunk.with_gain_factors_applied() if self._methods.points[index] else chunk
             visibilities = band.in_ascending_order(np.asarray(chunk.visibilities, np.complex64))
             weights = band.in_ascending_order(np.asarray(chunk.weights, np.float32))
             rows.check_skipped(weights)
@@ -317,7 +319,7 @@ class Unit:
             first = band.channels.start
             self._resampler.from_rays(self._store, rays, rows.waves, first, visibilities)
         for points in self._methods.points[index]:
-            points.unload(band, self._store, visibilities)
+            points.copy_degridded_to_chunk(band, self._store, visibilities)
         rows.clear_ungridded(band, visibilities)
         band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.

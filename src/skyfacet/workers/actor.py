@@ -16,10 +16,10 @@ import psutil
 from skyfacet import allocator, runtime
 from skyfacet.logs import identify
 from skyfacet.operations.base import Job
-from skyfacet.runtime import served_by
-from skyfacet.runtime.shared_memory import Address, place
+from skyfacet.runtime import served_by_thread_pool
+from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
 from skyfacet.scheduler import links
-from skyfacet.scheduler.messages import GoneError, Holding
+from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ TIDY_AFTER = 1.0
 stopped."""
 
 
-class Actor(ABC, Generic[State]):
+class WorkerActor(ABC, Generic[State]):
     """The base of both kinds of worker process, which serve several jobs and outlive them.
 
     Its `control` pool answers promptly however busy the rest are.
@@ -47,7 +47,7 @@ class Actor(ABC, Generic[State]):
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
 
-    @served_by("control")
+    @served_by_thread_pool("control")
     def ping(self) -> int:
         """Return this process's id, to show that it is running and can be reached.
 
@@ -55,8 +55,8 @@ class Actor(ABC, Generic[State]):
         """
         return os.getpid()
 
-    @served_by("control")
-    def introduce(self, epoch: int, lost: list[str]) -> tuple[int, list[Holding]]:
+    @served_by_thread_pool("control")
+    def introduce(self, epoch: int, lost: list[str]) -> tuple[int, list[WorkerHoldings]]:
         """Answer a coordinator's first call.
 
         Args:
@@ -72,27 +72,27 @@ class Actor(ABC, Generic[State]):
             self._ended.clear()  # a job that was ended only here may yet be adopted
             return os.getpid(), [self._holding(*each) for each in self._jobs.items()]
 
-    @served_by("control")
+    @served_by_thread_pool("control")
     def give_up_on(self, peers: list[str]) -> None:
         """Stop waiting for these workers, which the coordinator has retired."""
         runtime.current().give_up(peers)
 
-    @served_by("link")
-    def time_link(self, peer: str) -> links.Timing:
+    @served_by_thread_pool("link")
+    def time_link(self, peer: str) -> links.LinkTiming:
         """Time the exchange of a fixed payload with the named worker."""
-        reply = runtime.current().send(peer, Actor.echo, bytes(links.PAYLOAD_BYTES))
+        reply = runtime.current().send(peer, WorkerActor.echo, bytes(links.PAYLOAD_BYTES))
         start = time.monotonic()
         arrived = wait([reply], links.LONGEST_SECONDS).done and not reply.exception()
         seconds = time.monotonic() - start if arrived else links.LONGEST_SECONDS
         interfaces = psutil.net_io_counters(pernic=True, nowrap=False).items()
         carried = (each.bytes_sent + each.bytes_recv for name, each in interfaces if name != "lo")
-        return links.Timing(seconds, max(carried, default=0))
+        return links.LinkTiming(seconds, max(carried, default=0))
 
-    @served_by("link")
+    @served_by_thread_pool("link")
     def echo(self, payload: bytes) -> bytes:
         return payload
 
-    @served_by("control")
+    @served_by_thread_pool("control")
     def end(self, job: str) -> int:
         """Free all that a job holds on this worker.
 
@@ -105,25 +105,29 @@ class Actor(ABC, Generic[State]):
         self._tidy_soon()
         return allocator.peak_memory()
 
-    @served_by("serve")
+    @served_by_thread_pool("serve")
     def reply_in_buffer(
-        self, address: Address, method: str, args: tuple[Any, ...], kwargs: dict[str, Any]
+        self,
+        address: SharedBufferAddress,
+        method: str,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
     ) -> Any:
         """Call another method for a peer, and return its arrays through shared memory
         if possible.
         """
-        return place(getattr(self, method)(*args, **kwargs), address)
+        return copy_reply_to_shared_buffer(getattr(self, method)(*args, **kwargs), address)
 
     @abstractmethod
     def _new_state(self, job: Job) -> State: ...
 
     @abstractmethod
-    def _holding(self, job: str, state: State) -> Holding: ...
+    def _holding(self, job: str, state: State) -> WorkerHoldings: ...
 
     def _open(self, job: Job) -> State:
         with self._jobs_lock:
             if job.id in self._ended:
-                raise GoneError
+                raise WorkAbandonedError
             if job.id not in self._jobs:
                 self._jobs[job.id] = self._new_state(job)
                 if len(self._jobs) == 1:
@@ -133,7 +137,7 @@ class Actor(ABC, Generic[State]):
 
     def _state(self, job: str) -> State:
         if (state := self._jobs.get(job)) is None:
-            raise GoneError
+            raise WorkAbandonedError
         return state
 
     def _tidy_soon(self) -> None:

@@ -3,7 +3,7 @@
 import threading
 
 
-class Budget:
+class ByteSemaphore:
     """A semaphore that counts bytes."""
 
     def __init__(self, size: int) -> None:

@@ -9,13 +9,13 @@ import numpy as np
 
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Job, Pixels, T, U
-from skyfacet.scheduler.messages import GoneError, UnreachableError, Worker
+from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, assemble, read_tile, write_tile
 from skyfacet.state.runs import folder
 from skyfacet.store import Bytes, Ref, Store, read, write
 from skyfacet.transform.facets import Spread
-from skyfacet.workers.peers import MESSAGE_BYTES, FacetHost, PeerCall
+from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 from skyfacet.workers.tile_cache import TileCache
 
 
@@ -66,7 +66,7 @@ class WorkerFacet:
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
         def if_wanted(item: T) -> U:
             if not self.wanted():
-                raise GoneError
+                raise WorkAbandonedError
             return work(item)
 
         return iter(self.threads(if_wanted, items))
@@ -78,7 +78,7 @@ class WorkerFacet:
         if (host := self.peers.get(facet)) is None:
             return self.cache.cut(ref, part)
         try:
-            return PeerCall(host, MESSAGE_BYTES, FacetHost.margin, ref, part).result()
-        except UnreachableError:  # which took a while to find, so it is not asked again
+            return PeerCall(host, MESSAGE_BYTES, FacetWorkerPeerMethods.margin, ref, part).result()
+        except PeerUnreachableError:  # which took a while to find, so it is not asked again
             self.peers = {other: peer for other, peer in self.peers.items() if peer != host}
             return None

@@ -23,28 +23,28 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally
 from skyfacet.killable import StoppedError
 from skyfacet.machine import usable_cores
-from skyfacet.operations.base import Job, PerFacet, Piece, Pixels
+from skyfacet.operations.base import ContributionMessage, Job, PerFacet, Pixels
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.planning.memory import FOLD_THREADS
-from skyfacet.runtime import served_by
+from skyfacet.runtime import served_by_thread_pool
 from skyfacet.scheduler.messages import (
-    Delivery,
-    GoneError,
-    Holding,
-    Incarnation,
-    Offer,
-    UnreachableError,
+    DeliveryReport,
+    FacetIncarnation,
+    PeerUnreachableError,
+    UnitOffer,
+    WorkAbandonedError,
     Worker,
-    explain,
+    WorkerHoldings,
+    describe_error,
 )
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetModel, Subgrid
-from skyfacet.workers.actor import Actor
-from skyfacet.workers.budget import Budget
+from skyfacet.workers.actor import WorkerActor
+from skyfacet.workers.budget import ByteSemaphore
 from skyfacet.workers.facet import WorkerFacet
-from skyfacet.workers.peers import MESSAGE_BYTES, Outbox, PeerCall
+from skyfacet.workers.peers import MESSAGE_BYTES, GridderPeerMethods, PeerCall
 from skyfacet.workers.resident import ResidentFacet
 from skyfacet.workers.tile_cache import TileCache
 
@@ -65,26 +65,26 @@ _PROBE = np.broadcast_to(1e9, 2**18)
 """The input of some 20 ms of work, longer than the turns that a throttled process is given."""
 
 
-class Ready(NamedTuple):
+class FinishedResult(NamedTuple):
     """A wrapper for the finished result of some work on a facet, since that may itself be None."""
 
     value: Any
 
 
-Deliveries = Queue[tuple[int, Delivery]]
+Deliveries = Queue[tuple[int, DeliveryReport]]
 
 
 @dataclass
 class _State:
     job: Job
-    credit: Budget
+    credit: ByteSemaphore
     model: StoredImage | None = None  # of which `models` are the facets
-    stays: dict[Incarnation, threading.Lock] = field(default_factory=dict)
+    stays: dict[FacetIncarnation, threading.Lock] = field(default_factory=dict)
     """The facets that are resident or being loaded, each with a lock that its loader holds."""
-    facets: dict[Incarnation, ResidentFacet] = field(default_factory=dict)
-    models: dict[Incarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
-    surveyed: dict[Incarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
-    outcomes: dict[Incarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
+    facets: dict[FacetIncarnation, ResidentFacet] = field(default_factory=dict)
+    models: dict[FacetIncarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
+    surveyed: dict[FacetIncarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
+    outcomes: dict[FacetIncarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
     facet_threads: ThreadPoolExecutor = field(
         default_factory=lambda: ThreadPoolExecutor(FACETS_AT_ONCE)
     )
@@ -94,7 +94,7 @@ class _State:
     them."""
 
 
-class FacetWorker(Actor[_State]):
+class FacetWorker(WorkerActor[_State]):
     """The worker process, one for each node, that holds facets in memory."""
 
     ROLE = "facet_worker"
@@ -115,7 +115,7 @@ class FacetWorker(Actor[_State]):
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
     def _new_state(self, job: Job) -> _State:
-        state = _State(job, Budget(job.facet_credit_bytes))
+        state = _State(job, ByteSemaphore(job.facet_credit_bytes))
         if isinstance(job.operation, PerFacet):
             # An owner's runs share their threads, so that more runs win them no more cores.
             threads = ThreadPoolExecutor(job.slots)
@@ -124,14 +124,14 @@ class FacetWorker(Actor[_State]):
             MINOR_CYCLE_PROCESSES.start()
         return state
 
-    def _holding(self, job: str, state: _State) -> Holding:
-        return Holding(job, tuple(state.stays))
+    def _holding(self, job: str, state: _State) -> WorkerHoldings:
+        return WorkerHoldings(job, tuple(state.stays))
 
-    def _facet(self, job: Job, incarnation: Incarnation) -> WorkerFacet:
+    def _facet(self, job: Job, incarnation: FacetIncarnation) -> WorkerFacet:
         return WorkerFacet(self._store, job, incarnation.facet, self._cache, self._spread)
 
-    @served_by("control")
-    def drop(self, job: str, incarnation: Incarnation) -> None:
+    @served_by_thread_pool("control")
+    def drop(self, job: str, incarnation: FacetIncarnation) -> None:
         if state := self._jobs.get(job):
             state.stays.pop(incarnation, None)
             state.facets.pop(incarnation, None)
@@ -139,8 +139,8 @@ class FacetWorker(Actor[_State]):
             state.surveyed.pop(incarnation, None)
             state.outcomes.pop(incarnation, None)
 
-    @served_by("control")
-    def probe(self) -> float:
+    @served_by_thread_pool("control")
+    def time_test_calculation(self) -> float:
         """Time a small, fixed calculation, by which the coordinator finds slow workers.
 
         It is one call, which does not need the GIL.
@@ -151,7 +151,7 @@ class FacetWorker(Actor[_State]):
 
     # Tiles that are kept between steps
 
-    @served_by("control")
+    @served_by_thread_pool("control")
     def make_room(self, run: str, facets: list[int]) -> None:
         """Drop the cached tiles of all facets that are not, or are not about to be, on this worker.
 
@@ -163,18 +163,18 @@ class FacetWorker(Actor[_State]):
             staying |= {(state.job.run, each.facet) for each in residents}
         self._cache.give_up(lambda cache_key: (cache_key.run, cache_key.facet) not in staying)
 
-    @served_by("control")
+    @served_by_thread_pool("control")
     def forget(self, run: str) -> None:
         self._cache.forget(run)
 
-    @served_by("serve")
+    @served_by_thread_pool("serve")
     def margin(self, tile: Ref, part: Region) -> Pixels | None:
         return self._cache.cut(tile, part)
 
     # Reductions
 
     def restore(
-        self, job: Job, incarnation: Incarnation, checkpoint: Ref | None
+        self, job: Job, incarnation: FacetIncarnation, checkpoint: Ref | None
     ) -> NDArray[np.bool_]:
         """Load a facet into memory, empty or from a checkpoint. Returns the units in its ledger.
 
@@ -186,13 +186,13 @@ class FacetWorker(Actor[_State]):
         with state.stays.setdefault(incarnation, threading.Lock()):
             if (facet := state.facets.get(incarnation)) is None:
                 facet = ResidentFacet(self._facet(job, incarnation), checkpoint)
-                _move_in(state, state.facets, incarnation, facet)
+                _keep_loaded_facet(state, state.facets, incarnation, facet)
         return facet.ledger.units.copy()
 
-    @served_by("collect")
+    @served_by_thread_pool("collect")
     def collect(
         self, job: str, fence: int, offers: bytes, linger: float
-    ) -> dict[int, Delivery | None]:
+    ) -> dict[int, DeliveryReport | None]:
         """Start pulling the offered units from gridders, and report on all offers that have
         finished.
 
@@ -211,18 +211,20 @@ class FacetWorker(Actor[_State]):
                 deliveries.append(done.get_nowait())
         return {ticket: None if each.flawless else each for ticket, each in deliveries}
 
-    def save(self, job: str, incarnation: Incarnation) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
+    def save(
+        self, job: str, incarnation: FacetIncarnation
+    ) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         return _resident(self._state(job).facets, incarnation).snapshot().save()
 
-    def finish(self, job: str, incarnation: Incarnation) -> tuple[Any, Tally]:
+    def finish(self, job: str, incarnation: FacetIncarnation) -> tuple[Any, Tally]:
         return _resident(self._state(job).facets, incarnation).finish()
 
-    def _take(self, state: _State, fence: int, ticket: int, offer: Offer) -> None:
+    def _take(self, state: _State, fence: int, ticket: int, offer: UnitOffer) -> None:
         """Pull a unit's contributions from its gridder, and add them to the offered facets.
 
         It takes a few facets at a time, so that several pulls fit in the allowance of memory.
         """
-        delivery = Delivery(offer)
+        delivery = DeliveryReport(offer)
         at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
         for start in range(0, len(offer.facets), at_once):
             group = [each for each in offer.facets[start : start + at_once] if each in state.facets]
@@ -230,25 +232,25 @@ class FacetWorker(Actor[_State]):
             state.credit.take(size)
             try:
                 if group and state.job.id in self._jobs:
-                    _apply(state, delivery, group, _pull(state.job, offer, group))
-            except GoneError:
+                    _apply(state, delivery, group, _pull_contributions(state.job, offer, group))
+            except WorkAbandonedError:
                 break
-            except UnreachableError:
+            except PeerUnreachableError:
                 delivery.unreachable = True
                 break
             except Exception as error:
                 log.exception("Pulling unit %d failed", offer.unit, extra={"run": state.job.run})
-                delivery.broken |= dict.fromkeys(group, explain(error))
+                delivery.broken |= dict.fromkeys(group, describe_error(error))
             finally:
                 state.credit.give(size)
         state.deliveries[fence].put((ticket, delivery))
 
     # Operations on each facet. These calls return None if they need longer: `poll` for the result.
 
-    @served_by("per_facet")
+    @served_by_thread_pool("per_facet")
     def survey(
-        self, job: Job, incarnation: Incarnation, materials: Any, hosts: dict[int, Worker]
-    ) -> Ready | None:
+        self, job: Job, incarnation: FacetIncarnation, materials: Any, hosts: dict[int, Worker]
+    ) -> FinishedResult | None:
         """Start measuring a facet for an operation.
 
         `hosts` tell which workers hold its neighbours.
@@ -262,7 +264,7 @@ class FacetWorker(Actor[_State]):
 
         def work() -> Any:
             if not wanted():
-                raise GoneError
+                raise WorkAbandonedError
             peers = {other: host for other, host in hosts.items() if host != incarnation.host}
             facet = self._facet(job, incarnation)
             facet = replace(facet, peers=peers, threads=state.threads.map, is_wanted=wanted)
@@ -272,33 +274,35 @@ class FacetWorker(Actor[_State]):
 
         return self._begin(state, incarnation, work)
 
-    @served_by("per_facet")
-    def carry_out(self, job: str, incarnation: Incarnation, orders: Any) -> Ready | None:
+    @served_by_thread_pool("per_facet")
+    def carry_out(
+        self, job: str, incarnation: FacetIncarnation, orders: Any
+    ) -> FinishedResult | None:
         """Start the final work, such as minor cycles, on a facet that has been measured."""
         state = self._state(job)
         operation, (facet, held) = state.job.operation, _resident(state.surveyed, incarnation)
         assert isinstance(operation, PerFacet)
         return self._begin(state, incarnation, lambda: operation.finish(facet, held, orders))
 
-    @served_by("per_facet")
-    def poll(self, job: str, incarnation: Incarnation) -> Ready | None:
+    @served_by_thread_pool("per_facet")
+    def poll(self, job: str, incarnation: FacetIncarnation) -> FinishedResult | None:
         """Return the result of what was last begun on this facet, if it is ready soon."""
         outcome = _resident(self._state(job).outcomes, incarnation)
         try:
-            return Ready(outcome.result()) if wait([outcome], POLL_SECONDS).done else None
+            return FinishedResult(outcome.result()) if wait([outcome], POLL_SECONDS).done else None
         except StoppedError:
-            raise GoneError from None
+            raise WorkAbandonedError from None
 
     def _begin(
-        self, state: _State, incarnation: Incarnation, work: Callable[[], Any]
-    ) -> Ready | None:
+        self, state: _State, incarnation: FacetIncarnation, work: Callable[[], Any]
+    ) -> FinishedResult | None:
         state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line
         state.outcomes[incarnation] = state.facet_threads.submit(work)
         return self.poll(state.job.id, incarnation)
 
     # Serving a model
 
-    def load(self, job: Job, incarnation: Incarnation, model: StoredImage) -> None:
+    def load(self, job: Job, incarnation: FacetIncarnation, model: StoredImage) -> None:
         state = self._open(job)
         region = job.layout.facet_region(incarnation.facet)
         with state.stays.setdefault(incarnation, threading.Lock()):
@@ -307,10 +311,10 @@ class FacetWorker(Actor[_State]):
             state.model = model
             pixels = self._facet(job, incarnation).read(model, region, "model")
             facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
-            _move_in(state, state.models, incarnation, (facet, threading.Lock()))
-        state.threads.submit(self._prepare, job, incarnation)
+            _keep_loaded_facet(state, state.models, incarnation, (facet, threading.Lock()))
+        state.threads.submit(self._precompute_first_w_plane, job, incarnation)
 
-    def _prepare(self, job: Job, incarnation: Incarnation) -> None:
+    def _precompute_first_w_plane(self, job: Job, incarnation: FacetIncarnation) -> None:
         """Compute the model's first w-plane while the gridders are still sorting their
         first units.
         """
@@ -318,9 +322,9 @@ class FacetWorker(Actor[_State]):
         with lock:
             model.prepare(0)
 
-    @served_by("serve")
+    @served_by_thread_pool("serve")
     def extract(
-        self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
+        self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]:
         """Cut these facets' model contributions to each subgrid, as [facet, ky, kx]."""
         out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
@@ -331,13 +335,15 @@ class FacetWorker(Actor[_State]):
         return out
 
 
-def _resident(facets: dict[Incarnation, T], incarnation: Incarnation) -> T:
+def _resident(facets: dict[FacetIncarnation, T], incarnation: FacetIncarnation) -> T:
     if (facet := facets.get(incarnation)) is None:
-        raise GoneError
+        raise WorkAbandonedError
     return facet
 
 
-def _move_in(state: _State, home: dict[Incarnation, T], incarnation: Incarnation, value: T) -> None:
+def _keep_loaded_facet(
+    state: _State, home: dict[FacetIncarnation, T], incarnation: FacetIncarnation, value: T
+) -> None:
     """Keep a facet that has just been loaded, unless it has been dropped meanwhile."""
     home[incarnation] = value
     if incarnation not in state.stays:
@@ -351,14 +357,16 @@ def _shuffled(facets: list[T]) -> list[T]:
     return random.sample(facets, len(facets))
 
 
-def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
+def _pull_contributions(
+    job: Job, offer: UnitOffer, group: list[FacetIncarnation]
+) -> list[ContributionMessage]:
     """Fetch all of one unit's contributions to these facets from its gridder.
 
     Nothing is applied until all of it is here.
     """
     facets = [incarnation.facet for incarnation in group]
-    pieces: list[Piece] = []
-    start, cut = 0, Outbox.cut_logged if offer.logged else Outbox.cut
+    pieces: list[ContributionMessage] = []
+    start, cut = 0, GridderPeerMethods.cut_logged if offer.logged else GridderPeerMethods.cut
     while not (pieces and pieces[-1].last):
         arguments = job.id, offer.gridding, facets, start
         pieces.append(PeerCall(offer.gridder, MESSAGE_BYTES, cut, *arguments).result())
@@ -367,7 +375,10 @@ def _pull(job: Job, offer: Offer, group: list[Incarnation]) -> list[Piece]:
 
 
 def _apply(
-    state: _State, delivery: Delivery, group: list[Incarnation], pieces: list[Piece]
+    state: _State,
+    delivery: DeliveryReport,
+    group: list[FacetIncarnation],
+    pieces: list[ContributionMessage],
 ) -> None:
     subgrids = [subgrid for piece in pieces for subgrid in piece.subgrids]
     for index, incarnation in _shuffled(list(enumerate(group))):
@@ -378,6 +389,6 @@ def _apply(
             except Exception as error:
                 about = {"run": state.job.run}
                 log.exception("Adding unit %d failed", delivery.offer.unit, extra=about)
-                delivery.broken[incarnation] = explain(error)
+                delivery.broken[incarnation] = describe_error(error)
             else:
                 delivery.applied.append(incarnation)

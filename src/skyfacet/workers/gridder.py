@@ -19,17 +19,25 @@ from typing import Any, ClassVar, TypeVar
 from skyfacet import allocator
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
-from skyfacet.operations.base import Gridding, Job, Map, Piece, Reduce, Rewrite, RewriteUnit
+from skyfacet.operations.base import (
+    ContributionMessage,
+    Gridding,
+    Job,
+    Map,
+    Reduce,
+    Rewrite,
+    RewriteUnit,
+)
 from skyfacet.planning.memory import IO_BYTES
-from skyfacet.runtime import served_by
+from skyfacet.runtime import served_by_thread_pool
 from skyfacet.scheduler.messages import (
     MAX_WRITING,
-    GoneError,
-    Gridded,
-    Holding,
-    Predicted,
     Released,
-    Spent,
+    UnitCoreTime,
+    UnitGriddedReport,
+    UnitPredictedReport,
+    WorkAbandonedError,
+    WorkerHoldings,
 )
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.records import encode
@@ -42,13 +50,13 @@ from skyfacet.transform import (
     Unit,
     Workspace,
 )
-from skyfacet.workers.actor import Actor
+from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.model_reader import ModelReader
-from skyfacet.workers.read_ahead import ReadAhead
-from skyfacet.workers.reserve import Reserve
+from skyfacet.workers.read_ahead import ChunkPrefetcher
+from skyfacet.workers.reserve import GridderMemoryReserve
 from skyfacet.workers.unit import GridderUnit, Hosts
 from skyfacet.workers.unit_log import UnitLog
-from skyfacet.workers.write_behind import UnitWriter, WriteBehind, Written
+from skyfacet.workers.write_behind import BackgroundWriter, UnitWriter, WrittenChunksObject
 
 T = TypeVar("T")
 
@@ -57,10 +65,10 @@ WRITE_THREADS = 8
 
 
 @dataclass(frozen=True)
-class _Writes:
+class _PendingWrites:
     """The writes to the store, perhaps unfinished, of one unit's predicted chunks."""
 
-    objects: list[Future[Written]]
+    objects: list[Future[WrittenChunksObject]]
     tally: Tally
     index_key: str
 
@@ -77,12 +85,14 @@ class _State:
     reader: CountingReader
     log: UnitLog
     attempts: dict[int, _Attempt] = field(default_factory=dict)  # until they fail or are released
-    logged: dict[int, tuple[int, Gridded]] = field(default_factory=dict)  # as in `Holding`
+    logged: dict[int, tuple[int, UnitGriddedReport]] = field(
+        default_factory=dict
+    )  # as in `WorkerHoldings`
     cache: dict[str, Any] = field(default_factory=dict)
     """What the operation keeps from one unit to the next, such as tiles of density."""
     outbox: dict[int, Gridding] = field(default_factory=dict)
     """The gridded units, by attempt. The coordinator hands out no unit without room for it here."""
-    writing: dict[int, _Writes] = field(default_factory=dict)  # by attempt
+    writing: dict[int, _PendingWrites] = field(default_factory=dict)  # by attempt
 
     def keep_result(self, attempt: int, result: T) -> T:
         """Keep an attempt's result for a coordinator that adopts it, and return it."""
@@ -91,7 +101,7 @@ class _State:
         return result
 
 
-class _Turn:
+class _CoreUseTimer:
     """A timer of one unit's use of the gridder's core, which separates computing from waiting."""
 
     def __init__(self) -> None:
@@ -105,12 +115,12 @@ class _Turn:
         yield
         self._waited += time.monotonic() - start
 
-    def spent(self, awaiting_facets: float = 0.0) -> Spent:
+    def spent(self, awaiting_facets: float = 0.0) -> UnitCoreTime:
         busy = time.monotonic() - self._start - self._waited - awaiting_facets
-        return Spent(busy, self._waited, awaiting_facets)
+        return UnitCoreTime(busy, self._waited, awaiting_facets)
 
 
-class Gridder(Actor[_State]):
+class Gridder(WorkerActor[_State]):
     """The worker process, one for each core, that grids or degrids work units."""
 
     ROLE = "gridder"
@@ -130,10 +140,10 @@ class Gridder(Actor[_State]):
         super().__init__(store, memory)
         self._core, self._restoring = threading.Lock(), threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
-        self._ahead = ReadAhead(self._readers, IO_BYTES)
+        self._ahead = ChunkPrefetcher(self._readers, IO_BYTES)
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
-        self._behind = WriteBehind(self._store, writers, IO_BYTES)
-        self._reserve = Reserve(memory)
+        self._behind = BackgroundWriter(self._store, writers, IO_BYTES)
+        self._reserve = GridderMemoryReserve(memory)
         disk = node_disk() if store.remote else None
         self._chunk_cache = ChunkCache(disk, READ_THREADS) if disk else None
         self._log_writer = ThreadPoolExecutor(1, "log")
@@ -151,10 +161,12 @@ class Gridder(Actor[_State]):
         source = open_source(self._store, job.observation, reader)
         return _State(source, reader, UnitLog(self._log_writer))
 
-    def _holding(self, job: str, state: _State) -> Holding:
+    def _holding(self, job: str, state: _State) -> WorkerHoldings:
         attempts = {id: each.unit for id, each in list(state.attempts.items())}
         logged = {id: each for id, each in list(state.logged.items()) if state.log.holds(id)}
-        return Holding(job, (), attempts, {id: logged[id] for id in logged if id not in attempts})
+        return WorkerHoldings(
+            job, (), attempts, {id: logged[id] for id in logged if id not in attempts}
+        )
 
     def grid(
         self,
@@ -164,7 +176,7 @@ class Gridder(Actor[_State]):
         chunks: list[ChunkOrPart],
         hosts: Hosts | None = None,
         number: int = 0,
-    ) -> Gridded:
+    ) -> UnitGriddedReport:
         """Grid a work unit, and keep its subgrid images until the coordinator releases them.
 
         `hosts` hold the facets of the operation's model, if it has one. `number` is the unit's.
@@ -182,8 +194,8 @@ class Gridder(Actor[_State]):
 
             ahead = self._ahead.reading(read, sizes, lambda place: opened[place].is_in_memory())
             with ahead as reads, self._core:
-                turn = _Turn()
-                stream, workspace = _arrivals(reads, turn, check), self._sole_workspace(job)
+                turn = _CoreUseTimer()
+                stream, workspace = _arrivals(reads, turn, check), self._exclusive_workspace(job)
                 unit = GridderUnit(
                     job, stream, samplings, hosts or {}, workspace, check, self._store, state.cache
                 )
@@ -191,16 +203,18 @@ class Gridder(Actor[_State]):
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
             logged = made.images is not None and state.log.add(attempt, made.images, spent.busy)
             sizes_made = made.size, made.facet_bytes, made.subgrids, count
-            result = Gridded(*sizes_made, spent, made.report, logged, state.reader.take_counts())
+            result = UnitGriddedReport(
+                *sizes_made, spent, made.report, logged, state.reader.take_counts()
+            )
             if logged:
                 state.logged[attempt] = number, result
             return state.keep_result(attempt, result)
 
-    @served_by("adopted")
+    @served_by_thread_pool("adopted")
     def result(self, job: str, attempt: int) -> Any:
         """Wait for an attempt that an earlier coordinator began, and return what its call did."""
         if (found := self._state(job).attempts.get(attempt)) is None:
-            raise GoneError
+            raise WorkAbandonedError
         return found.outcome.result()
 
     def _open_chunks(self, source: ChunkSource, chunks: list[ChunkOrPart]) -> list[OpenChunk]:
@@ -211,14 +225,16 @@ class Gridder(Actor[_State]):
         each = map if first.is_in_memory() and last.is_in_memory() else self._readers.map
         return [first, *each(source.open_member, chunks[1:-1]), last]
 
-    @served_by("serve")
-    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
+    @served_by_thread_pool("serve")
+    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> ContributionMessage:
         if (gridding := self._state(job).outbox.get(attempt)) is None:
-            raise GoneError
+            raise WorkAbandonedError
         return gridding.cut(facets, start)
 
-    @served_by("log")
-    def cut_logged(self, job: str, attempt: int, facets: list[int], start: int) -> Piece:
+    @served_by_thread_pool("log")
+    def cut_logged(
+        self, job: str, attempt: int, facets: list[int], start: int
+    ) -> ContributionMessage:
         """Cut contributions from a unit's images in the log on disk.
 
         It has its own threads, so that a slow disk delays no other pull.
@@ -228,7 +244,7 @@ class Gridder(Actor[_State]):
             return gridding.cut(facets, start)
         return state.log.cut(attempt, facets, start)
 
-    @served_by("control")
+    @served_by_thread_pool("control")
     def release(self, job: str, attempt: int) -> None:
         """Free the subgrid images of an attempt at a unit, or cancel it if it is still running."""
         self._release(job, attempt)
@@ -250,21 +266,23 @@ class Gridder(Actor[_State]):
         chunks: list[ChunkOrPart],
         hosts: Hosts,
         number: int = 0,
-    ) -> Predicted:
+    ) -> UnitPredictedReport:
         """Predict a whole unit. Returns as soon as the core is free: ask for the `receipt` next."""
         operation = job.operation
         assert isinstance(operation, Map)
         with self._attempt(job, attempt, released, number) as (state, check):
             samplings = deque(each.sampling for each in self._open_chunks(state.source, chunks))
             with self._core:
-                turn = _Turn()
+                turn = _CoreUseTimer()
                 check()
-                workspace, memory = self._sole_workspace(job), job.sample_bytes
-                unit = Unit(job.layout, _draining(samplings), "predict", workspace, memory, check)
+                workspace, memory = self._exclusive_workspace(job), job.sample_bytes
+                unit = Unit(
+                    job.layout, _pop_samplings(samplings), "predict", workspace, memory, check
+                )
                 model = ModelReader(job, hosts, unit.subgrids)
                 indices = list(map(chunk_index, chunks))
                 writer = UnitWriter(self._behind, partial(_predicted_key, job, indices[0]))
-                arrays = unit.predict(model.images(), turn.waiting()(writer.room))
+                arrays = unit.predict(model.images(), turn.waiting()(writer.next_chunk_array))
                 for _ in zip(indices, operation.produce(arrays), strict=True):
                     check()
                 writer.flush()
@@ -272,33 +290,33 @@ class Gridder(Actor[_State]):
                 del unit, arrays  # the next unit needs its memory
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
             index_key = _predicted_key(job, indices[0], "indices")
-            state.writing[attempt] = _Writes(writer.objects, tally, index_key)
-            result = Predicted(spent, subgrids * job.layout.facet_count, model.pulls)
+            state.writing[attempt] = _PendingWrites(writer.objects, tally, index_key)
+            result = UnitPredictedReport(spent, subgrids * job.layout.facet_count, model.pulls)
             return state.keep_result(attempt, result)
 
-    @served_by("receipts")
+    @served_by_thread_pool("receipts")
     def receipt(self, job: str, attempt: int) -> Receipt:
         """Wait until a unit's predicted chunks are durable, and return the receipt that
         names them.
         """
         if (writes := self._state(job).writing.get(attempt)) is None:
-            raise GoneError
+            raise WorkAbandonedError
         refs, ranges = zip(*(each.result() for each in writes.objects), strict=True)
         index = encode(ChunkIndex(refs, tuple(chain(*ranges))))
         return Receipt(writes.tally, write(self._store, writes.index_key, index))
 
     def rewrite(
         self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]
-    ) -> tuple[Spent, Receipt]:
+    ) -> tuple[UnitCoreTime, Receipt]:
         """Do one unit of a `Rewrite` operation, such as regrouping, and return its timing and
         receipt.
         """
         operation, index = job.operation, chunk_index(members[0])
         assert isinstance(operation, Rewrite)
         with self._attempt(job, attempt, released) as (state, check), self._core:
-            turn = _Turn()
+            turn = _CoreUseTimer()
             check()
-            self._sole_workspace(job)  # which gives back the pages that other jobs have used
+            self._exclusive_workspace(job)  # which gives back the pages that other jobs have used
             means = self._store, state.source, self._readers, check, state.cache
             try:
                 receipt = operation.rewrite(RewriteUnit(job, index, *means))
@@ -320,7 +338,7 @@ class Gridder(Actor[_State]):
 
         def check() -> None:
             if attempt not in self._state(job.id).attempts:
-                raise GoneError
+                raise WorkAbandonedError
 
         begun = state.attempts[attempt] = _Attempt(unit)
         try:
@@ -331,7 +349,9 @@ class Gridder(Actor[_State]):
         finally:
             if not begun.outcome.done():
                 state.attempts.pop(attempt, None)
-                begun.outcome.set_exception(GoneError())  # if it failed, its next try will say why
+                begun.outcome.set_exception(
+                    WorkAbandonedError()
+                )  # if it failed, its next try will say why
 
     def _return_memory(self) -> None:
         if self._jobs:
@@ -339,7 +359,7 @@ class Gridder(Actor[_State]):
         with self._core, self._restoring:
             return self._reserve.restore(lambda: not (self._jobs or self._jobs_lock.locked()))
 
-    def _sole_workspace(self, job: Job) -> Workspace:
+    def _exclusive_workspace(self, job: Job) -> Workspace:
         """Return the workspace for this job, after clearing other jobs' caches.
 
         The coordinator leaves room for one job's scratch and tiles of density at a time.
@@ -355,14 +375,14 @@ def _predicted_key(job: Job, index: int, kind: str = "predicted") -> str:
     return f"{folder(job.run)}{kind}/{index // 1000}/{index}-{secrets.token_hex(12)}"
 
 
-def _draining(samplings: deque[Sampling]) -> Iterator[Sampling]:
+def _pop_samplings(samplings: deque[Sampling]) -> Iterator[Sampling]:
     """Yield the samplings while removing them from the queue, so that each is freed once used."""
     while samplings:
         yield samplings.popleft()
 
 
 def _arrivals(
-    reads: Iterator[Future[Chunk]], turn: _Turn, check: Callable[[], None]
+    reads: Iterator[Future[Chunk]], turn: _CoreUseTimer, check: Callable[[], None]
 ) -> Iterator[Chunk]:
     for read in reads:
         check()

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.operations.base import Job
-from skyfacet.scheduler.messages import Incarnation, Worker
+from skyfacet.scheduler.messages import FacetIncarnation, Worker
 from skyfacet.transform import Subgrid, join_contributions
-from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetHost, PeerCall
+from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 
 Contributions = list[NDArray[np.complex128]]
 
@@ -19,7 +19,7 @@ class ModelReader:
     """A reader of the model's subgrids from the facet workers, which fetches one batch ahead."""
 
     def __init__(
-        self, job: Job, hosts: dict[Worker, list[Incarnation]], subgrids: list[Subgrid]
+        self, job: Job, hosts: dict[Worker, list[FacetIncarnation]], subgrids: list[Subgrid]
     ) -> None:
         self.pulls = dict.fromkeys(hosts, (0.0, 0))
         """The seconds and bytes of all reads so far, by facet worker."""
@@ -58,7 +58,14 @@ class ModelReader:
             return []
         size = sum(map(self._job.layout.contribution_bytes, batch))
         return [
-            PeerCall(host, size * len(facets), FacetHost.extract, self._job.id, facets, batch)
+            PeerCall(
+                host,
+                size * len(facets),
+                FacetWorkerPeerMethods.extract,
+                self._job.id,
+                facets,
+                batch,
+            )
             for host, facets in self._hosts.items()
         ]
 

@@ -9,14 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet import runtime
-from skyfacet.operations.base import Piece
+from skyfacet.operations.base import ContributionMessage
 from skyfacet.runtime import Method, P, T, TransportError
-from skyfacet.runtime.shared_memory import Placed
-from skyfacet.scheduler.messages import Incarnation, UnreachableError, Worker
+from skyfacet.runtime.shared_memory import SharedMemoryReply
+from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.state.images import Region
 from skyfacet.store import Ref
 from skyfacet.transform import Subgrid
-from skyfacet.workers.actor import Actor
+from skyfacet.workers.actor import WorkerActor
 
 MESSAGE_BYTES = 4 << 20
 """The target size of a reply: enough to hide the cost of a call, and little enough to copy
@@ -31,15 +31,17 @@ MAX_PINGS = 60
 SLOWEST_LINK = 1e5  # bytes/s
 
 
-class Outbox(Protocol):
+class GridderPeerMethods(Protocol):
     """The methods of a gridder that facet workers may call, to fetch contributions."""
 
-    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
+    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> ContributionMessage: ...
 
-    def cut_logged(self, job: str, attempt: int, facets: list[int], start: int) -> Piece: ...
+    def cut_logged(
+        self, job: str, attempt: int, facets: list[int], start: int
+    ) -> ContributionMessage: ...
 
 
-class FacetHost(Protocol):
+class FacetWorkerPeerMethods(Protocol):
     """The methods of a facet worker that other workers may call."""
 
     def ping(self) -> int: ...
@@ -47,7 +49,7 @@ class FacetHost(Protocol):
     def margin(self, tile: Ref, part: Region) -> NDArray[np.floating[Any]] | None: ...
 
     def extract(
-        self, job: str, facets: list[Incarnation], subgrids: list[Subgrid]
+        self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]: ...
 
 
@@ -62,12 +64,14 @@ class PeerCall(Generic[T]):
         self._times = times = [time.monotonic()]
         send, self._buffers = runtime.current().send, runtime.current().reply_buffers
         # A call with a buffer is served by the common threads, which must not wait for a disk.
-        buffers = None if method.__name__ == Outbox.cut_logged.__name__ else self._buffers
+        buffers = (
+            None if method.__name__ == GridderPeerMethods.cut_logged.__name__ else self._buffers
+        )
         self._buffer = buffers.take(peer.name) if buffers else None
         self._reply: Future[Any]
         if self._buffer:
             request = self._buffer.address, method.__name__, args, kwargs
-            self._reply = send(peer.name, Actor.reply_in_buffer, *request)
+            self._reply = send(peer.name, WorkerActor.reply_in_buffer, *request)
         else:
             self._reply = send(peer.name, method, *args, **kwargs)
         # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
@@ -80,21 +84,21 @@ class PeerCall(Generic[T]):
     def result(self) -> T:
         """Wait for the reply, or the peer's exception, for as long as the peer answers pings."""
         for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
-            if _arrives(self._reply, QUIET_SECONDS):
+            if _reply_arrives_within(self._reply, QUIET_SECONDS):
                 error = self._reply.exception()
                 if error is None:
                     return self._unpacked(self._reply.result())
                 if not isinstance(error, TransportError):
                     raise copy(error)  # the original would tie our caller's frame in a cycle
                 break
-            ping = runtime.current().send(self.peer.name, FacetHost.ping)
-            if not (_arrives(ping, PING_SECONDS) and not ping.exception()):
+            ping = runtime.current().send(self.peer.name, FacetWorkerPeerMethods.ping)
+            if not (_reply_arrives_within(ping, PING_SECONDS) and not ping.exception()):
                 break
-        raise UnreachableError(self.peer)
+        raise PeerUnreachableError(self.peer)
 
-    def _unpacked(self, reply: T | Placed) -> T:
+    def _unpacked(self, reply: T | SharedMemoryReply) -> T:
         buffer, self._buffer = self._buffer, None
-        if not isinstance(reply, Placed):
+        if not isinstance(reply, SharedMemoryReply):
             if buffer and self._buffers:
                 self._buffers.stop_offering(self.peer.name)
             return reply
@@ -103,7 +107,7 @@ class PeerCall(Generic[T]):
         return value
 
 
-def _arrives(reply: Future[Any], seconds: int) -> bool:
+def _reply_arrives_within(reply: Future[Any], seconds: int) -> bool:
     """Return whether a reply arrives within `seconds`.
 
     It waits a second at a time, so that a pause of this process is not held against the peer.

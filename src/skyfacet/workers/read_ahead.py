@@ -21,7 +21,7 @@ class _Unit(Generic[T]):
     wanted."""
 
 
-class ReadAhead:
+class ChunkPrefetcher:
     """A prefetcher that reads units' chunks in order, so that the store works while the core does.
 
     Chunks that are being read, that wait or that are in use take at most `size` bytes. The chunk

@@ -19,7 +19,7 @@ _STEP = 16 * MIB
 _STORE_ADDRESSES = 4096 * MIB
 
 
-class Reserve:
+class GridderMemoryReserve:
     """The memory that a gridder keeps ready between passes.
 
     Only the holder of its core may use it.

@@ -23,7 +23,7 @@ from skyfacet.transform import Subgrid
 
 
 @dataclass(frozen=True, eq=False)
-class Snapshot:
+class FacetSnapshot:
     """A copy of a facet's sums and ledger, so that the facet can go on while the copy is saved."""
 
     store: Store
@@ -60,23 +60,25 @@ class ResidentFacet:
         """Add a unit's contributions to the facet, unless its ledger shows that it has them
         already.
         """
-        with self._changing():
+        with self._locked_for_change():
             if unit not in self.ledger:
                 self._accumulator.add(subgrids, contributions)
                 self.ledger.add(unit, tally)
 
-    def snapshot(self) -> Snapshot:
-        with self._changing():
+    def snapshot(self) -> FacetSnapshot:
+        with self._locked_for_change():
             ledger, sums = self.ledger.copy(), self._accumulator.snapshot()
-        return Snapshot(self._facet.store, self._facet.job.run, self._facet.index, ledger, sums)
+        return FacetSnapshot(
+            self._facet.store, self._facet.job.run, self._facet.index, ledger, sums
+        )
 
     def finish(self) -> tuple[Any, Tally]:
         """Write the facet's part of the result. This may be repeated if the store fails."""
-        with self._changing(harmless=SkyfacetError):
+        with self._locked_for_change(harmless=SkyfacetError):
             return self._accumulator.finish(self.ledger.tally), self.ledger.tally
 
     @contextmanager
-    def _changing(self, harmless: type[Exception] | tuple[()] = ()) -> Iterator[None]:
+    def _locked_for_change(self, harmless: type[Exception] | tuple[()] = ()) -> Iterator[None]:
         """Lock the facet for a change, and mark it unusable if an exception leaves that
         half done.
         """

@@ -8,8 +8,8 @@ from typing import Any, Literal, TypeVar
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.operations.base import Gridding, Job, Piece, SubgridImages, Visibilities
-from skyfacet.scheduler.messages import Incarnation, Worker
+from skyfacet.operations.base import ContributionMessage, Gridding, Job, SubgridImages, Visibilities
+from skyfacet.scheduler.messages import FacetIncarnation, Worker
 from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
 from skyfacet.workers.model_reader import ModelReader
@@ -17,7 +17,7 @@ from skyfacet.workers.peers import MESSAGE_BYTES
 
 T = TypeVar("T")
 
-Hosts = dict[Worker, list[Incarnation]]
+Hosts = dict[Worker, list[FacetIncarnation]]
 
 
 @dataclass
@@ -57,14 +57,17 @@ class GridderUnit:
         images = self._transform.invert(chunks)
         layout, subgrids, tally = self.job.layout, self._transform.subgrids, self._transform.tally
         unit = SubgridImages(layout, subgrids, images, tally)
-        cut, size = partial(cut_images, unit, images.__getitem__), sum(x.nbytes for x in images)
+        cut, size = (
+            partial(extract_contributions, unit, images.__getitem__),
+            sum(x.nbytes for x in images),
+        )
         for_a_facet = sum(map(layout.contribution_bytes, subgrids))
         return Gridding(cut, tally, size, for_a_facet, len(images), images=unit)
 
 
-def cut_images(
+def extract_contributions(
     unit: SubgridImages, image: Callable[[int], NDArray[Any]], facets: Sequence[int], start: int
-) -> Piece:
+) -> ContributionMessage:
     """Cut about one message of contributions for these facets, from the subgrid `start` onwards.
 
     `image` gives the [y, x] image of the subgrid with some index.
@@ -74,4 +77,6 @@ def cut_images(
         contributions.append(cut_contributions(unit.layout, subgrids[stop], image(stop), facets))
         size += contributions[-1].nbytes
         stop += 1
-    return Piece(subgrids[start:stop], contributions, unit.tally, last=stop == len(subgrids))
+    return ContributionMessage(
+        subgrids[start:stop], contributions, unit.tally, last=stop == len(subgrids)
+    )

@@ -27,10 +27,10 @@ import psutil
 from numpy.typing import NDArray
 
 from skyfacet.machine import UNIT_LOG
-from skyfacet.operations.base import Piece, SubgridImages
-from skyfacet.scheduler.messages import GoneError
+from skyfacet.operations.base import ContributionMessage, SubgridImages
+from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import Bytes, checksum
-from skyfacet.workers.unit import cut_images
+from skyfacet.workers.unit import extract_contributions
 
 log = logging.getLogger(__name__)
 
@@ -49,7 +49,7 @@ MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
 """Nothing is logged unless so much of the disk stays free, since the store may be on it too."""
 
 
-class Segment:
+class LogSegment:
     """An append-only file of a gridder's log, which is deleted once nothing refers to it."""
 
     def __init__(self, folder: str) -> None:
@@ -72,7 +72,7 @@ class Segment:
 
 @dataclass(frozen=True)
 class _StoredArray:
-    segment: Segment
+    segment: LogSegment
     offset: int
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
@@ -109,7 +109,9 @@ class UnitLog:
         self._writer, self._folder = writer, log_folder()
         self._allowed, self._spent = FIRST_SECONDS, 0.0  # processor seconds
         self._entries: dict[int, _Entry] = {}
-        self._segment: Callable[[], Segment | None] = lambda: None  # a weak reference to the last
+        self._segment: Callable[[], LogSegment | None] = lambda: (
+            None
+        )  # a weak reference to the last
 
     def add(self, attempt: int, unit: SubgridImages, seconds: float) -> bool:
         """Begin to write a unit's images, which took `seconds` to make.
@@ -142,17 +144,19 @@ class UnitLog:
         if entry := self._entries.pop(attempt, None):
             entry.unwritten = []
 
-    def cut(self, attempt: int, facets: list[int], start: int) -> Piece:
+    def cut(self, attempt: int, facets: list[int], start: int) -> ContributionMessage:
         """Cut a message of contributions from a logged unit, holding only one image at a time."""
         entry = self._entries.get(attempt)
         if entry is None or not entry.is_whole:
-            raise GoneError
+            raise WorkAbandonedError
         try:
-            return cut_images(entry.outline, partial(_read, entry.written), facets, start)
+            return extract_contributions(
+                entry.outline, partial(_read, entry.written), facets, start
+            )
         except OSError as error:
             log.warning("A unit cannot be read from the log, and will be gridded again: %s", error)
             self.remove(attempt)
-            raise GoneError from None
+            raise WorkAbandonedError from None
 
     def _write(self, attempt: int, folder: str) -> None:
         if (entry := self._entries.get(attempt)) is None:
@@ -163,7 +167,7 @@ class UnitLog:
                 return self.remove(attempt)
             segment = self._segment()
             if segment is None or segment.size >= SEGMENT_BYTES:
-                self._segment = weakref.ref(segment := Segment(folder))
+                self._segment = weakref.ref(segment := LogSegment(folder))
             while unwritten := entry.unwritten:
                 image = np.ascontiguousarray(unwritten.pop(0))
                 del unwritten  # so that a write which hangs holds on to one image only

@@ -23,19 +23,19 @@ MB."""
 _NO_BUFFER = np.empty(0, np.uint8)
 
 
-class Written(NamedTuple):
+class WrittenChunksObject(NamedTuple):
     """A stored object of predicted chunks, with the start, size and checksum of each."""
 
     ref: Ref
     ranges: list[ChunkRange]
 
 
-class WriteBehind:
+class BackgroundWriter:
     """A writer of objects in the background, which holds at most `size` bytes. For one thread."""
 
     def __init__(self, store: Store, writers: Executor, size: int) -> None:
         self._store, self._writers, self._size = store, writers, size
-        self._waiting: dict[Future[Written], int] = {}  # with the size of its buffer
+        self._waiting: dict[Future[WrittenChunksObject], int] = {}  # with the size of its buffer
 
     def buffer(self, size: int) -> NDArray[np.uint8]:
         """Return `size` bytes that start on a page, once earlier writes have left room for them."""
@@ -51,13 +51,13 @@ class WriteBehind:
 
     def write(
         self, key: str, number: int, buffer: NDArray[np.uint8], spans: list[slice]
-    ) -> Future[Written]:
+    ) -> Future[WrittenChunksObject]:
         """Begin to write the chunks at these spans of a buffer, as object `number` of a unit."""
         end = _whole_pages(spans[-1].stop)
         buffer[spans[-1].stop : end] = 0
         held = [buffer[:end].data]
 
-        def put() -> Written:
+        def put() -> WrittenChunksObject:
             """Write the object, keeping no reference to its buffer afterwards, even in
             a traceback.
             """
@@ -75,16 +75,17 @@ class WriteBehind:
 class UnitWriter:
     """A writer that packs one unit's predicted chunks into large objects.
 
-    The caller fills each array that `room` gives before it asks for the next, or calls `flush`.
+    The caller fills each array that `next_chunk_array` gives before it asks for the next, or
+    calls `flush`.
     """
 
-    def __init__(self, behind: WriteBehind, new_key: Callable[[], str]) -> None:
-        self.objects: list[Future[Written]] = []
+    def __init__(self, behind: BackgroundWriter, new_key: Callable[[], str]) -> None:
+        self.objects: list[Future[WrittenChunksObject]] = []
         self._behind, self._new_key = behind, new_key
         self._buffer = _NO_BUFFER
         self._spans: list[slice] = []
 
-    def room(self, shape: tuple[int, int]) -> NDArray[np.complex64]:
+    def next_chunk_array(self, shape: tuple[int, int]) -> NDArray[np.complex64]:
         """Return the [row, channel] array for the next chunk. Its contents are arbitrary."""
         size, start = 8 * shape[0] * shape[1], self._spans[-1].stop if self._spans else 0
         if start + size > len(self._buffer):
@@ -102,9 +103,11 @@ class UnitWriter:
         self._buffer, self._spans = _NO_BUFFER, []
 
 
-def _put(store: Store, key: str, number: int, data: memoryview, spans: list[slice]) -> Written:
+def _put(
+    store: Store, key: str, number: int, data: memoryview, spans: list[slice]
+) -> WrittenChunksObject:
     ranges = [ChunkRange(number, at.start, at.stop - at.start, checksum(data[at])) for at in spans]
-    return Written(write(store, key, data), ranges)
+    return WrittenChunksObject(write(store, key, data), ranges)
 
 
 def _whole_pages(size: int) -> int:

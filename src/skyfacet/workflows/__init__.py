@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import Run, Ticket, decode, encode
+from skyfacet.state.records import QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Submission
 from skyfacet.store import Ref, Store, read
 from skyfacet.workflows.base import RunDocuments, Workflow
@@ -33,7 +33,9 @@ def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -
     agenda = workflow.agenda(())
     run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
     effort = sum(each.chance * each.effort for each in history.forecast)
-    ticket = Ticket(run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort)
+    ticket = QueueEntry(
+        run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
+    )
     return Submission(run, ticket, documents.contents, documents.max_facets)
 
 

@@ -67,7 +67,7 @@ class StepOutcome:
         return self.operation.result_bytes(self.data) - freed
 
 
-class History:
+class StepHistory:
     """The steps that a workflow has asked for in one replay, and which of them it has discarded."""
 
     def __init__(self, records: Sequence[Step]) -> None:
@@ -98,7 +98,7 @@ class History:
         return self.outcomes[len(self._records) :]
 
     @property
-    def sound(self) -> list[StepOutcome]:
+    def kept_finished_steps(self) -> list[StepOutcome]:
         """The steps that have finished, and have not been discarded."""
         return [each for each in self.outcomes if each.finished and not each.discarded]
 
@@ -118,10 +118,10 @@ class Workflow(ABC):
     """The logic that chooses a run's steps, with the inputs and plans that it needs."""
 
     @abstractmethod
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         """Choose the run's steps, by calling `history.run` for each in order."""
 
-    def aliases(self, history: History) -> dict[str, str]:
+    def aliases(self, history: StepHistory) -> dict[str, str]:
         """Return the steps that general names, such as `image` and `gains`, stand for now."""
         return {}
 
@@ -129,8 +129,8 @@ class Workflow(ABC):
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
 
-    def replay(self, finished: Sequence[Step]) -> History:
-        history = History(finished)
+    def replay(self, finished: Sequence[Step]) -> StepHistory:
+        history = StepHistory(finished)
         self.steps(history)
         return history
 
@@ -142,7 +142,7 @@ class Workflow(ABC):
         history = self.replay(finished)
         done, ahead = history.outcomes[: len(finished)], history.forecast
         steps = [replace(step, name=each.name) for step, each in zip(finished, done, strict=True)]
-        efforts = [each.effort * _chance_after(ahead[0], each) for each in ahead]
+        efforts = [each.effort * _probability_of_later_step(ahead[0], each) for each in ahead]
         left = max(1 - sum(step.share for step in finished), 0.0)
         forecast = [
             Forecast(
@@ -165,7 +165,7 @@ class Workflow(ABC):
         )
 
 
-def _chance_after(first: StepOutcome, later: StepOutcome) -> float:
+def _probability_of_later_step(first: StepOutcome, later: StepOutcome) -> float:
     """Return the probability that the step `later` is taken, given that the run has reached
     `first`.
     """

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from skyfacet.operations import ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
-from skyfacet.workflows.base import History, Workflow
+from skyfacet.workflows.base import StepHistory, Workflow
 
 MAX_FLAGGED = 0.5
 """The share of its gains that a solve may flag, if the rest are to be applied."""
@@ -22,23 +22,25 @@ class Calibrate(Workflow):
     residual: bool = False
     gains: Input | None = None  # which correct the residual
 
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         if self.residual:
             both = ResidualAndSolve(model=self.model, solver=self.solver, gains=self.gains)
             solve = history.run("image", both, self.data)
         else:
             solve = history.run("gains", Solve(model=self.model, solver=self.solver), self.data)
-        if solve.finished and not is_usable(solve.statistics):
+        if solve.finished and not has_enough_unflagged_gains(solve.statistics):
             advice = (
                 f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}."
             )
             history.warnings.append(advice)
 
-    def aliases(self, history: History) -> dict[str, str]:
-        return {"gains": history.sound[-1].name} if history.sound else {}
+    def aliases(self, history: StepHistory) -> dict[str, str]:
+        return (
+            {"gains": history.kept_finished_steps[-1].name} if history.kept_finished_steps else {}
+        )
 
 
-def is_usable(solve: Mapping[str, float]) -> bool:
+def has_enough_unflagged_gains(solve: Mapping[str, float]) -> bool:
     """Return whether a solve has left enough gains unflagged.
 
     Gains copied from a parent run have.

@@ -8,8 +8,8 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
-from skyfacet.workflows.base import History, StepOutcome, Workflow
-from skyfacet.workflows.image import subtracting
+from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
+from skyfacet.workflows.image import invert_or_residual
 
 DIVERGED = 2.0
 """A major cycle has diverged if it leaves a peak this many times the one that it began with."""
@@ -31,15 +31,19 @@ class Clean(Workflow):
     model: Input | None = None  # to begin with
     gains: Input | None = None
 
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         cleaner = Cleaner(self, history)
         cleaner.begin()
         cleaner.major_cycles("cleaning")
         cleaner.restore()
 
-    def aliases(self, history: History) -> dict[str, str]:
+    def aliases(self, history: StepHistory) -> dict[str, str]:
         roles = {"model": "model", "image": "residual"}
-        return {roles[each.kind]: each.name for each in history.sound if each.kind in roles}
+        return {
+            roles[each.kind]: each.name
+            for each in history.kept_finished_steps
+            if each.kind in roles
+        }
 
 
 class Cleaner:
@@ -48,7 +52,7 @@ class Cleaner:
     Self-calibration extends it.
     """
 
-    def __init__(self, settings: Clean, history: History) -> None:
+    def __init__(self, settings: Clean, history: StepHistory) -> None:
         self.settings, self.history = settings, history
         self.gains = settings.gains
         """The gains by which the next residual is corrected."""
@@ -87,7 +91,7 @@ class Cleaner:
             return True
         if round.data.thin:  # this series has yet to see its own data
             return False
-        before = self.rounds_like(round)[-2:][0]
+        before = self.comparable_rounds(round)[-2:][0]
         if self.discard_if_diverged(before, round):
             return True
         return not round.statistics["iterations"] and gains_of(self.residual) == self.gains
@@ -141,7 +145,7 @@ class Cleaner:
         """Return the operation that images these data, with the present model and gains."""
         weighting, psf = self.settings.weighting, self.psfs[data.thin].result
         invert = Invert(weighting=weighting, density=self.density, gains=self.gains, psf=psf)
-        return subtracting(self.model, invert)
+        return invert_or_residual(self.model, invert)
 
     def minor_cycle(
         self, label: str, cleaning: Cleaning, series: str, chance: float, lag: int = 0
@@ -152,7 +156,9 @@ class Cleaner:
             lag: After how many major cycles new gains show in the residual; 0 if none are found.
         """
         # A model that is made afresh is shallow, so its noise settles at a level of its own.
-        alike = [each for each in self.rounds if cleaning_of(each).afresh == cleaning.afresh]
+        alike = [
+            each for each in self.rounds if minor_cycle_settings_of(each).afresh == cleaning.afresh
+        ]
         own, back = (each for each in self.rounds if each.series == series), max(lag, 1)
         operation = MinorCycle(
             **self._survey_of_residual(),
@@ -186,9 +192,13 @@ class Cleaner:
 
         Each has measured the residual before it.
         """
-        return [each for each in self.history.sound if isinstance(each.operation, MinorCycle)]
+        return [
+            each
+            for each in self.history.kept_finished_steps
+            if isinstance(each.operation, MinorCycle)
+        ]
 
-    def rounds_like(self, round: StepOutcome) -> list[StepOutcome]:
+    def comparable_rounds(self, round: StepOutcome) -> list[StepOutcome]:
         """Return the kept rounds of the same cycle that worked on the same data,
         thinned or whole.
         """
@@ -208,7 +218,7 @@ def gains_of(step: StepOutcome) -> Input | None:
     return step.operation.gains if isinstance(step.operation, Invert) else None
 
 
-def cleaning_of(round: StepOutcome) -> Cleaning:
+def minor_cycle_settings_of(round: StepOutcome) -> Cleaning:
     """Return the settings of a round of minor cycles."""
     assert isinstance(round.operation, MinorCycle)
     return round.operation.cleaning

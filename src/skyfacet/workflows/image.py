@@ -9,7 +9,7 @@ from dataclasses import dataclass, field, replace
 from skyfacet.operations import Average, Density, Invert, Psf, Residual
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.weighting import NATURAL, Weighting
-from skyfacet.workflows.base import History, Workflow
+from skyfacet.workflows.base import StepHistory, Workflow
 
 
 @dataclass(frozen=True)
@@ -31,7 +31,7 @@ class Image(Workflow):
     model: Input | None = None  # to subtract
     gains: Input | None = None
 
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         several = len(self.bands) > 1
         made = [
             self._image(history, band, f"{number:04}-" if several else "")
@@ -43,11 +43,11 @@ class Image(Workflow):
             mean = history.run(f"MFS-{name}", replace(average, psf=psf), data)
             psf = mean.result if name == "psf" else psf
 
-    def aliases(self, history: History) -> dict[str, str]:
+    def aliases(self, history: StepHistory) -> dict[str, str]:
         prefix, first = "MFS-" if self.means else "", next(iter(self.bands[0].images))
         return {"image": prefix + first} | ({"psf": f"{prefix}psf"} if self.psf else {})
 
-    def _image(self, history: History, band: Band, prefix: str) -> dict[str, Input]:
+    def _image(self, history: StepHistory, band: Band, prefix: str) -> dict[str, Input]:
         invert = Invert(weighting=self.weighting, gains=self.gains, may_be_empty=bool(prefix))
         made = {}
         if self.weighting.needs_density:
@@ -58,10 +58,12 @@ class Image(Workflow):
             made["psf"] = history.run(f"{prefix}psf", Psf(**vars(invert)), band.weights).result
             invert = replace(invert, psf=made["psf"])
         for name, data in band.images.items():
-            made[name] = history.run(prefix + name, subtracting(self.model, invert), data).result
+            made[name] = history.run(
+                prefix + name, invert_or_residual(self.model, invert), data
+            ).result
         return made
 
 
-def subtracting(model: Input | None, invert: Invert) -> Invert:
+def invert_or_residual(model: Input | None, invert: Invert) -> Invert:
     """Return the operation that images the data as `invert` does, less a model if there is one."""
     return Residual(**vars(replace(invert, model=model))) if model else invert

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from skyfacet.operations import Predict
 from skyfacet.operations.base import Dataset, Input
-from skyfacet.workflows.base import History, Workflow
+from skyfacet.workflows.base import StepHistory, Workflow
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -14,5 +14,5 @@ class Prediction(Workflow):
     data: Dataset
     model: Input
 
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         history.run("predict", Predict(model=self.model), self.data)

@@ -6,7 +6,7 @@ from typing import Any
 from skyfacet.operations import Gather, Scatter, SortLoads
 from skyfacet.operations.base import Dataset
 from skyfacet.store import Ref
-from skyfacet.workflows.base import History, Workflow
+from skyfacet.workflows.base import StepHistory, Workflow
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -19,10 +19,10 @@ class Regroup(Workflow):
     copy_name: str
     copy_id: str
 
-    def aliases(self, history: History) -> dict[str, str]:
+    def aliases(self, history: StepHistory) -> dict[str, str]:
         return {"image": history.outcomes[-1].name}  # the manifest that is given by default
 
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         common: dict[str, Any] = {
             "plan": self.plan,
             "copy_name": self.copy_name,

@@ -14,15 +14,21 @@ from skyfacet.science.calibration.selfcal import (
     UNCALIBRATED,
     WANTED_SNR,
     Cycle,
-    hurried,
     intervals_to_join,
+    with_deeper_cleaning,
 )
 from skyfacet.science.calibration.thinning import thermal_noise
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
-from skyfacet.workflows.base import History, StepOutcome
-from skyfacet.workflows.calibrate import describe_flagging, is_usable
-from skyfacet.workflows.clean import CHANCE_OF_ANOTHER, Clean, Cleaner, cleaning_of, gains_of
+from skyfacet.workflows.base import StepHistory, StepOutcome
+from skyfacet.workflows.calibrate import describe_flagging, has_enough_unflagged_gains
+from skyfacet.workflows.clean import (
+    CHANCE_OF_ANOTHER,
+    Clean,
+    Cleaner,
+    gains_of,
+    minor_cycle_settings_of,
+)
 
 NOISIER = 3.0
 """New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
@@ -63,7 +69,7 @@ class SelfCalibrate(Clean):
     copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
     """The steps of a branched run that only copy its parent's results, by name."""
 
-    def steps(self, history: History) -> None:
+    def steps(self, history: StepHistory) -> None:
         calibrator = SelfCalibrator(self, history)
         calibrator.begin()
         while calibrator.stages:
@@ -74,8 +80,8 @@ class SelfCalibrate(Clean):
             calibrator.major_cycles(FINAL, SELDOM)
         calibrator.restore_the_better_image()
 
-    def aliases(self, history: History) -> dict[str, str]:
-        residuals = [each for each in history.sound if each.kind == "image"]
+    def aliases(self, history: StepHistory) -> dict[str, str]:
+        residuals = [each for each in history.kept_finished_steps if each.kind == "image"]
         gains = gains_of(residuals[-1]) if residuals else None
         return super().aliases(history) | ({"gains": gains.step} if gains and gains.step else {})
 
@@ -94,7 +100,7 @@ class SelfCalibrator(Cleaner):
 
     settings: SelfCalibrate
 
-    def __init__(self, settings: SelfCalibrate, history: History) -> None:
+    def __init__(self, settings: SelfCalibrate, history: StepHistory) -> None:
         super().__init__(settings, history)
         self.stages = list(settings.stages)
         """The cycles that have yet to begin."""
@@ -129,7 +135,7 @@ class SelfCalibrator(Cleaner):
         series, count = stage.series, stage.cycle.cleaning.nmiter
         for place in range(count):
             label, hurries = f"{series}-{place + 1}", stage.closing and place < HURRIED
-            cycle = hurried(stage.cycle) if hurries else stage.cycle
+            cycle = with_deeper_cleaning(stage.cycle) if hurries else stage.cycle
             chance = CHANCE_OF_ANOTHER**place * (SELDOM if stage.closing and not hurries else 1)
             last = place == count - 1
 
@@ -158,7 +164,7 @@ class SelfCalibrator(Cleaner):
         solve = self._add_solve_step(stage, UNCALIBRATED, False, SELDOM)
         if not solve.finished:
             return
-        found, usable = solve.statistics, is_usable(solve.statistics)
+        found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
         can_lengthen = self._lengthen_intervals(solve, stage)
         if usable and not safeguards.worth_applying(found):
             self._end_without_gains(
@@ -184,7 +190,9 @@ class SelfCalibrator(Cleaner):
             if reason:
                 self._end_without_gains(reason)
                 image.name = "calibrated-image"
-                self.psfs[False] = next(each for each in self.history.sound if each.name == "psf")
+                self.psfs[False] = next(
+                    each for each in self.history.kept_finished_steps if each.name == "psf"
+                )
                 self.restore_the_better_image()
                 return
         found, residual = image.statistics, self.residual
@@ -215,7 +223,7 @@ class SelfCalibrator(Cleaner):
     def _has_converged(self, round: StepOutcome, stage: SelfcalStage) -> bool:
         if round.data.thin and not self._data_for(stage).thin:
             return False  # the cycle has yet to see its own data
-        ended = round.statistics["converged"] or _has_stalled(self.rounds_like(round))
+        ended = round.statistics["converged"] or _has_stalled(self.comparable_rounds(round))
         return bool(ended) and round is not self._round_measuring_uncalibrated()
 
     def needs_no_residual(self, round: StepOutcome) -> bool:
@@ -237,7 +245,7 @@ class SelfCalibrator(Cleaner):
             return None
         applied = {each.series for each in self._finished_solves if each is not residual}
         wanted = [series] if solves else [each.series for each in self._finished_solves[-1:]]
-        before, earlier = rounds[-1], cleaning_of(rounds[-1])
+        before, earlier = rounds[-1], minor_cycle_settings_of(rounds[-1])
         as_deep = earlier == replace(cleaning, nmiter=earlier.nmiter, mgain=earlier.mgain)
         if before.data.thin or not as_deep or not applied.issuperset(wanted):
             return None
@@ -252,7 +260,7 @@ class SelfCalibrator(Cleaner):
     def _add_solve_step(
         self, stage: SelfcalStage, label: str, fused: bool, chance: float
     ) -> StepOutcome:
-        deep = takewhile(lambda each: cleaning_of(each).negative, reversed(self.rounds))
+        deep = takewhile(lambda each: minor_cycle_settings_of(each).negative, reversed(self.rounds))
         fluxes = [each.statistics["model_flux"] for each in deep][::-1]
         solver = replace(
             stage.solver,
@@ -274,7 +282,7 @@ class SelfCalibrator(Cleaner):
 
         Return whether the cycle goes on.
         """
-        found, usable = solve.statistics, is_usable(solve.statistics)
+        found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
         if self.comparison and not (usable and safeguards.errors_are_clear(found)):
             self._lengthen_intervals(solve, stage)
             return self._leave_out_first_cycle()
@@ -319,7 +327,7 @@ class SelfCalibrator(Cleaner):
 
         If the data were thinned then that may be the cause, so the cycles go on with all of them.
         """
-        last, sound = self.history.outcomes[-1], self.history.sound
+        last, sound = self.history.outcomes[-1], self.history.kept_finished_steps
         earlier = reversed(sound[: sound.index(first)])
         good = next(each for each in earlier if each.kind == "image" and not each.expired)
         if not gains_of(good) and self._round_measuring_uncalibrated():
@@ -385,7 +393,7 @@ class SelfCalibrator(Cleaner):
         A branch begins from the end of a series. Going back may undo the last round, or all those
         from the quietest on, and then needs the major cycle before. Gains always stay.
         """
-        sound = self.history.sound
+        sound = self.history.kept_finished_steps
         if not (self.rounds and self.history.outcomes[-1].finished):
             return
         models = [each for each in sound if each.kind == "model"]
@@ -408,7 +416,11 @@ class SelfCalibrator(Cleaner):
 
     @property
     def _finished_solves(self) -> list[StepOutcome]:
-        return [e for e in self.history.sound if isinstance(e.operation, Solve | ResidualAndSolve)]
+        return [
+            e
+            for e in self.history.kept_finished_steps
+            if isinstance(e.operation, Solve | ResidualAndSolve)
+        ]
 
     def _lowest_noise_round(self) -> StepOutcome:
         """Return the round that found the least noise, in as much of the data as the last saw."""
@@ -436,7 +448,7 @@ def _has_stalled(rounds: list[StepOutcome]) -> bool:
     if len(rounds) < 3:
         return False
     first, middle, last = (each.statistics for each in rounds[-3:])
-    afresh = cleaning_of(rounds[-1]).afresh
+    afresh = minor_cycle_settings_of(rounds[-1]).afresh
     noises = [each["noise"] for each in ((first, last) if afresh else (first, middle, last))]
     return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
 

@@ -25,7 +25,7 @@ LATE_SECONDS = 4.0
 
 def no_ledger_check(_: Any) -> None:
     """A restored facet is given every unit again and adds it, though its counts stay right."""
-    loaded, apply = InvertSchedule.loaded, ResidentFacet.apply
+    loaded, apply = InvertSchedule.on_facet_loaded, ResidentFacet.apply
 
     def forgetful(self: InvertSchedule, incarnation: Any, ledger: Any) -> None:
         self.counts["facets_restored"] += bool(ledger.any())
@@ -35,7 +35,7 @@ def no_ledger_check(_: Any) -> None:
         repeated, self.ledger.units[unit] = unit in self.ledger, False
         apply(self, unit, type(tally)() if repeated else tally, *rest)
 
-    InvertSchedule.loaded, ResidentFacet.apply = forgetful, unchecked
+    InvertSchedule.on_facet_loaded, ResidentFacet.apply = forgetful, unchecked
 
 
 def publish_before_durable(store: Any) -> None:

@@ -5,7 +5,7 @@ A pass is a thin shell, which carries out what its schedule decides. None knows 
 
 from typing import Any
 
-from skyfacet.coordinator.passes.base import Context, Pass, retry_until_available
+from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
 from skyfacet.coordinator.passes.map import MapPass
 from skyfacet.coordinator.passes.per_facet import PerFacetPass
 from skyfacet.coordinator.passes.reduce import ReducePass
@@ -17,7 +17,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.runs import Runs
 
 
-async def new_pass(context: Context, runs: Runs, fenced: FencedRun, id: str) -> Pass[Any, Any]:
+async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str) -> Pass[Any, Any]:
     """Return the pass for the step that a run is at, resumed from whatever has been committed.
 
     `id` is that of its job, which is new unless the pass is to be adopted.

@@ -8,9 +8,9 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
-from skyfacet.coordinator.fleet import Clock, Fleet, WorkerLostError
+from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
-from skyfacet.coordinator.passes.report import Report
+from skyfacet.coordinator.passes.report import PassProgressReport
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.errors import (
     BadInputError,
@@ -19,30 +19,30 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.operations.base import Gathered, Job, Operation
+from skyfacet.operations.base import Job, Operation, PassResults
 from skyfacet.runtime import Method
-from skyfacet.scheduler.locality import Locality
+from skyfacet.scheduler.locality import ChunkCacheLocations
 from skyfacet.scheduler.messages import (
-    Freed,
-    GoneError,
-    Incarnation,
+    FacetIncarnation,
+    FreeResultNotice,
+    PeerUnreachableError,
     Released,
-    UnreachableError,
+    WorkAbandonedError,
     Worker,
-    explain,
+    describe_error,
 )
 from skyfacet.scheduler.schedule import (
     STORE_PAUSE,
-    Attempt,
-    Drop,
-    Fail,
-    Load,
-    Release,
+    DropFacetOrder,
+    FailRunOrder,
+    LoadFacetOrder,
+    ReleaseAttemptOrder,
     Schedule,
+    UnitAttempt,
 )
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.store import Ref, Store
-from skyfacet.workers.actor import Actor
+from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from skyfacet.workflows import complete_step
@@ -69,7 +69,7 @@ class FacetError(Exception):
     """A facet worker raised an unexpected exception, which is attached as this error's cause."""
 
 
-async def _twice(step: Callable[[], Awaitable[T]]) -> T:
+async def _retry_once_on_damage(step: Callable[[], Awaitable[T]]) -> T:
     """Run a step again if it finds damage, since an object may only have been spoilt in transit."""
     with suppress(DamagedError):
         return await step()
@@ -80,31 +80,31 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
     """Call a function on the store or catalog in a thread, retrying through any outage."""
     while True:
         try:
-            return await _twice(lambda: asyncio.to_thread(step, *args, **kwargs))
+            return await _retry_once_on_damage(lambda: asyncio.to_thread(step, *args, **kwargs))
         except UnavailableError as error:
             log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
             await asyncio.sleep(error.retry_after)
 
 
 @dataclass(frozen=True)
-class Context:
+class PassContext:
     """The parts of the coordinator that a pass uses: the store, the workers and the clock."""
 
     store: Store
-    fleet: Fleet
-    clock: Clock
+    fleet: WorkerFleet
+    clock: PauseAwareClock
     feed: Callable[[Worker], None]  # gives a gridder more units, if it has room
     feed_all: Callable[[], None]
     released: dict[Worker, Released]
     """The results that each gridder may free. It is told with its next unit, when it needs the
     room."""
-    locality: Locality = field(default_factory=Locality)
+    locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
 
 
 class Pass(ABC, Generic[S, O]):
     """The carrying out of one step of one run on the workers, by one coordinator."""
 
-    def __init__(self, context: Context, fenced: FencedRun, job: Job, schedule: S) -> None:
+    def __init__(self, context: PassContext, fenced: FencedRun, job: Job, schedule: S) -> None:
         self.job, self.schedule, self.operation = job, schedule, cast(O, job.operation)
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
@@ -112,23 +112,23 @@ class Pass(ABC, Generic[S, O]):
         self._store, self._fenced = context.store, fenced
         self._log = logging.LoggerAdapter(log, {"run": job.run})
         self._committing = asyncio.Lock()
-        schedule.number_from(context.fleet.fence * NUMBERS_PER_FENCE)
-        self._report = Report(schedule, self._now())
+        schedule.start_numbering_from(context.fleet.fence * NUMBERS_PER_FENCE)
+        self._report = PassProgressReport(schedule, self._now())
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._used: set[Worker] = set()
-        self._adopted_facets: list[Incarnation] = []
+        self._adopted_facets: list[FacetIncarnation] = []
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
-    async def _compute(self, attempt: Attempt) -> None:
+    async def _compute_unit(self, attempt: UnitAttempt) -> None:
         """Have a gridder carry out one attempt at a unit, and tell the schedule if it succeeded."""
         raise NotImplementedError
 
     @abstractmethod
-    async def _load(self, incarnation: Incarnation) -> None: ...
+    async def _load_facet(self, incarnation: FacetIncarnation) -> None: ...
 
     @abstractmethod
-    def _gathered(self) -> Gathered:
+    def _gather_results(self) -> PassResults:
         """Return what the workers have made, once the schedule is done."""
 
     def adopt(self, job: InheritedJob) -> None:
@@ -142,11 +142,13 @@ class Pass(ABC, Generic[S, O]):
             self.schedule.adopt(incarnation)
         for worker, holding in job.holdings.items():
             self.schedule.actions.extend(
-                Drop(each) for each in holding.facets if each not in self._adopted_facets
+                DropFacetOrder(each) for each in holding.facets if each not in self._adopted_facets
             )
             if worker in self._fleet.gridders:
                 for id, unit in sorted(holding.attempts.items()):
-                    self._spawn(self._attempt(self.schedule.begin(unit, worker, self._now(), id)))
+                    self._spawn_task(
+                        self._run_unit_attempt(self.schedule.begin(unit, worker, self._now(), id))
+                    )
 
     async def run(self) -> None:
         """Carry out the pass, and commit its result.
@@ -154,8 +156,8 @@ class Pass(ABC, Generic[S, O]):
         The workers then free it, unless a later coordinator may adopt it.
         """
         try:
-            self._spawn(self._publish())
-            self.act()
+            self._spawn_task(self._publish())
+            self.start_scheduled_calls()
             await self._outcome
         except DeposedError:
             self._fleet.deposed = True
@@ -165,7 +167,9 @@ class Pass(ABC, Generic[S, O]):
             for task in self._tasks:
                 task.cancel()
             peaks = {} if self._fleet.deposed else await self._end_job()
-        manifest, findings = await retry_until_available(self.operation.result, self._gathered())
+        manifest, findings = await retry_until_available(
+            self.operation.result, self._gather_results()
+        )
         ref = await retry_until_available(self._fenced.write_manifest, manifest)
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
         if weight := manifest.counted[0].gridded_weight:
@@ -188,7 +192,7 @@ class Pass(ABC, Generic[S, O]):
         return self._fenced.run.step_progress
 
     @contextmanager
-    def isolated(self) -> Iterator[None]:
+    def contain_errors(self) -> Iterator[None]:
         """Let an exception end only this pass, when a loop that serves all runs works on it."""
         try:
             yield
@@ -199,68 +203,70 @@ class Pass(ABC, Generic[S, O]):
                 self._log.exception("Run %s raised an error after its pass", self.job.run)
 
     def begin(self, unit: int, gridder: Worker) -> None:
-        self._spawn(self._attempt(self.schedule.begin(unit, gridder, self._now())))
+        self._spawn_task(self._run_unit_attempt(self.schedule.begin(unit, gridder, self._now())))
 
     def tick(self) -> None:
         self._report.tick(len(self._fleet.gridders), self._now())
-        self.act()
+        self.start_scheduled_calls()
 
-    def act(self) -> None:
+    def start_scheduled_calls(self) -> None:
         """Start the calls to workers that the schedule has decided on."""
         actions = self.schedule.actions
         while actions and self.streaming:
-            self._spawn(self._perform(actions.popleft()))
+            self._spawn_task(self._perform_order(actions.popleft()))
         if self.streaming and self.schedule.done:
             self._outcome.set_result(None)
 
-    async def _perform(self, action: object) -> None:
+    async def _perform_order(self, action: object) -> None:
         match action:
-            case Release(attempt):
+            case ReleaseAttemptOrder(attempt):
                 if attempt.id in self.schedule.running:
                     await self._tell(attempt.gridder, Gridder.release, self.job.id, attempt.id)
                 else:
                     self._free_later(attempt)
                 self._feed(attempt.gridder)
-            case Load(incarnation):
-                await self._tend(incarnation, self._move_in)
+            case LoadFacetOrder(incarnation):
+                await self._retry_facet_call(incarnation, self._move_in)
                 if not self.schedule.facets.is_current(incarnation):  # its drop came too early
-                    await self._perform(Drop(incarnation))
+                    await self._perform_order(DropFacetOrder(incarnation))
                 elif not self.schedule.facets.away:
                     self._feed_all()
-            case Drop(incarnation):
+            case DropFacetOrder(incarnation):
                 await self._tell(incarnation.host, FacetWorker.drop, self.job.id, incarnation)
-            case Fail(reason):
+            case FailRunOrder(reason):
                 causes = (error for text, error in self._missing.items() if reason.endswith(text))
                 raise next(causes, SkyfacetError(reason))
 
-    def _free_later(self, attempt: Attempt, from_log: bool = False) -> None:
+    def _free_later(self, attempt: UnitAttempt, from_log: bool = False) -> None:
         if attempt.gridder in self._fleet.gridders:
-            freed = Freed(self.job.id, attempt.id, from_log)
+            freed = FreeResultNotice(self.job.id, attempt.id, from_log)
             self._released.setdefault(attempt.gridder, []).append(freed)
 
-    async def _move_in(self, incarnation: Incarnation) -> None:
+    async def _move_in(self, incarnation: FacetIncarnation) -> None:
         facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
-        await self._call_host(incarnation, FacetWorker.make_room, self.job.run, facets)
-        await self._load(incarnation)
+        await self._call_facet_worker(incarnation, FacetWorker.make_room, self.job.run, facets)
+        await self._load_facet(incarnation)
 
-    async def _attempt(self, attempt: Attempt) -> None:
+    async def _run_unit_attempt(self, attempt: UnitAttempt) -> None:
         try:
-            await self._compute(attempt)
-        except (WorkerLostError, GoneError):
-            self.schedule.abandoned(attempt)
-        except UnreachableError as error:
-            self.schedule.unreachable(attempt, error.peer, self._now())
+            await self._compute_unit(attempt)
+        except (WorkerLostError, WorkAbandonedError):
+            self.schedule.on_attempt_abandoned(attempt)
+        except PeerUnreachableError as error:
+            self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError:
             self.schedule.pause(self._now())
-            self.schedule.abandoned(attempt)
+            self.schedule.on_attempt_abandoned(attempt)
         except Exception as error:
             self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
-            self.schedule.failed(attempt, self._explain(error), self._now())
-        self.act()
+            self.schedule.failed(attempt, self._describe_worker_error(error), self._now())
+        self.start_scheduled_calls()
         self._feed(attempt.gridder)
 
-    async def _tend(
-        self, incarnation: Incarnation, step: Callable[[Incarnation], Coroutine[Any, Any, None]]
+    async def _retry_facet_call(
+        self,
+        incarnation: FacetIncarnation,
+        step: Callable[[FacetIncarnation], Coroutine[Any, Any, None]],
     ) -> None:
         """Load, save or finish a facet, repeating the call while the store is unavailable."""
         while self.schedule.facets.is_current(incarnation):
@@ -269,28 +275,28 @@ class Pass(ABC, Generic[S, O]):
             except UnavailableError:
                 self.schedule.pause(self._now())
                 await asyncio.sleep(STORE_PAUSE)
-            except (WorkerLostError, GoneError):
-                self.schedule.evict(incarnation)
+            except (WorkerLostError, WorkAbandonedError):
+                self.schedule.evict_facet(incarnation)
             except FacetError as error:
                 self._log.warning("%s failed: %s", incarnation, error)
-                self.schedule.broken(incarnation, str(error))
+                self.schedule.on_facet_error(incarnation, str(error))
         return None
 
     async def _call_gridder(
         self,
-        attempt: Attempt,
+        attempt: UnitAttempt,
         method: Callable[Concatenate[Gridder, Job, int, Released, list[ChunkOrPart], P], T],
         *args: P.args,
         **kwargs: P.kwargs,
     ) -> T:
         self._used.add(attempt.gridder)
-        chunks = self.schedule.plan.members(attempt.unit)
+        chunks = self.schedule.plan.unit_chunks_and_parts(attempt.unit)
         released = self._released.pop(attempt.gridder, [])
         arguments = self.job, attempt.id, released, chunks
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         return await self._fleet.call(attempt.gridder, seconds, method, *arguments, *args, **kwargs)
 
-    async def _adopted_result(self, attempt: Attempt) -> Any:
+    async def _adopted_result(self, attempt: UnitAttempt) -> Any:
         """Return what the gridder's call for this attempt would have told the last coordinator.
 
         Whether it is still needed is known only once the adopted facets' ledgers have been read.
@@ -302,21 +308,23 @@ class Pass(ABC, Generic[S, O]):
         arguments = self.job.id, attempt.id
         return await self._fleet.call(attempt.gridder, seconds, Gridder.result, *arguments)
 
-    async def _call_host(
-        self, incarnation: Incarnation, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
+    async def _call_facet_worker(
+        self, incarnation: FacetIncarnation, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
     ) -> T:
         host = incarnation.host
         self._used.add(host)
         size = self.schedule.plan.facet_bytes * len(self.schedule.facets.on(host))
         seconds = PATIENCE + size / SLOWEST_STORE
         try:
-            return await _twice(lambda: self._fleet.call(host, seconds, method, *args, **kwargs))
-        except (WorkerLostError, GoneError, UnavailableError, BadInputError):
+            return await _retry_once_on_damage(
+                lambda: self._fleet.call(host, seconds, method, *args, **kwargs)
+            )
+        except (WorkerLostError, WorkAbandonedError, UnavailableError, BadInputError):
             raise
         except Exception as error:
-            raise FacetError(self._explain(error)) from error
+            raise FacetError(self._describe_worker_error(error)) from error
 
-    def _explain(self, error: Exception) -> str:
+    def _describe_worker_error(self, error: Exception) -> str:
         """Describe a worker's error for the user, and remember it if an object is missing.
 
         If the schedule gives up over a missing object, the pass raises that error itself, so that
@@ -324,7 +332,7 @@ class Pass(ABC, Generic[S, O]):
         """
         if isinstance(error, MissingObjectError):
             self._missing[str(error)] = error
-        return explain(error)
+        return describe_error(error)
 
     async def _tell(
         self, worker: Worker, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
@@ -338,7 +346,7 @@ class Pass(ABC, Generic[S, O]):
         promptly.
         """
         ends = {
-            worker: asyncio.create_task(self._tell(worker, Actor.end, self.job.id))
+            worker: asyncio.create_task(self._tell(worker, WorkerActor.end, self.job.id))
             for worker in self._used
         }
         if ends:
@@ -350,18 +358,20 @@ class Pass(ABC, Generic[S, O]):
             await asyncio.sleep(1.0)
             with suppress(UnavailableError):
                 live = self._report.live(self._fleet.gridders, self._now())
-                live = replace(live, streamed=min(self._fenced.run.worth(live.streamed), 1.0))
+                live = replace(
+                    live, streamed=min(self._fenced.run.overall_progress(live.streamed), 1.0)
+                )
                 await asyncio.to_thread(self._fenced.publish, live)
 
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+    def _spawn_task(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)
         self._tasks.add(task)
-        task.add_done_callback(self._reap)
+        task.add_done_callback(self._on_task_done)
 
-    def _reap(self, task: asyncio.Task[None]) -> None:
+    def _on_task_done(self, task: asyncio.Task[None]) -> None:
         """Clean up after a finished task, and end the pass if it raised an unexpected exception."""
         self._tasks.discard(task)
         error = None if task.cancelled() else task.exception()
         if error and self.streaming:
             self._outcome.set_exception(error)
-        self.act()
+        self.start_scheduled_calls()

@@ -3,16 +3,16 @@
 from skyfacet.coordinator.passes.base import (
     PATIENCE,
     SLOWEST_STORE,
-    Context,
     O,
     Pass,
+    PassContext,
     retry_until_available,
 )
-from skyfacet.operations.base import Gathered, Job, Map
+from skyfacet.operations.base import Job, Map, PassResults
 from skyfacet.planning.memory import IO_BYTES
-from skyfacet.scheduler.messages import Incarnation
+from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.predict import PredictSchedule
-from skyfacet.scheduler.schedule import Attempt
+from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.commits import FencedRun
 from skyfacet.workers.facet_worker import FacetWorker
@@ -31,15 +31,15 @@ class ReceiptPass(Pass[PredictSchedule, O]):
 
     def _commit_soon(self) -> None:
         if self.schedule.uncommitted and not self._committing.locked():
-            self._spawn(self._commit())
+            self._spawn_task(self._commit())
 
     async def _commit(self) -> None:
         async with self._committing:
-            while batch := self.schedule.batch():
+            while batch := self.schedule.receipts_to_commit():
                 await retry_until_available(
-                    self._fenced.name_receipts, batch, self.schedule.share_with(batch)
+                    self._fenced.name_receipts, batch, self.schedule.durable_fraction_with(batch)
                 )
-                self.schedule.committed(batch)
+                self.schedule.on_receipts_committed(batch)
 
 
 class MapPass(ReceiptPass[Map]):
@@ -47,7 +47,7 @@ class MapPass(ReceiptPass[Map]):
 
     def __init__(
         self,
-        context: Context,
+        context: PassContext,
         fenced: FencedRun,
         job: Job,
         schedule: PredictSchedule,
@@ -56,15 +56,15 @@ class MapPass(ReceiptPass[Map]):
         super().__init__(context, fenced, job, schedule)
         self._model = model
 
-    async def _compute(self, attempt: Attempt) -> None:
+    async def _compute_unit(self, attempt: UnitAttempt) -> None:
         if attempt.adopted:
             result = await self._adopted_result(attempt)
         elif self.schedule.facets.away:  # since the attempt was chosen
-            return self.schedule.abandoned(attempt)
+            return self.schedule.on_attempt_abandoned(attempt)
         else:
             hosts = self.schedule.facets.by_host()
             result = await self._call_gridder(attempt, Gridder.predict, hosts, attempt.unit)
-        self.schedule.computed(attempt)
+        self.schedule.on_attempt_computed(attempt)
         self._feed(attempt.gridder)
         try:
             receipt = await self._fleet.call(
@@ -72,14 +72,16 @@ class MapPass(ReceiptPass[Map]):
             )
         finally:
             self._free_later(attempt)
-        self.schedule.predicted(attempt, result, receipt, self._now())
+        self.schedule.on_unit_predicted(attempt, result, receipt, self._now())
         if self.schedule.all_written:
             self._commit_soon()
         return None
 
-    async def _load(self, incarnation: Incarnation) -> None:
-        await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
-        self.schedule.loaded(incarnation)
+    async def _load_facet(self, incarnation: FacetIncarnation) -> None:
+        await self._call_facet_worker(
+            incarnation, FacetWorker.load, self.job, incarnation, self._model
+        )
+        self.schedule.on_facet_loaded(incarnation)
 
-    def _gathered(self) -> Gathered:
-        return Gathered(self.job, self._store, [], [], (self.schedule.tally,))
+    def _gather_results(self) -> PassResults:
+        return PassResults(self.job, self._store, [], [], (self.schedule.tally,))

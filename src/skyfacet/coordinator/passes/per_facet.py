@@ -3,20 +3,20 @@
 import asyncio
 from typing import Any
 
-from skyfacet.coordinator.passes.base import Context, Pass
-from skyfacet.operations.base import Gathered, Job, PerFacet
+from skyfacet.coordinator.passes.base import Pass, PassContext
+from skyfacet.operations.base import Job, PassResults, PerFacet
 from skyfacet.planning import Plan
-from skyfacet.scheduler.messages import Incarnation
+from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.per_facet import FacetSchedule
 from skyfacet.state.commits import FencedRun
-from skyfacet.workers.facet_worker import FacetWorker, Ready
+from skyfacet.workers.facet_worker import FacetWorker, FinishedResult
 
 
 class PerFacetPass(Pass[FacetSchedule, PerFacet]):
     """A pass that measures every facet, decides once, and then finishes each."""
 
     def __init__(
-        self, context: Context, fenced: FencedRun, job: Job, plan: Plan, materials: Any
+        self, context: PassContext, fenced: FencedRun, job: Job, plan: Plan, materials: Any
     ) -> None:
         super().__init__(context, fenced, job, FacetSchedule(plan, context.clock.now()))
         self._materials = materials
@@ -26,7 +26,7 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         self.schedule.tick(self.operation.OCCUPIES_CORES)
         super().tick()
 
-    async def _load(self, incarnation: Incarnation) -> None:
+    async def _load_facet(self, incarnation: FacetIncarnation) -> None:
         """Measure one facet, wait for the decision on all facets, and then finish it.
 
         If it is lost, its next incarnation begins again from here.
@@ -34,25 +34,31 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         schedule, job = self.schedule, self.job
         hosts = {facet: each.host for facet, each in schedule.facets.current.items()}
         arguments = job, incarnation, self._materials, hosts
-        begun = await self._call_host(incarnation, FacetWorker.survey, *arguments)
-        if schedule.surveyed(incarnation, await self._poll(incarnation, begun)):
+        begun = await self._call_facet_worker(incarnation, FacetWorker.survey, *arguments)
+        if schedule.on_facet_surveyed(
+            incarnation, await self._poll_facet_result(incarnation, begun)
+        ):
             self._orders.set_result(self.operation.decide(job, self._materials, schedule.reports))
         orders = await asyncio.shield(self._orders)
-        begun = await self._call_host(
+        begun = await self._call_facet_worker(
             incarnation, FacetWorker.carry_out, job.id, incarnation, orders
         )
-        schedule.finished(incarnation, await self._poll(incarnation, begun))
+        schedule.on_facet_finished(incarnation, await self._poll_facet_result(incarnation, begun))
 
-    async def _poll(self, incarnation: Incarnation, answer: Ready | None) -> Any:
+    async def _poll_facet_result(
+        self, incarnation: FacetIncarnation, answer: FinishedResult | None
+    ) -> Any:
         """Ask a facet's host for its result until it is ready.
 
         No call lasts long. A long one would hold one of the few threads that all runs share, and
         at its deadline the worker would be killed, with other users' facets.
         """
         while answer is None:
-            answer = await self._call_host(incarnation, FacetWorker.poll, self.job.id, incarnation)
+            answer = await self._call_facet_worker(
+                incarnation, FacetWorker.poll, self.job.id, incarnation
+            )
         return answer.value
 
-    def _gathered(self) -> Gathered:
+    def _gather_results(self) -> PassResults:
         parts = [self.schedule.parts[facet] for facet in range(self.job.layout.facet_count)]
-        return Gathered(self.job, self._store, parts, self.schedule.reports, (), self._materials)
+        return PassResults(self.job, self._store, parts, self.schedule.reports, (), self._materials)

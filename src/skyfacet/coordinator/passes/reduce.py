@@ -11,19 +11,25 @@ from skyfacet.coordinator.fleet import WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.base import (
     CONTROL_SECONDS,
-    Context,
     FacetError,
     Pass,
+    PassContext,
     retry_until_available,
 )
 from skyfacet.errors import DamagedError
-from skyfacet.operations.base import Gathered, Job, Reduce
+from skyfacet.operations.base import Job, PassResults, Reduce
 from skyfacet.planning import Plan
-from skyfacet.scheduler.invert import Collect, Finish, InvertSchedule, Save, Trim
+from skyfacet.scheduler.invert import (
+    FinishFacetOrder,
+    InvertSchedule,
+    SaveCheckpointOrder,
+    SendOffersOrder,
+    TrimLogOrder,
+)
 from skyfacet.scheduler.locality import ChunkHolders
-from skyfacet.scheduler.messages import Delivery, Incarnation, Offer, Worker
+from skyfacet.scheduler.messages import DeliveryReport, FacetIncarnation, UnitOffer, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
-from skyfacet.scheduler.schedule import Attempt
+from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.commits import FencedRun
 from skyfacet.store import Ref
@@ -40,7 +46,12 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
     """A pass in which gridders' contributions are summed in checkpointed facets."""
 
     def __init__(
-        self, context: Context, fenced: FencedRun, job: Job, plan: Plan, model: StoredImage | None
+        self,
+        context: PassContext,
+        fenced: FencedRun,
+        job: Job,
+        plan: Plan,
+        model: StoredImage | None,
     ) -> None:
         run, kind = fenced.run, ResidualSchedule if model else InvertSchedule
         schedule = kind(plan, run.checkpoints, run.checkpoint_seconds, context.clock.now())
@@ -55,38 +66,38 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         """Send units to the nodes that have read their chunks before, and note who reads them."""
         self._holders, nodes = holders, {gridder.node for gridder in self._fleet.gridders}
         if homes := await asyncio.to_thread(holders.homes, self.schedule.plan, nodes):
-            self.schedule.prefer(homes)
+            self.schedule.set_preferred_nodes(homes)
 
     def adopt(self, job: InheritedJob) -> None:
         super().adopt(job)
         for gridder in sorted(job.holdings.keys() & self._fleet.gridders):
             for id, (unit, result) in job.holdings[gridder].logged.items():
                 self._reports[unit] = result.report
-                self.schedule.adopt_logged(id, unit, gridder, result)
+                self.schedule.adopt_logged_unit(id, unit, gridder, result)
 
     def tick(self) -> None:
         self.schedule.tick(self._now())
         super().tick()
 
-    async def _perform(self, action: object) -> None:
+    async def _perform_order(self, action: object) -> None:
         match action:
-            case Collect(host):
-                await self._collect(host)
-            case Save(incarnation):
-                await self._tend(incarnation, self._save)
-                self.schedule.saved(incarnation, self._now())
-            case Finish(incarnation):
-                await self._tend(incarnation, self._finish)
-            case Trim(attempt):
+            case SendOffersOrder(host):
+                await self._exchange_offers(host)
+            case SaveCheckpointOrder(incarnation):
+                await self._retry_facet_call(incarnation, self._save_checkpoint)
+                self.schedule.on_checkpoint_save_ended(incarnation, self._now())
+            case FinishFacetOrder(incarnation):
+                await self._retry_facet_call(incarnation, self._finish_facet)
+            case TrimLogOrder(attempt):
                 self._free_later(attempt, from_log=True)
             case _:
-                await super()._perform(action)
+                await super()._perform_order(action)
 
-    async def _compute(self, attempt: Attempt) -> None:
+    async def _compute_unit(self, attempt: UnitAttempt) -> None:
         if attempt.adopted:
             result = await self._adopted_result(attempt)
         elif self._model and self.schedule.facets.away:  # since the attempt was chosen
-            self.schedule.abandoned(attempt)
+            self.schedule.on_attempt_abandoned(attempt)
             return
         else:
             self._gridders_idle.clear()
@@ -97,11 +108,11 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         if self._holders:
             chunks, whole = self.schedule.plan.unit(attempt.unit), self.operation.READS_VISIBILITIES
             self._holders.record(chunks, attempt.gridder.node, whole)
-        self.schedule.gridded(attempt, result, self._now())
+        self.schedule.on_unit_gridded(attempt, result, self._now())
         if not self.schedule.running:
             self._gridders_idle.set()
 
-    async def _collect(self, host: Worker) -> None:
+    async def _exchange_offers(self, host: Worker) -> None:
         """Send a facet worker its offers of units, and collect its reports.
 
         It makes one call at a time with all the offers so far, so a busy coordinator makes fewer.
@@ -109,7 +120,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         if host in self._collecting:
             return
         self._collecting.add(host)
-        tickets, unanswered = count(), dict[int, Offer]()
+        tickets, unanswered = count(), dict[int, UnitOffer]()
         with suppress(WorkerLostError):
             while self.schedule.backlog[host]:
                 period = max(0, len(self._collecting) - UNPACED_HOSTS) * PERIOD_PER_HOST
@@ -121,17 +132,21 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 answers, now = await call, self._now()
                 for ticket, flawed in answers.items():
                     offer = unanswered.pop(ticket)
-                    self.schedule.delivered(host, flawed or Delivery(offer, [*offer.facets]), now)
-                self.act()
+                    self.schedule.on_offer_delivered(
+                        host, flawed or DeliveryReport(offer, [*offer.facets]), now
+                    )
+                self.start_scheduled_calls()
                 with suppress(TimeoutError):
                     if period:
                         async with asyncio.timeout_at(due):
                             await self._gridders_idle.wait()
         self._collecting.remove(host)
 
-    async def _load(self, incarnation: Incarnation) -> None:
+    async def _load_facet(self, incarnation: FacetIncarnation) -> None:
         if self._model:
-            await self._call_host(incarnation, FacetWorker.load, self.job, incarnation, self._model)
+            await self._call_facet_worker(
+                incarnation, FacetWorker.load, self.job, incarnation, self._model
+            )
         # Once a commit under way has ended, nothing but this incarnation can replace the
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
@@ -139,7 +154,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         facets = self.job.layout.facet_count
         for copy in checkpoint.copies if checkpoint else ():
             try:
-                return await self._restore(incarnation, copy)
+                return await self._restore_facet(incarnation, copy)
             except FacetError as error:
                 if not isinstance(error.__cause__, DamagedError):
                     raise
@@ -147,24 +162,24 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 await retry_until_available(
                     self._fenced.discard_copy, incarnation.facet, copy, facets
                 )
-        return await self._restore(incarnation, None)
+        return await self._restore_facet(incarnation, None)
 
-    async def _restore(self, incarnation: Incarnation, checkpoint: Ref | None) -> None:
-        ledger = await self._call_host(
+    async def _restore_facet(self, incarnation: FacetIncarnation, checkpoint: Ref | None) -> None:
+        ledger = await self._call_facet_worker(
             incarnation, FacetWorker.restore, self.job, incarnation, checkpoint
         )
-        self.schedule.loaded(incarnation, ledger)
+        self.schedule.on_facet_loaded(incarnation, ledger)
 
-    async def _save(self, incarnation: Incarnation) -> None:
+    async def _save_checkpoint(self, incarnation: FacetIncarnation) -> None:
         """Save a facet's checkpoint: write its copies, commit them, and then delete those they
         replace.
         """
-        copies, ledger = await self._call_host(
+        copies, ledger = await self._call_facet_worker(
             incarnation, FacetWorker.save, self.job.id, incarnation
         )
         garbage: Sequence[Ref] = copies
         async with self._committing:
-            if checkpoint := self.schedule.checkpoint(incarnation, copies, ledger):
+            if checkpoint := self.schedule.checkpoint_to_commit(incarnation, copies, ledger):
                 facet, facets = incarnation.facet, self.job.layout.facet_count
                 garbage = await retry_until_available(
                     self._fenced.name_checkpoint, facet, checkpoint, facets
@@ -172,14 +187,14 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 self.schedule.counts["checkpoints"] += 1
         await self._discard(garbage)
 
-    async def _finish(self, incarnation: Incarnation) -> None:
-        tile, tally = await self._call_host(
+    async def _finish_facet(self, incarnation: FacetIncarnation) -> None:
+        tile, tally = await self._call_facet_worker(
             incarnation, FacetWorker.finish, self.job.id, incarnation
         )
-        self.schedule.finished(incarnation, tile, tally)
+        self.schedule.on_facet_finished(incarnation, tile, tally)
 
-    def _gathered(self) -> Gathered:
+    def _gather_results(self) -> PassResults:
         facets = (self.schedule.tiles[facet] for facet in range(self.job.layout.facet_count))
         parts, tallies = zip(*facets, strict=True)
         reports = [self._reports[unit] for unit in sorted(self._reports)]
-        return Gathered(self.job, self._store, list(parts), reports, tallies)
+        return PassResults(self.job, self._store, list(parts), reports, tallies)

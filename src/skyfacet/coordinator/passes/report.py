@@ -12,7 +12,7 @@ import numpy as np
 from skyfacet import allocator
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import STORE_PAUSE, Schedule
-from skyfacet.state.records import Live
+from skyfacet.state.records import LivePassProgress
 
 RATE_SAMPLES = 5
 COUNTS = (
@@ -33,7 +33,7 @@ COUNTS = (
 )
 
 
-class Report:
+class PassProgressReport:
     """The progress and statistics of one pass, for users."""
 
     def __init__(self, schedule: Schedule, now: float) -> None:
@@ -47,7 +47,7 @@ class Report:
         self._gridder_seconds += gridders * (now - self._last)
         self._last = now
 
-    def live(self, gridders: Collection[Worker], now: float) -> Live:
+    def live(self, gridders: Collection[Worker], now: float) -> LivePassProgress:
         schedule = self._schedule
         gridded = schedule.counts["visibilities"]
         then, before = self._history[0]
@@ -58,15 +58,15 @@ class Report:
         }
         rate = (gridded - before) / max(now - then, 1e-3)
         _, sampled_units = schedule.plan.sample()
-        return Live(
-            min(schedule.streamed, 1.0),
+        return LivePassProgress(
+            min(schedule.fraction_processed, 1.0),
             rate,
             gridded,
             self._waiting_for(gridders, now),
             time.time(),
             placement,
-            tuple(round(share, 3) for share in schedule.facets_streamed),
-            np.packbits(schedule.are_streamed(sampled_units)).tobytes(),
+            tuple(round(share, 3) for share in schedule.fraction_added_by_facet),
+            np.packbits(schedule.processed_units_mask(sampled_units)).tobytes(),
             schedule.counts["cache_read_bytes"],
             schedule.counts["store_read_bytes"],
         )
@@ -81,7 +81,7 @@ class Report:
             "facets to load": schedule.facets.away,
             "a gridder with enough memory": not usable,
             "a unit that has failed": schedule.quarantine.accused is not None,
-            "the network": all(schedule.cuts.benched(each, now) for each in usable),
+            "the network": all(schedule.cuts.excluded_gridders(each, now) for each in usable),
             "its work to be saved": schedule.winding_down,
             "its share of the gridders": schedule.crowded and schedule.has_units_left,
             "the facet workers": not schedule.running or 2 * idle > len(usable),

@@ -1,11 +1,11 @@
 """Carrying out a `Rewrite` operation: gridders work from store to store, and return receipts."""
 
-from skyfacet.coordinator.passes.base import Context
+from skyfacet.coordinator.passes.base import PassContext
 from skyfacet.coordinator.passes.map import ReceiptPass
-from skyfacet.operations.base import Gathered, Job, Rewrite, Rewritten
-from skyfacet.scheduler.messages import Incarnation, Predicted
+from skyfacet.operations.base import Job, PassResults, Rewrite, RewriteResults
+from skyfacet.scheduler.messages import FacetIncarnation, UnitPredictedReport
 from skyfacet.scheduler.predict import PredictSchedule
-from skyfacet.scheduler.schedule import Attempt
+from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.runs import Runs
@@ -16,25 +16,34 @@ class RewritePass(ReceiptPass[Rewrite]):
     """A pass in which gridders read objects from the store, and write others."""
 
     def __init__(
-        self, context: Context, fenced: FencedRun, job: Job, schedule: PredictSchedule, runs: Runs
+        self,
+        context: PassContext,
+        fenced: FencedRun,
+        job: Job,
+        schedule: PredictSchedule,
+        runs: Runs,
     ) -> None:
         super().__init__(context, fenced, job, schedule)
         self._runs = runs
 
-    async def _compute(self, attempt: Attempt) -> None:
+    async def _compute_unit(self, attempt: UnitAttempt) -> None:
         spent, receipt = await self._call_gridder(attempt, Gridder.rewrite)
-        self.schedule.predicted(attempt, Predicted(spent, 0, {}), receipt, self._now())
+        self.schedule.on_unit_predicted(
+            attempt, UnitPredictedReport(spent, 0, {}), receipt, self._now()
+        )
         if self.schedule.all_written:
             self._commit_soon()
 
-    async def _load(self, incarnation: Incarnation) -> None:
-        self.schedule.loaded(incarnation)  # its one facet holds nothing but the run's place
+    async def _load_facet(self, incarnation: FacetIncarnation) -> None:
+        self.schedule.on_facet_loaded(
+            incarnation
+        )  # its one facet holds nothing but the run's place
 
-    def _gathered(self) -> Gathered:
+    def _gather_results(self) -> PassResults:
         run = self._fenced.run
 
         def receipts() -> list[Receipt]:
             return [receipt for _, receipt in self._runs.receipts(run)]
 
-        materials = Rewritten(receipts, self._runs.catalog)
-        return Gathered(self.job, self._store, [], [], (self.schedule.tally,), materials)
+        materials = RewriteResults(receipts, self._runs.catalog)
+        return PassResults(self.job, self._store, [], [], (self.schedule.tally,), materials)

@@ -20,7 +20,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup
-from skyfacet.formats.ms.swap import open_for_swap, swapping
+from skyfacet.formats.ms.swap import open_for_swap, replacing_column
 from skyfacet.formats.ms.tables import (
     Table,
     filled,
@@ -74,7 +74,7 @@ def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None
     Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
     """
-    with open_for_swap(Path(path)) as main, swapping(main, _COLUMN) as (draft, scratch):
+    with open_for_swap(Path(path)) as main, replacing_column(main, _COLUMN) as (draft, scratch):
         target = _TargetMeasurementSet(main)
         slabs = _RowSorter(main, scratch, target.most_channels)
         for sampling, visibilities in predicted:

@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from skyfacet.formats.ms.tables import Table, open_main
-from skyfacet.formats.output import make_durable, writing
+from skyfacet.formats.output import make_durable, reporting_write_errors
 
 _TEMPORARY = "SKYFACET_TEMPORARY_"
 _SCRATCH = "skyfacet.partial"
@@ -27,12 +27,12 @@ def open_for_swap(path: Path) -> AbstractContextManager[Table]:
 
 
 @contextmanager
-def swapping(main: Table, column: str) -> Iterator[tuple[str, Path]]:
+def replacing_column(main: Table, column: str) -> Iterator[tuple[str, Path]]:
     """Replace a column atomically: yield a temporary name to fill it under, and a
     scratch folder.
     """
     scratch, draft, old = Path(main.name(), _SCRATCH), _temporary_name(), _temporary_name()
-    with writing(main.name()):
+    with reporting_write_errors(main.name()):
         _tidy(main)  # after a killed export; we hold the lock, so none is running
         scratch.mkdir()
         try:

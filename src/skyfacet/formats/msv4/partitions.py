@@ -123,7 +123,7 @@ def chunk_bytes(array: zarr.Array) -> int:
     return math.prod(array.chunks) * array.dtype.itemsize
 
 
-def numbered(names: Iterable[str]) -> dict[str, tuple[int, str]]:
+def number_distinct_names(names: Iterable[str]) -> dict[str, tuple[int, str]]:
     """Give each distinct name of a field or window a number, and its name without that number.
 
     Converting an MSv2 appends the ids of fields and windows to their names, and users go on

@@ -18,7 +18,7 @@ from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
 from skyfacet.formats.msv4.partitions import (
     Partition,
     chunk_bytes,
-    numbered,
+    number_distinct_names,
     translating_zarr_errors,
 )
 
@@ -47,7 +47,7 @@ class ProcessingSet(VisibilityReader):
             self._partitions = partitions = Partition.find_all(path, column)
             self._stamp = self._file_stamp()
             names = [each.values("field_name").tolist() for each in partitions]
-            fields = numbered(name for own in names for name in own)
+            fields = number_distinct_names(name for own in names for name in own)
             number = fields.get(str(wanted_field), [wanted_field])[0]
             number = choose_field(path, dict(fields.values()), number)
             [self._field] = [name for name in fields if fields[name][0] == number]
@@ -140,7 +140,7 @@ class ProcessingSet(VisibilityReader):
             raise self.modified_error()
 
     def _read_setups(self) -> dict[int, SpectralSetup]:
-        numbers, setups = numbered(each.window_name() for each in self._partitions), {}
+        numbers, setups = number_distinct_names(each.window_name() for each in self._partitions), {}
         for key in self.row_counts:
             partition = self._partitions[key]
             partition.check_shapes()

@@ -12,7 +12,16 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
-from skyfacet.runtime import FencedWorker, Method, OpenCalls, P, Role, T, TransportError, pool_of
+from skyfacet.runtime import (
+    FencedWorker,
+    Method,
+    P,
+    PendingCalls,
+    T,
+    TransportError,
+    WorkerRole,
+    thread_pool_of,
+)
 from skyfacet.runtime.simulated.library import ThreadPool
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Process, this_thread
@@ -47,7 +56,7 @@ class HeadState:
 
 
 @dataclass
-class Head:
+class SimulatedRayHead:
     """The simulated Ray head of one epoch."""
 
     process: Process
@@ -56,7 +65,7 @@ class Head:
 
 
 @dataclass
-class Relay:
+class SimulatedRelay:
     """A stand-in for a node's relay, which tells its raylet which head to talk to."""
 
     address: str = "relay"
@@ -75,7 +84,7 @@ class Relay:
 @dataclass
 class _Actor:
     process: Process
-    role: type[Role]
+    role: type[WorkerRole]
     pools: dict[str, ThreadPool]
     instance: Any = None  # until it has started
     unanswered: dict[Future[Any], Callable[[], None]] = field(default_factory=dict)
@@ -91,15 +100,15 @@ class SimulatedRuntime:
         """A function that decides, from its method's name, whether each simulated call is lost."""
         self._network, self._world, self._open_store = network, network.world, open_store
         self._actors: dict[str, _Actor] = {}
-        self._heads: dict[Process, Head] = {}  # by coordinator
+        self._heads: dict[Process, SimulatedRayHead] = {}  # by coordinator
         self._fences: dict[Process, int] = {}  # by coordinator
-        self._calls: dict[Process, OpenCalls] = {}  # by caller
+        self._calls: dict[Process, PendingCalls] = {}  # by caller
 
-    def attach(self, head: Head, fence: int) -> None:
+    def attach(self, head: SimulatedRayHead, fence: int) -> None:
         """Let the calling process start workers on this head's nodes, and call with this fence."""
         self._heads[this_thread().process], self._fences[this_thread().process] = head, fence
 
-    def run_raylet(self, relay: Relay, heads: Mapping[int, Head]) -> None:
+    def run_raylet(self, relay: SimulatedRelay, heads: Mapping[int, SimulatedRayHead]) -> None:
         """Simulate a raylet, until it loses its head or is declared dead.
 
         Workers are its children.
@@ -132,7 +141,7 @@ class SimulatedRuntime:
         if name not in self._ask_head().state.actors:
             raise TransportError("The head does not know this worker.")
 
-    def start(self, role: type[Role], name: str, node_id: str, memory: int) -> None:
+    def start(self, role: type[WorkerRole], name: str, node_id: str, memory: int) -> None:
         state = self._ask_head().state
         raylet = state.raylets.get(node_id)
         if raylet is None:
@@ -198,7 +207,7 @@ class SimulatedRuntime:
             if not actor.process.alive or loss == "request":
                 return answer(lost)
             actor.unanswered[outcome] = lambda: answer(lost)
-            return actor.pools[pool_of(getattr(role, method.__name__))].submit(serve, spawn)
+            return actor.pools[thread_pool_of(getattr(role, method.__name__))].submit(serve, spawn)
 
         role, spawn = actor.role, actor.process.spawn
         self._network.send(here, there, arrive, fail)
@@ -210,13 +219,13 @@ class SimulatedRuntime:
     def forget_peers(self) -> None:
         pass
 
-    def _open_calls(self) -> OpenCalls:
+    def _open_calls(self) -> PendingCalls:
         if (process := this_thread().process) not in self._calls:
-            self._calls[process] = OpenCalls()
+            self._calls[process] = PendingCalls()
             process.on_exit.append(lambda: self._calls.pop(process))
         return self._calls[process]
 
-    def _ask_head(self) -> Head:
+    def _ask_head(self) -> SimulatedRayHead:
         head = self._heads[this_thread().process]
         while not head.process.running:
             time.sleep(HEALTH_CHECK_SECONDS)

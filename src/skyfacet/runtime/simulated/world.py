@@ -70,7 +70,7 @@ class Process:
             return
         self.alive = False
         self.world.record(f"{self.name} on {self.machine.name} ends")
-        self.world.after(0, self._unwind)
+        self.world.after(0, self._free_dead_stacks)
         for child in self.children:
             child.kill()
         for callback in self.on_exit:
@@ -81,9 +81,12 @@ class Process:
         self.pauses += 1
         self.world.after(seconds, self._resume)
 
-    def family(self) -> list["Process"]:
+    def with_descendants(self) -> list["Process"]:
         """Return this process and its living descendants."""
-        return [self, *(each for child in self.children if child.alive for each in child.family())]
+        return [
+            self,
+            *(each for child in self.children if child.alive for each in child.with_descendants()),
+        ]
 
     def _resume(self) -> None:
         self.pauses -= 1
@@ -91,7 +94,7 @@ class Process:
         for thread, turn in overdue:
             self.world.after(self.world.random.random() * WAKE_SECONDS, thread.resume, turn)
 
-    def _unwind(self) -> None:
+    def _free_dead_stacks(self) -> None:
         """Free the stacks of the dead threads."""
         for thread in list(self.threads):
             with suppress(Killed):

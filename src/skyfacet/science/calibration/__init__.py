@@ -92,14 +92,14 @@ class SolutionIntervals:
     def solutions(self) -> int:
         return len(self) * len(self.antennas)
 
-    def cover(self, contents: Contents, selection: Selection) -> bool:
+    def cover_selection(self, contents: Contents, selection: Selection) -> bool:
         """Return whether every selected time and channel lies in a solution interval."""
         first, last = selection.times_of(contents)
         times = (time for time in contents.dumps or contents.times if first <= time <= last)
         channels = (middle for middle, _ in selection.channels_of(contents))
         return _all_within_spans(times, self.times) and _all_within_spans(channels, self.bands)
 
-    def dealt(self, shards: int) -> list[range]:
+    def ranges_for_shards(self, shards: int) -> list[range]:
         """Divide the solution intervals into one consecutive range for each shard.
 
         The first runs are the longest.

@@ -57,7 +57,9 @@ class PhaseSlopeSums(NamedTuple):
         return float(turns[0] / math.tau), float(turns[1] / math.tau)
 
 
-def measure(sums: BaselineSums, gains: NDArray[np.complex128]) -> tuple[Floats, PhaseSlopeSums]:
+def fit_phase_slopes(
+    sums: BaselineSums, gains: NDArray[np.complex128]
+) -> tuple[Floats, PhaseSlopeSums]:
     """Estimate each antenna's position, as [antenna, (u, v)], and fit the phase slopes to it.
 
     Unused gains must be 0.
@@ -91,6 +93,6 @@ def measure(sums: BaselineSums, gains: NDArray[np.complex128]) -> tuple[Floats, 
     return places, PhaseSlopeSums._make(map(float, [*gram[np.triu_indices(3)], weights.sum()]))
 
 
-def centred(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:
+def gains_for_shifted_model(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:
     """Return the gains that the solve would have found, had the model been moved by `shift`."""
     return gains * np.exp(-1j * math.tau * (places @ shift))

@@ -94,7 +94,7 @@ class UnitGainSums:
 
     def __init__(self, solving: GainSolveSetup, shards: int) -> None:
         self._solving, self._locator = solving, IntervalLocator(solving.intervals)
-        self._each = len(solving.intervals.dealt(shards)[0])
+        self._each = len(solving.intervals.ranges_for_shards(shards)[0])
         self._type = term_dtype(solving.centred)
         self._terms: list[list[Terms]] = [[] for _ in range(shards)]
 
@@ -189,7 +189,7 @@ def _weighted_products(data: NDArray, model: NDArray, weights: NDArray) -> tuple
 class GainShard:
     """One worker's share of the sums of a gain solve: a range of solution intervals.
 
-    `sums` is the result of an earlier `fold`, in any shape.
+    `sums` is the result of an earlier `current_sums`, in any shape.
     """
 
     def __init__(
@@ -216,7 +216,7 @@ class GainShard:
                 for totals, values in columns:
                     np.add.at(totals, places, values)
 
-    def fold(self) -> NDArray[np.float64]:
+    def current_sums(self) -> NDArray[np.float64]:
         """Return the sums of all that has been added, as one flat array.
 
         Later calls change the same array.

@@ -38,7 +38,7 @@ class GainTable:
         self.intervals, self.row = intervals, row
         self._locator = IntervalLocator(intervals)
         kept = max(1, _SOLUTIONS_AT_ONCE // len(intervals.antennas))
-        self._inverses = lru_cache(kept)(self._invert)
+        self._inverses = lru_cache(kept)(self._reciprocal_gains)
 
     def correct(self, chunk: Chunk) -> Chunk:
         """Divide a chunk's visibilities by the gains.
@@ -82,7 +82,7 @@ class GainTable:
             factors[rows] = p * q.conj()
         return factors
 
-    def _invert(self, interval: int) -> NDArray[np.complex128]:
+    def _reciprocal_gains(self, interval: int) -> NDArray[np.complex128]:
         """Return 1 / g for each antenna in one solution interval, or 0 where its gain
         is flagged.
         """

@@ -78,7 +78,7 @@ def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
     ]
 
 
-def hurried(cycle: Cycle) -> Cycle:
+def with_deeper_cleaning(cycle: Cycle) -> Cycle:
     """Return the cycle with each round cleaning as deep as two did before.
 
     That is safe after thinned data, because what is left lay in their noise.

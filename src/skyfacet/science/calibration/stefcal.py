@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from scipy.linalg.blas import dspmv, zhpmv
 
 from skyfacet.science.calibration import Calibration, Flag, GainSummary
-from skyfacet.science.calibration.centring import PhaseSlopeSums, measure
+from skyfacet.science.calibration.centring import PhaseSlopeSums, fit_phase_slopes
 from skyfacet.science.calibration.gain_sums import BaselineSums
 from skyfacet.science.calibration.gain_table import solution_dtype
 
@@ -111,7 +111,7 @@ def solve(
         PhaseSlopeSums(),
     )
     if sums.moments is not None:
-        places, slopes = measure(sums, gains * good)
+        places, slopes = fit_phase_slopes(sums, gains * good)
         solutions["place"] = (places - places[reference]) * good[:, None]
     solutions["gain"], solutions["flag"] = np.where(good, gains, 1), flags
     solutions["snr"] = snr

@@ -36,30 +36,30 @@ _SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pi
 
 
 @dataclass(frozen=True)
-class Box:
+class CleaningBox:
     """A region that is cleaned by itself: its core, and the core with a margin around it."""
 
     core: Region
     whole: Region  # with the margin, as far as the image goes
 
     @classmethod
-    def around(cls, core: Region, size: int) -> "Box":
+    def around(cls, core: Region, size: int) -> "CleaningBox":
         y, x = (slice(max(0, s.start - MARGIN), min(size, s.stop + MARGIN)) for s in core)
         return cls(core, (y, x))
 
     @property
     def inner(self) -> Region:
         """The slices of the box's core within the array that holds its margin too."""
-        return within(self.core, self.whole)
+        return relative_slices(self.core, self.whole)
 
 
-def within(part: Region, whole: Region) -> Region:
+def relative_slices(part: Region, whole: Region) -> Region:
     """Return where a region of the image lies in an array that holds the larger region `whole`."""
     y, x = (slice(a.start - b.start, a.stop - b.start) for a, b in zip(part, whole, strict=True))
     return y, x
 
 
-def boxes(region: Region, size: int) -> Iterator[Box]:
+def boxes(region: Region, size: int) -> Iterator[CleaningBox]:
     """Cut a region of the image into nearly equal boxes for cleaning, each with its margin."""
 
     def cuts(side: slice) -> list[slice]:
@@ -67,7 +67,7 @@ def boxes(region: Region, size: int) -> Iterator[Box]:
         edges = np.linspace(side.start, side.stop, count + 1).round().astype(int).tolist()
         return [slice(*each) for each in pairwise(edges)]
 
-    return (Box.around(core, size) for core in product(cuts(region[0]), cuts(region[1])))
+    return (CleaningBox.around(core, size) for core in product(cuts(region[0]), cuts(region[1])))
 
 
 def widest_box(facet_size: int, size: int) -> int:
@@ -81,7 +81,7 @@ def far_sidelobe(psf: Pixels) -> float:
     return float(np.abs(psf).max(initial=0, where=far))
 
 
-def damping(image: ImageGeometry) -> float:
+def psf_spike_height(image: ImageGeometry) -> float:
     """Return the height of the spike that is added to the PSF's peak (Cornwell 1983).
 
     It keeps the cleaning of a wide field from diverging.
@@ -96,7 +96,7 @@ def damping(image: ImageGeometry) -> float:
 class BoxImages:
     """The residual, model and mask of one box that is being cleaned, with its margin."""
 
-    box: Box
+    box: CleaningBox
     residual: Pixels
     model: Pixels
     mask: NDArray[np.bool_] | None  # the user's
@@ -108,7 +108,7 @@ class BoxImages:
         return _SIGMAS_PER_DEVIATION * _median(np.abs(residual - _median(residual)))
 
     @property
-    def modelled(self) -> NDArray[np.bool_]:
+    def model_above_noise_mask(self) -> NDArray[np.bool_]:
         """A mask of the pixels where the model is brighter than the noise.
 
         The faint wings of a wide component are left out: cleaning there would fit the noise, and so
@@ -122,7 +122,9 @@ class BoxImages:
         return ResidualStatistics(
             noise=self.noise,
             peak=float(heights.max(initial=0)),
-            modelled_peak=float(heights.max(initial=0, where=_dilate(self.modelled)[inner])),
+            modelled_peak=float(
+                heights.max(initial=0, where=_dilate(self.model_above_noise_mask)[inner])
+            ),
             model_flux=float(self.model[inner].sum(dtype=np.float64)),
             squares=float(np.square(self.residual[inner], dtype=np.float64).sum()),
         )
@@ -170,7 +172,7 @@ class BoxImages:
         inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
         allowed = self.mask
         if orders.mask_level:
-            allowed = _dilate(self.modelled | (heights >= orders.mask_level))
+            allowed = _dilate(self.model_above_noise_mask | (heights >= orders.mask_level))
             allowed &= True if self.mask is None else self.mask
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:

@@ -62,7 +62,9 @@ def find_sources(scene: BoxImages, restored: Pixels, noise: float) -> NDArray[np
     A source belongs to the box whose core has its peak. Its flux is that of its components, and
     what cleaning has left at that peak.
     """
-    islands, _ = ndimage.label(ndimage.maximum_filter(scene.modelled, int(scene.beam / 2) * 2 + 1))
+    islands, _ = ndimage.label(
+        ndimage.maximum_filter(scene.model_above_noise_mask, int(scene.beam / 2) * 2 + 1)
+    )
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
     for label, region in enumerate(ndimage.find_objects(islands), start=1):

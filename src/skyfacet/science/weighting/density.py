@@ -26,7 +26,7 @@ class DensityUnit:
     def __init__(self, grid: WeightGrid, weighting: Weighting, chunks: Iterable[Chunk]) -> None:
         self._grid = grid
         self.tally = Tally()
-        cells, shards = grid.paged(PATCH), grid.shards_per_axis**2
+        cells, shards = grid.native_paged_grid(PATCH), grid.shards_per_axis**2
         slots, used = np.zeros(shards * grid.shard_patches, np.int32), 0
         self._sums = np.zeros((0, PATCH**2))
         for chunk in chunks:
@@ -62,7 +62,7 @@ class DensityUnit:
 class DensityShard:
     """One worker's share of the grid of summed weights, while it is being accumulated.
 
-    `sums` is the result of an earlier `fold`.
+    `sums` is the result of an earlier `current_sums`.
     """
 
     def __init__(self, grid: WeightGrid, sums: NDArray[np.float64] | None = None) -> None:
@@ -72,7 +72,7 @@ class DensityShard:
         for places, sums in contributions:
             self._sums.reshape(-1, PATCH**2)[places] += sums
 
-    def fold(self) -> NDArray[np.float64]:
+    def current_sums(self) -> NDArray[np.float64]:
         """Return the weights that have been summed so far, as [tile, cell].
 
         Later calls change the same array.

@@ -43,13 +43,13 @@ class WeightFactors:
         cache_bytes: int = CACHE_BYTES,
     ) -> None:
         self._weighting, self._grid, self._density = weighting, grid, density
-        self._cells = grid.paged(grid.tile_side)
+        self._cells = grid.native_paged_grid(grid.tile_side)
         self._slots = np.zeros(grid.tile_count, np.int32)
         room = min(cache_bytes // (4 * grid.tile_cells), grid.tile_count)
         self._pool = np.empty((room, grid.tile_cells), np.float32)
         self._kept = OrderedDict[int, None]()  # the most recently used last
 
-    def weigh(self, chunk: Chunk) -> NDArray[np.float32]:
+    def imaging_weights(self, chunk: Chunk) -> NDArray[np.float32]:
         """Return a chunk's imaging weights, as [row, channel], or [row, 1] where that is enough."""
         weights = selected_weights(self._weighting, chunk)
         if not self._weighting.needs_grid:

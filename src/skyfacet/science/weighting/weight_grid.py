@@ -38,7 +38,7 @@ class WeightGrid:
     shards_per_axis: int
 
     @property
-    def cells(self) -> int:
+    def cells_along_u(self) -> int:
         """The number of cells along u. There are half as many along v."""
         return math.ceil(math.ceil(self.image.size * PADDING) / 4) * 4
 
@@ -63,17 +63,17 @@ class WeightGrid:
     def tile_side(self) -> int:
         return self._cell_number_radixes[4] * PATCH
 
-    def paged(self, side: int) -> PagedGrid:
+    def native_paged_grid(self, side: int) -> PagedGrid:
         """Make the native view of the grid, whose pages are patches or tiles of this side."""
         terms = []
-        for axis, length in enumerate((self.cells // 2, self.cells)):
+        for axis, length in enumerate((self.cells_along_u // 2, self.cells_along_u)):
             shards, tiles, patches, places = self._cell_number_radixes[axis::2]
             corners = range(0, length, side)
             tile, shard, *rest = np.unravel_index(corners, (tiles, shards, patches, places))
             digits = [np.zeros(len(corners), np.intp)] * 8
             digits[axis::2] = shard, tile, *rest
             terms.append(np.ravel_multi_index(digits, self._cell_number_radixes) // side**2)
-        return PagedGrid(terms[0], terms[1], side, self.cells)
+        return PagedGrid(terms[0], terms[1], side, self.cells_along_u)
 
     def in_rows(self, tile: NDArray[np.floating]) -> NDArray[np.floating]:
         """Rearrange a tile's values from patch after patch to row after row."""
@@ -81,23 +81,25 @@ class WeightGrid:
 
     def scaled(self, sampling: Sampling) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return each row's uvw in metres, and each channel's scale in grid cells per metre."""
-        return sampling.uvw, sampling.frequencies * (self.cells * self.image.pixel / SPEED_OF_LIGHT)
+        return sampling.uvw, sampling.frequencies * (
+            self.cells_along_u * self.image.pixel / SPEED_OF_LIGHT
+        )
 
     def squared_distances(self, tile: int) -> NDArray[np.float64]:
         """Return u^2 + v^2, in wavelengths squared, at the corner of each cell of a tile."""
         shard_y, shard_x, y, x = np.unravel_index(tile, self._cell_number_radixes[:4])
         places = np.arange(self._cell_number_radixes[4] * PATCH).reshape(-1, PATCH)
         v = (y * self.shards_per_axis + shard_y) * places.size + places
-        u = (x * self.shards_per_axis + shard_x) * places.size + places - self.cells // 2
+        u = (x * self.shards_per_axis + shard_x) * places.size + places - self.cells_along_u // 2
         squares = v[:, None, :, None] ** 2 + u[None, :, None, :] ** 2
-        return squares.ravel() / (self.cells * self.image.pixel) ** 2
+        return squares.ravel() / (self.cells_along_u * self.image.pixel) ** 2
 
     @property
     def _cell_number_radixes(self) -> tuple[int, ...]:
         """The radixes of a cell's number: shards, tiles, patches and places, each along y and x."""
         shards = self.shards_per_axis
-        tiles = math.ceil(self.cells / 2 / shards / LARGEST_TILE)
-        patches = math.ceil(self.cells / 2 / shards / tiles / PATCH)
+        tiles = math.ceil(self.cells_along_u / 2 / shards / LARGEST_TILE)
+        patches = math.ceil(self.cells_along_u / 2 / shards / tiles / PATCH)
         return shards, shards, tiles, 2 * tiles, patches, patches, PATCH, PATCH
 
 

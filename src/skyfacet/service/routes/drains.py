@@ -12,7 +12,7 @@ from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.state.drains import all_drains, end_drain, heirs, request_drain
+from skyfacet.state.drains import all_drains, end_drain, possible_next_leaders, request_drain
 from skyfacet.state.nodes import all_nodes, leader_of, live_nodes
 from skyfacet.state.records import Node
 
@@ -33,7 +33,7 @@ class ClusterSnapshot:
     def state(self, name: str) -> NodeState:
         if name not in self.drains:
             return "active"
-        handing_over = self.leads(name) and heirs(self.live, self.drains)
+        handing_over = self.leads(name) and possible_next_leaders(self.live, self.drains)
         return "drained" if self.drains[name].vacated and not handing_over else "draining"
 
 
@@ -82,7 +82,7 @@ def _drain(context: Context, name: str, force: bool) -> DrainInfo:
 
 def _reasons_not_to_drain(context: Context, roll: ClusterSnapshot, name: str) -> Iterator[str]:
     drained = {name, *roll.drains}
-    if roll.leads(name) and not heirs(roll.live, drained):
+    if roll.leads(name) and not possible_next_leaders(roll.live, drained):
         yield "no node may lead"
     rest = [node for node in roll.live if node.can_work and node.name not in drained]
     if not rest:

@@ -24,7 +24,9 @@ async def get_extent(context: Shared, name: str) -> ImagingLimits:
     """Get the longest baseline, the widest channel and the smallest dish of a sealed
     observation.
     """
-    return await context.planning.run(partial(context.killable, partial(_measure, context, name)))
+    return await context.planning.run(
+        partial(context.run_in_child_process, partial(_measure, context, name))
+    )
 
 
 def _measure(context: Context, name: str) -> ImagingLimits:

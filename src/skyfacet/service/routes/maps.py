@@ -43,7 +43,9 @@ async def get_outline(context: Shared, id: Identifier) -> PassOutline:
 
     This reads the whole chunk table, so ask only once.
     """
-    return await context.planning.run(partial(context.killable, partial(_outline, context, id)))
+    return await context.planning.run(
+        partial(context.run_in_child_process, partial(_outline, context, id))
+    )
 
 
 @router.get("/activity")

@@ -143,7 +143,9 @@ def _upload_check(context: Context, caller: User, name: str) -> Callable[[int], 
 @router.get("/{name}/contents")
 async def get_contents(context: Shared, name: str) -> Contents:
     """Get the spectral windows, times and antennas of a sealed observation."""
-    return await context.planning.run(partial(context.killable, partial(_contents, context, name)))
+    return await context.planning.run(
+        partial(context.run_in_child_process, partial(_contents, context, name))
+    )
 
 
 def _contents(context: Context, name: str) -> Contents:
@@ -163,7 +165,7 @@ async def add_streamed_observation(
         context.observations.require_own_stokes_siblings(name, owner)
         record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
         _require_room_if_new(context, caller, name, Usage(catalog=record))
-        return context.killable(partial(_add_streamed, context, name, owner, recipe))
+        return context.run_in_child_process(partial(_add_streamed, context, name, owner, recipe))
 
     return observation_info(await context.planning.run(add))
 
@@ -220,7 +222,7 @@ async def get_chunk(context: Shared, name: str, index: Index) -> Response:
     observation = await run_in_threadpool(context.observations.get, name)
     if observation.streamed:  # what generating it costs is up to whoever wrote the recipe
         generate = partial(_generated_chunk, context, observation, index)
-        body = await context.planning.run(partial(context.killable, generate))
+        body = await context.planning.run(partial(context.run_in_child_process, generate))
         return Download(context.downloads, len(body), lambda: [body])
     return Download(context.downloads, CHUNK_COST, partial(_chunk, context, observation, index))
 

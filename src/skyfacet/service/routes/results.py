@@ -43,7 +43,7 @@ def unexpired_manifest(context: Context, id: str, product: str) -> Manifest:
 
 
 @contextmanager
-def reading(context: Context, id: str, product: str) -> Iterator[None]:
+def expired_as_not_found(context: Context, id: str, product: str) -> Iterator[None]:
     """Report an image that expires while it is being read as not found, rather than as damaged."""
     try:
         yield
@@ -64,7 +64,7 @@ def get_manifest(context: Shared, id: Identifier, product: Product = "image") ->
 @router.post("/verify")
 async def verify_run(context: Shared, id: Identifier) -> VerificationResult:
     """Read every result of a complete run back, and check its checksums and counts."""
-    verify = partial(context.killable, partial(_verify, context, id), deadline=False)
+    verify = partial(context.run_in_child_process, partial(_verify, context, id), deadline=False)
     return VerificationResult(problems=await context.verifying.run(verify))
 
 
@@ -85,7 +85,7 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
         raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")
 
     def fetch() -> list[Bytes]:
-        with reading(context, id, product):
+        with expired_as_not_found(context, id, product):
             return [read(context.store, ref)]
 
     return Download(context.downloads, ref.size, fetch)

@@ -23,7 +23,7 @@ async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
     Refused as the run itself would be.
     """
     forecast = partial(admission.forecast, context, request)
-    return await context.planning.run(partial(context.killable, forecast))
+    return await context.planning.run(partial(context.run_in_child_process, forecast))
 
 
 @router.put("/runs/{id}")
@@ -54,7 +54,7 @@ async def get_run(context: Shared, id: Identifier) -> RunStatus:
 
     It is read from the catalog alone, so it works while the store is down.
     """
-    run, live, standing = await run_in_threadpool(context.runs.glance, id)
+    run, live, standing = await run_in_threadpool(context.runs.read_run_progress_and_queue, id)
     has_workers = live and live.placement
     return run_status(run, live, None if has_workers else queue_position(run, standing))
 

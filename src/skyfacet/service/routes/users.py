@@ -27,7 +27,9 @@ def list_users(context: Shared) -> list[UserInfo]:
 @router.get("/holdings")
 async def count_holdings(context: Shared) -> dict[str, int]:
     """Get the bytes that count against each owner's quota."""
-    return await context.planning.run(partial(context.killable, partial(_holdings, context)))
+    return await context.planning.run(
+        partial(context.run_in_child_process, partial(_holdings, context))
+    )
 
 
 def _holdings(context: Context) -> dict[str, int]:

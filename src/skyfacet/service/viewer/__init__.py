@@ -10,7 +10,12 @@ from skyfacet.api.schemas import CHECKSUM_HEADER, Identifier, Index, ResponseBod
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.routes.results import Product, reading, step_named, unexpired_manifest
+from skyfacet.service.routes.results import (
+    Product,
+    expired_as_not_found,
+    step_named,
+    unexpired_manifest,
+)
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level
@@ -70,7 +75,7 @@ async def get_pyramid_tile(
     def make() -> Response:
         image = _image(context, id, product)
         try:
-            with reading(context, id, product):
+            with expired_as_not_found(context, id, product):
                 cells = context.pyramids.tile(image, level, row, column, keep, BUILDING_SECONDS)
         except NotReadyError as error:
             return JSONResponse(TileNotReady(share=error.share).model_dump(), 202)
