@@ -70,7 +70,24 @@ gave the same on `cored`. Allowing 3, 5 or 8 steps for each channel gave 414, 41
 | faba703 | gains are applied as a row is gridded | `wedge`: 2.2 | 0.6 |
 | 7f48b98 | steps are rounded up to a quarter for each cell, and not a half | `wedge`: 14.8 / 13.3; `standin`: 42.4 / 34.3 | 14.4 / 12.4; 40.7 / 34.8 |
 
-STAGES_TABLE
+### Each stage beside its limit
+
+These are single runs at 7f48b98, on that crowded machine, without the store or the network. One of its processors does about
+3.2e9 vector multiply-adds a second. A stage's limit is its count of those, divided by that rate. `wedge` and `standin` have
+about 0.6 steps for each visibility, and `cored` has 0.3.
+
+| stage | multiply-adds | limit | `wedge` | `standin` | `cored` |
+|---|---|---|---|---|---|
+| the rays' geometry, in NumPy | | | 1.3 / 1.1 | 0.7 / 0.6 | 0.7 / 0.7 |
+| rows to rays | 5.5 a visibility, and 16 a step | 4.7; 3.2 on `cored` | 6.0 / 4.8 | 5.9 / 4.8 | 4.2 / 3.8 |
+| merging into lattices | 18 a step | 3.4 if every ray is merged | 3.5 / 3.9 | almost none are | 0.2 / 0.3 |
+| the lattices' filter | | | 0.24 / 0.22 | | |
+| spreading, and the towers' FFTs | 48 a step, for spreading | 9 to 10 on `standin`, for spreading | 2.4 / 2.0 | 33 / 28 | 14.5 / 12.4 |
+| contributions to facets | | | | 0.6 / 0.6 | 0.8 / 0.5 |
+| all, with what is not listed | | | 14.4 / 12.4 | 40.7 / 34.8 | 21.3 / 18.0 |
+
+The first stages are within a third of their limits. Spreading a step takes 25 ns where 15 to 17 are possible, so on `standin`
+it is about 15 ns a visibility, and the towers are the rest. No limit was worked out for the towers. With AVX2 alone, `wedge` took about 25 / 19.
 
 ## Tried, and not kept
 
