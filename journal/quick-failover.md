@@ -177,4 +177,5 @@ What this showed, and what remains:
   leader about a second after the workers' processes appeared. The standby's copy listed them as registered, but not yet as alive, so
   the new head had them killed, and the coordinator replaced them after 8 s. Such a worker holds nothing, so only time is lost.
   The tests of adoption had assumed that a worker whose process exists has been replicated. They now wait until every Redis lists the
-  workers as alive, and assert what they did before.
+  workers as alive, and assert what they did before. An independent review found them as strict, and asked for a test of a head that
+  has never heard of its workers, which there now is.

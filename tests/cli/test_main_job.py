@@ -148,8 +148,10 @@ def test_ctrl_c_leaves_no_sender_behind_and_the_ingest_resumes(tmp_path):
         while command.poll() is None and not service.catalog.scan("chunks/"):
             time.sleep(0.01)
         command.send_signal(signal.SIGINT)
-        _, errors = command.communicate()  # returns only when no child holds the pipes
-        service.store.released.set()
+        try:
+            _, errors = command.communicate(timeout=60)  # returns once no child holds the pipes
+        finally:
+            service.store.released.set()
         assert (command.returncode, errors) == (130, "")
         assert service.client.observation("obs").state == "open"
         assert service.client.received("obs")

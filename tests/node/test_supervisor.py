@@ -74,9 +74,8 @@ def replicated_workers(cluster: Nodes, names: list[str]) -> list[psutil.Process]
     return found
 
 
-def live_actors(redis_server: psutil.Process) -> set[int]:
-    """Return the process ids of the actors that are alive in this server's copy of Ray's state."""
-    lines = Path(redis_server.cmdline()[-1]).read_text().splitlines()
+def redis_client(server: psutil.Process) -> Redis:
+    lines = Path(server.cmdline()[-1]).read_text().splitlines()
     settings = {key: value.strip('"') for key, value in (line.split(" ", 1) for line in lines)}
     options = {"port": int(settings["port"]), "password": settings["requirepass"], "protocol": 2}
     if "tls-port" in settings:
@@ -87,7 +86,12 @@ def live_actors(redis_server: psutil.Process) -> set[int]:
             "ssl_keyfile": settings["tls-key-file"],
             "ssl_certfile": settings["tls-cert-file"],
         }
-    with suppress(RedisError), Redis(settings["bind"], **options) as client:
+    return Redis(settings["bind"], **options)
+
+
+def live_actors(server: psutil.Process) -> set[int]:
+    """Return the process ids of the actors that are alive in this Redis's copy of Ray's state."""
+    with suppress(RedisError), redis_client(server) as client:
         records = [record for key in client.keys("*@ACTOR") for record in client.hvals(key)]
         actors = map(ActorTableData.FromString, records)
         return {actor.pid for actor in actors if actor.state == ActorTableData.ALIVE}
@@ -171,6 +175,21 @@ def test_a_raylet_that_hears_of_the_new_head_before_its_supervisor_still_starts_
         await_end([gridder])
         wait_for(lambda: cluster.processes(old.node, "gridder"), "a gridder", STUCK_SECONDS / 2)
         assert cluster.await_engine(NAMES).node == heir
+
+
+def test_workers_that_the_new_head_has_never_heard_of_are_replaced(cluster):
+    """This is what the standby sees of workers that started just before the leader was lost."""
+    old, heir = cluster.await_standby(), follower(cluster)
+    unknown = replicated_workers(cluster, [heir])
+    with redis_client(cluster.process(old.node, "redis")) as primary:
+        assert primary.delete(*primary.keys("*@ACTOR"))
+    wait_for(lambda: not live_actors(cluster.process(heir, "redis")), "the standby to forget them")
+    frozen = cluster.processes(old.node)
+    signal_all(frozen, signal.SIGSTOP)
+    await_end(unknown)
+    assert cluster.await_engine([heir], after_epoch=old.epoch).session == old.session
+    signal_all(frozen, signal.SIGCONT)
+    cluster.await_engine(NAMES, after_epoch=old.epoch)
 
 
 def test_when_every_copy_of_the_heads_state_is_lost_the_start_is_cold(cluster):
