@@ -150,7 +150,7 @@ class Load:
             for checkpoint in stored["checkpoints"].values():
                 ledger = self._ledger(checkpoint["copies"], plan.unit_count)
                 saved += shares[ledger].sum() / plan.layout.facet_count
-            for key, receipt in self._catalog.scan(f"predicted/{run}/").items():
+            for key, receipt in self._catalog.scan(f"predicted/{run}/{step['name']}/").items():
                 if self._is_backed(json.loads(receipt.value)):
                     saved += shares[int(key.rpartition("/")[2])]
             if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
