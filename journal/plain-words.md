@@ -36,6 +36,12 @@ name. Running mypy over the tests and benchmarks found these before they were co
 simulation's digest includes the names of the workers' methods, so renaming `FacetWorker.probe` changed
 it. With that one old name put back, the digest for seed 1 with 300 faults was the same as before.
 
-**What is left.** The new names have not been scored yet. Many short private names remain. Comments
+**The second blind review.** At d2f251d a new reader got a new draw, from 3,483 names. An author of the code marked the answers. The reader
+explained 29 of 30 docstrings correctly, and 27 of 30 names. It misread `catalog.Entry`, `count_holdings` (which counts bytes)
+and `_job_prefix`, and the docstring of `open_cluster_store`. The last two have been changed. Three of the 27 were right in substance but
+wrong or vague in a detail (`_phasors`, `name_of_process`, `Schedule.adopt`). So the names only just reach nine in ten, and a stricter
+marker would give 24.
+
+**What is left.** Many short private names remain. Comments
 and messages were not reviewed. A search for repeated code found only shared signatures, imports and
 lists of fields.

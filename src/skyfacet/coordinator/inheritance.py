@@ -21,10 +21,10 @@ CLAIM_SECONDS = 60.0
 
 def new_job_id(run: Run) -> str:
     """Return an id for a job that carries out the run's present step."""
-    return f"{_job_prefix(run)}{secrets.token_hex(4)}"
+    return f"{_job_id_prefix(run)}{secrets.token_hex(4)}"
 
 
-def _job_prefix(run: Run) -> str:
+def _job_id_prefix(run: Run) -> str:
     """Return the prefix of the ids of all jobs that carry out the run's present step.
 
     Two jobs with the same prefix compute the same thing, even if a run's id is used again.
@@ -66,7 +66,7 @@ class InheritedJobs:
 
     def claim(self, run: Run) -> InheritedJob | None:
         """Return the job that can go on with the run's present step, and end its other jobs."""
-        prefix = _job_prefix(run)
+        prefix = _job_id_prefix(run)
         jobs = [InheritedJob(*each) for each in self._jobs.items() if each[0].startswith(prefix)]
         best = max(jobs, key=lambda job: (len(job.facets), job.id), default=None)
         if best and best.facets and not run.paused:

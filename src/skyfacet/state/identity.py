@@ -42,7 +42,10 @@ def establish_store(url: str, catalog: Catalog) -> str:
 
 
 def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -> "IdentifiedStore":
-    """Open the catalog's store. Neither of the two is contacted until the first call."""
+    """Open the object store at `url`, which must be the one that this catalog describes.
+
+    Neither the store nor the catalog is contacted until the first call.
+    """
     identity = cache(partial(establish_store, url, catalog))
     return IdentifiedStore(open_store(url, create=False, local_writes=local_writes), identity)
 
