@@ -21,7 +21,11 @@ ROOT = Path(__file__).parent.parent
 PUBLISHED = (
     *("README.md", "LICENSE", "docs/**/*.md", "docs/figures/*.py", "docs/**/*.png", "journal/*.md"),
     *("SECURITY.md", "CONTRIBUTING.md"),
-    *("deploy/*.example*", "deploy/prometheus/*", "src/skyfacet/service/viewer/static/logo.svg"),
+    *(
+        "src/skyfacet/site/templates/**/*.*",
+        "src/skyfacet/site/templates/environment",
+        "src/skyfacet/service/viewer/static/logo.svg",
+    ),
 )
 
 

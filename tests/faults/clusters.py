@@ -16,11 +16,11 @@ import msgspec
 import psutil
 
 import skyfacet
-from deploy import secrets_file
-from deploy.ceph_site import CephSite
-from deploy.etcd import Member
 from skyfacet.catalog import Catalog
 from skyfacet.client.address import Address, LocalCluster, Locator
+from skyfacet.site import secrets_file
+from skyfacet.site.ceph_site import CephSite
+from skyfacet.site.etcd import Member
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.store import Store
 from tests.audit.outsider import survivors
@@ -228,7 +228,13 @@ class NetworkCluster(Cluster):
         wait_until(lambda: all(fetch(url, self.keys) for url in self._endpoints))
 
     def administer_seaweed(self, *arguments: str) -> None:
-        command = [sys.executable, "-m", "deploy.seaweed", *arguments, f"--masters={self._master}"]
+        command = [
+            sys.executable,
+            "-m",
+            "skyfacet.site.seaweed",
+            *arguments,
+            f"--masters={self._master}",
+        ]
         command.append(f"--keys={self.keys.folder}")
         with (self.root / "seaweed-shell.log").open("ab") as log:
             subprocess.run(command, cwd=REPOSITORY, stdout=log, stderr=log, check=True, timeout=300)
@@ -261,7 +267,7 @@ class NetworkCluster(Cluster):
         file.write_bytes(msgspec.toml.encode({"members": members, "ceph": self._ceph_site}))
         for host in hosts:
             disk = self.root / host.name
-            command = [sys.executable, "-m", "deploy.site", "serve", file, host.address, disk]
+            command = [sys.executable, "-m", "skyfacet", "site", "serve", file, host.address, disk]
             self.ceph.append(Server(disk, command, host))
         self.volumes = self.gateways = self.ceph
         return self._ceph_site.url(self.keys)
@@ -275,7 +281,7 @@ class NetworkCluster(Cluster):
         self.etcd = []
         for index, host in enumerate(hosts):
             disk = self.root / host.name
-            command = [sys.executable, "-m", "deploy.etcd", disk, index, *specs]
+            command = [sys.executable, "-m", "skyfacet.site.etcd", disk, index, *specs]
             self.etcd.append(Server(disk, command, host))
 
     def _lay_out_seaweed(self) -> str:
@@ -285,7 +291,7 @@ class NetworkCluster(Cluster):
 
         def server(role: str, name: str, folder: Path, port: int, *options: str) -> Server:
             host = master if role == "master" else self.network.add(name)
-            command = [sys.executable, "-m", "deploy.seaweed", role, folder / name]
+            command = [sys.executable, "-m", "skyfacet.site.seaweed", role, folder / name]
             command += [f"{host.address}:{port}", f"--masters={self._master}", *options]
             command.append(f"--keys={self.keys.folder}")
             return Server(folder / name, command, host, log=self.root / f"{name}.log")

@@ -9,8 +9,8 @@ from collections import Counter
 import msgspec
 import pytest
 
-from deploy import ceph_keys
 from skyfacet.errors import BadInputError, NotFoundError, UnavailableError
+from skyfacet.site import ceph_keys
 from skyfacet.state.backends import open_store
 from skyfacet.store import ceph as backend
 from skyfacet.store import ceph_placement, checksum

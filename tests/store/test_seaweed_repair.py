@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from deploy import seaweed
+from skyfacet.site import seaweed
 
 
 def report(*volumes: int) -> str:

@@ -1,4 +1,4 @@
-"""A real Ceph cluster on loopback addresses, started by the launchers in deploy/."""
+"""A real Ceph cluster on loopback addresses, started by the site's launchers."""
 
 import random
 import shutil
@@ -6,8 +6,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from deploy.ceph_site import CephSite
 from skyfacet.certificates import Keys
+from skyfacet.site.ceph_site import CephSite
 from skyfacet.store.rados import Connection
 from tests.support.servers import Server, wait_until
 

@@ -1,4 +1,4 @@
-"""Real etcd and SeaweedFS clusters on loopback, started by the launchers in deploy/."""
+"""Real etcd and SeaweedFS clusters on loopback, started by the site's launchers."""
 
 import os
 import random
@@ -17,9 +17,9 @@ from pathlib import Path
 import httpx
 import psutil
 
-from deploy.etcd import Member
 from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import UnavailableError
+from skyfacet.site.etcd import Member
 from skyfacet.state.backends import open_store
 
 REPOSITORY = Path(__file__).parents[2]
@@ -149,7 +149,7 @@ class EtcdCluster:
         self.members = [Member(HOST, n, n + 10000, reserve_port(), self.keys) for n in ports]
         specs = [*self.members, f"--keys={self.keys.folder}"]
         self.servers = [
-            Server(root / f"etcd{i}", ["deploy.etcd", root / f"etcd{i}", i, *specs])
+            Server(root / f"etcd{i}", ["skyfacet.site.etcd", root / f"etcd{i}", i, *specs])
             for i in range(size)
         ]
         self.addresses = ",".join(member.client for member in self.members)
@@ -192,7 +192,9 @@ class Seaweed:
 
         def server(role: str, number: int, address: str, *options: str) -> Server:
             disk = root / f"{role}{number}"
-            return Server(disk, ["deploy.seaweed", role, disk, address, *self._common, *options])
+            return Server(
+                disk, ["skyfacet.site.seaweed", role, disk, address, *self._common, *options]
+            )
 
         def fresh() -> str:
             return f"{HOST}:{reserve_port()}"
@@ -231,7 +233,7 @@ class Seaweed:
         return f"s3://skyfacet/{prefix}?endpoint={','.join(self.endpoints)}&ca={self.keys.ca}"
 
     def administer(self, *arguments: str) -> None:
-        command = _command("deploy.seaweed", *arguments, *self._common)
+        command = _command("skyfacet.site.seaweed", *arguments, *self._common)
         subprocess.run(command, cwd=REPOSITORY, check=True, timeout=180)
 
     def volume_servers_known(self) -> int:

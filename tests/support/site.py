@@ -8,9 +8,9 @@ from pathlib import Path
 
 import psutil
 
-from deploy import secrets_file
-from deploy.site import Site
 from skyfacet.client import Client
+from skyfacet.site import secrets_file
+from skyfacet.site.description import Site
 from tests.support.clusters import tree
 from tests.support.commands import Shell
 from tests.support.servers import REPOSITORY, Server, fetch, wait_until
@@ -37,7 +37,9 @@ class RunningSite:
         self.site = Site.read(self.file)
         self.keys, self.secrets = self.site.tls, secrets_file.read(self.site.tls)
         self.machines = [
-            Server(root / f"disk{i}", ["deploy.site", "serve", self.file, host, root / f"disk{i}"])
+            Server(
+                root / f"disk{i}", ["skyfacet", "site", "serve", self.file, host, root / f"disk{i}"]
+            )
             for i, host in enumerate(self.hosts)
         ]
         # Ray listens on every address, so the nodes' ports must differ from other tests'.
@@ -69,8 +71,8 @@ class RunningSite:
             server.kill()
 
     def attempt(self, command: str, *arguments: object) -> subprocess.CompletedProcess[str]:
-        """Run `python -m deploy.site COMMAND site.toml ARGUMENTS`."""
-        line = [sys.executable, "-m", "deploy.site", command, self.file, *map(str, arguments)]
+        """Run `skyfacet site COMMAND site.toml ARGUMENTS`."""
+        line = [sys.executable, "-m", "skyfacet", "site", command, self.file, *map(str, arguments)]
         return subprocess.run(line, cwd=REPOSITORY, capture_output=True, text=True, timeout=300)
 
     def run(self, command: str, *arguments: object) -> str:

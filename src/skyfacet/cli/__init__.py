@@ -25,6 +25,7 @@ from skyfacet.cli import (
     selecting,
     selfcal,
     settings,
+    site,
     sizing,
     users,
 )
@@ -120,9 +121,10 @@ for panel, commands in _PANELS.items():
     for command in commands:
         app.command(cls=_Command, rich_help_panel=panel)(_for_typer(command))
 app.command(rich_help_panel="Users")(users.whoami)
-for group in (users.users, users.tokens):
+for group in (users.users, users.tokens, site.commands):
     for registered in group.registered_commands:
         registered.cls = _Command
+app.add_typer(site.commands, name="site", rich_help_panel="Cluster")
 app.add_typer(users.users, name="users", rich_help_panel="Users")
 app.add_typer(users.tokens, name="tokens", rich_help_panel="Users")
 

@@ -1,6 +1,6 @@
 """Become one server of a SeaweedFS cluster that keeps what it acknowledges through a power cut.
 
-    python -m deploy.seaweed master|volume|gateway|prepare|repair --help
+    python -m skyfacet.site.seaweed master|volume|gateway|prepare|repair --help
 
 Addresses are HOST:PORT, and each server also listens on PORT + 10000 for gRPC. The process
 turns into the server, so signals reach the server itself.
@@ -28,7 +28,7 @@ WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
 LOOKS = 10
 
 Masters = Annotated[str, typer.Option(help="Every master's address, with commas between.")]
-KeysFolder = Annotated[Path, typer.Option(help="Made by `python -m deploy.site keys`.")]
+KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
 Copies = Annotated[int, typer.Option(min=1, help="Volume servers that hold each object.")]
 
 patiently = retry(stop=stop_after_delay(30), wait=wait_fixed(1), reraise=True)

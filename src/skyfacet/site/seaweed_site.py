@@ -8,17 +8,17 @@ from typing import Any
 import httpx
 import msgspec
 
-from deploy import seaweed
-from deploy.etcd import Member
 from skyfacet.certificates import Keys
 from skyfacet.errors import UnavailableError
+from skyfacet.site import seaweed
+from skyfacet.site.etcd import Member
 from skyfacet.store.s3 import S3Store
 
 _IS_FOLDER = 2**31  # in Go's file modes
 
 
 class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Implements `deploy.site.StoreSite`."""
+    """Implements `description.StoreSite`."""
 
     masters: list[str]
     volumes: list[str]
@@ -49,7 +49,14 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ) -> dict[str, list[object]]:
         def weed(role: str, port: int, *options: str) -> list[object]:
             common = f"--masters={self._master_addresses}", f"--keys={keys.folder}"
-            return ["deploy.seaweed", role, directory / role, f"{host}:{port}", *common, *options]
+            return [
+                "skyfacet.site.seaweed",
+                role,
+                directory / role,
+                f"{host}:{port}",
+                *common,
+                *options,
+            ]
 
         found: dict[str, list[object]] = {}
         if host in self.masters:

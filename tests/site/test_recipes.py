@@ -1,4 +1,4 @@
-"""The files in deploy/, as judged by the programs that read them."""
+"""The files that `skyfacet site init` makes, as judged by the programs that read them."""
 
 import re
 import shutil
@@ -8,12 +8,12 @@ from pathlib import Path
 
 import pytest
 
+from skyfacet.cli.site import TEMPLATES
 from skyfacet.state.records import Leader, encode
 from tests.support.service import running_service
 
 ROOT = Path(__file__).parents[2]
-DEPLOY = ROOT / "deploy"
-RULES = (DEPLOY / "prometheus" / "alerts.yml").read_text()
+RULES = (TEMPLATES / "prometheus" / "alerts.yml").read_text()
 
 
 def complaints(*command: object, folder: Path) -> str:
@@ -23,7 +23,8 @@ def complaints(*command: object, folder: Path) -> str:
 
 
 def test_prometheus_accepts_its_files_and_alerts_fire_only_when_they_should(tmp_path):
-    shutil.copytree(DEPLOY / "prometheus", tmp_path, dirs_exist_ok=True)
+    shutil.copytree(TEMPLATES / "prometheus", tmp_path, dirs_exist_ok=True)
+    shutil.copy(Path(__file__).with_name("alerts.test.yml"), tmp_path)
     (tmp_path / "skyfacet.token").touch()
     complaints("promtool", "check", "config", "prometheus.yml", folder=tmp_path)
     complaints("promtool", "test", "rules", "alerts.test.yml", folder=tmp_path)
@@ -41,8 +42,8 @@ def test_every_alert_is_in_the_runbook_and_uses_metrics_that_exist(tmp_path):
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="This machine has no systemd.")
 def test_systemd_accepts_the_units(tmp_path):
-    units = [tmp_path / unit.name for unit in (DEPLOY / "systemd").iterdir()]
+    units = [tmp_path / unit.name for unit in (TEMPLATES / "systemd").iterdir()]
     for unit in units:
-        text = (DEPLOY / "systemd" / unit.name).read_text()
-        unit.write_text(text.replace("/opt/skyfacet/.venv", sys.prefix))
+        text = (TEMPLATES / "systemd" / unit.name).read_text()
+        unit.write_text(text.replace("/opt/skyfacet", sys.prefix))
     assert "skyfacet" not in complaints("systemd-analyze", "verify", *units, folder=tmp_path)

@@ -1,7 +1,7 @@
 """Backing up the catalog's etcd cluster, and making a new cluster from a backup.
 
 A backup is an ordinary etcd snapshot. docs/runbook.md says what a restore means for the objects
-in the store, and `python -m deploy.site backup|restore` are the commands.
+in the store, and `skyfacet site backup|restore` are the commands.
 """
 
 import os
@@ -15,12 +15,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from deploy.etcd import Member
-from deploy.etcd_disk import Disk
 from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
 from skyfacet.certificates import Keys, sync
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.site.etcd import Member
+from skyfacet.site.etcd_disk import Disk
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
 
 _START_SECONDS = 120.0

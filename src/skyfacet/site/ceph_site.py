@@ -7,14 +7,14 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
-from deploy import ceph_keys
-from deploy.etcd import Member
 from skyfacet.certificates import Keys
 from skyfacet.errors import UnavailableError
+from skyfacet.site import ceph_keys
+from skyfacet.site.etcd import Member
 from skyfacet.store import ceph
 from skyfacet.store.rados import Connection
 
@@ -29,7 +29,7 @@ def bucket_name(host: str) -> str:
 
 
 class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Implements `deploy.site.StoreSite`. deploy/site.example.toml explains each field."""
+    """Implements `description.StoreSite`. templates/site.toml explains each field."""
 
     monitors: list[str]
     osds: list[str]
@@ -81,7 +81,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         roles = ["monitor", "manager"] * (host in self.monitors) + ["osd"] * (host in self.osds)
         common = host, msgspec.json.encode(self).decode(), f"--keys={keys.folder}"
         return {
-            role: ["deploy.ceph", role, directory / role, *common]
+            role: ["skyfacet.site.ceph", role, directory / role, *common]
             for role in roles + ["watch"] * bool(roles)
         }
 
@@ -143,7 +143,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         admin.monitor_command("osd erasure-code-profile set", name=self.pool, profile=profile)
 
     def _make_pool(
-        self, admin: Connection, pool: str, groups: int, min_size: int, **options: object
+        self, admin: Connection, pool: str, groups: int, min_size: int, **options: Any
     ) -> None:
         """A write needs `min_size` machines, so what is acknowledged survives one more loss."""
         admin.monitor_command(

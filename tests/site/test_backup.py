@@ -11,8 +11,8 @@ import numpy as np
 import pytest
 from astropy.io import fits
 
-from deploy import etcd_backup, seaweed
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.site import etcd_backup, seaweed
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, etcd_url, wait_until

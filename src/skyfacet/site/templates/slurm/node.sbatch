@@ -1,7 +1,7 @@
 #!/bin/bash
 # Lend Slurm's machines to a Skyfacet cluster whose catalog, store and leaders run elsewhere:
 #
-#     sbatch --array=1-100 --cpus-per-task=32 --mem=120G node.sbatch CHECKOUT ENVIRONMENT KEYS
+#     sbatch --array=1-100 --cpus-per-task=32 --mem=120G node.sbatch INSTALL ENVIRONMENT KEYS
 #
 # Each job is one node, so they come and go singly. Five minutes before its time is up, or at
 # `scancel --batch --signal=USR1 JOB`, a job drains its node and ends. See docs/deployment.md.
@@ -14,9 +14,9 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 set -euf
-skyfacet=$1/.venv/bin/skyfacet
+skyfacet=$1/bin/skyfacet
 set -a
-# shellcheck source=deploy/environment.example
+# shellcheck source=/dev/null
 . "$2"
 # shellcheck source=/dev/null
 . "$3/secrets"

@@ -1,18 +1,16 @@
 """Which servers a site's file gives each machine."""
 
 import re
-import shutil
 
 import pytest
-import typer
 from cryptography import x509
 
-from deploy import secrets_file
-from deploy.site import Site, keys, status
+from skyfacet.cli.site import TEMPLATES, init, keys, status
 from skyfacet.errors import BadInputError
-from tests.support.servers import REPOSITORY
+from skyfacet.site import secrets_file
+from skyfacet.site.description import Site
 
-EXAMPLE = REPOSITORY / "deploy/site.example.toml"
+EXAMPLE = TEMPLATES / "site.toml"
 
 
 @pytest.fixture
@@ -45,12 +43,15 @@ def test_each_host_gets_only_its_own_servers(tmp_path, with_seaweed):
 def test_redundancy_that_is_unsafe_or_needs_more_machines_is_refused(tmp_path, redundancy):
     file = tmp_path / "site.toml"
     file.write_text(EXAMPLE.read_text().replace('redundancy = "3"', f'redundancy = "{redundancy}"'))
-    with pytest.raises(typer.BadParameter, match="redundancy"):
+    with pytest.raises(BadInputError, match="redundancy"):
         Site.read(file)
 
 
 def test_making_keys_again_renews_the_certificate_and_replaces_only_what_was_deleted(tmp_path):
-    file = shutil.copy(EXAMPLE, tmp_path / "site.toml")
+    init(tmp_path)
+    file = tmp_path / "site.toml"
+    with pytest.raises(BadInputError, match="not empty"):
+        init(tmp_path)
     keys(file)
     tls = Site.read(file).tls
     ca, key, before = tls.ca.read_bytes(), tls.key.read_bytes(), secrets_file.read(tls)

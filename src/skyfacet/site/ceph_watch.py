@@ -21,8 +21,8 @@ from typing import Any
 import msgspec
 import psutil
 
-from deploy.ceph_site import CephSite, bucket_name
 from skyfacet.certificates import Keys
+from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.store.ceph import index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
 from skyfacet.store.rados import Connection

@@ -8,8 +8,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from deploy.etcd_disk import MISSED_COUNTS, Disk, Evidence, Verdict, judge
 from skyfacet.errors import UnavailableError
+from skyfacet.site.etcd_disk import MISSED_COUNTS, Disk, Evidence, Verdict, judge
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, Server, wait_until

@@ -10,10 +10,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from deploy import ceph_keys, ceph_watch
-from deploy.ceph_site import bucket_name
-from deploy.ceph_watch import outlier
 from skyfacet.errors import UnavailableError
+from skyfacet.site import ceph_keys, ceph_watch
+from skyfacet.site.ceph_site import bucket_name
+from skyfacet.site.ceph_watch import outlier
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, find_damage, write
 from skyfacet.store.ceph import CephStore, _shard

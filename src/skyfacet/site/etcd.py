@@ -1,10 +1,12 @@
 """Run one member of the catalog's etcd cluster. Use the same command at every start:
 
-    python -m deploy.etcd DIRECTORY INDEX HOST:CLIENT_PORT:PEER_PORT:WITNESS_PORT ... --keys FOLDER
+    python -m skyfacet.site.etcd DIRECTORY INDEX MEMBER ... --keys FOLDER
+
+Each MEMBER is HOST:CLIENT_PORT:PEER_PORT:WITNESS_PORT.
 
 A member whose disk is current starts from it, and never leaves the cluster. One whose disk is old
 or empty is removed, added again as a learner, and promoted once it has caught up. One that cannot
-tell waits. `deploy.etcd_disk` says how they are told apart. All three ports take mutual TLS only.
+tell waits. `etcd_disk` says how they are told apart. All three ports take mutual TLS only.
 """
 
 import logging
@@ -29,9 +31,9 @@ import httpx
 import msgspec
 import typer
 
-from deploy.etcd_disk import Disk, Testimony, Verdict, judge
 from skyfacet.certificates import Keys
 from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.site.etcd_disk import Disk, Testimony, Verdict, judge
 
 log = logging.getLogger("etcd launcher")
 
@@ -167,7 +169,7 @@ class Witness:
         self._tls = me.keys.server_context()
         socketserver.ThreadingTCPServer.allow_reuse_address = True
         socketserver.ThreadingTCPServer.daemon_threads = True
-        server = socketserver.ThreadingTCPServer((me.host, me.witness_port), self._testify)
+        server = socketserver.ThreadingTCPServer((me.host, me.witness_port), self._testify)  # type: ignore[arg-type]
         threading.Thread(target=server.serve_forever, daemon=True).start()
         threading.Thread(target=self._keep_count, daemon=True).start()
 
@@ -323,7 +325,7 @@ def main(
     directory: Path,
     index: int,
     members: list[str],
-    keys: Annotated[Path, typer.Option(help="The folder made by `python -m deploy.site keys`.")],
+    keys: Annotated[Path, typer.Option(help="The folder made by `skyfacet site keys`.")],
     bootstrap: Annotated[bool, typer.Option(help="Only when making a new cluster.")] = False,
     trust_disk: Annotated[bool, typer.Option(help="Only as the runbook says.")] = False,
 ) -> None:

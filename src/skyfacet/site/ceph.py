@@ -1,8 +1,8 @@
 """Become one of the daemons of a site's Ceph cluster, first setting up its disk if that is empty.
 
-    python -m deploy.ceph monitor|manager|osd|watch --help
+    python -m skyfacet.site.ceph monitor|manager|osd|watch --help
 
-`python -m deploy.site serve` runs these. SETTINGS is the site's `[ceph]` table, as JSON. The
+`skyfacet site serve` runs these. SETTINGS is the site's `[ceph]` table, as JSON. The
 process turns into the daemon, so signals reach the daemon itself. Every port demands cephx.
 """
 
@@ -20,13 +20,13 @@ from typing import Annotated, NoReturn
 import msgspec
 import typer
 
-from deploy import ceph_keys, ceph_watch
-from deploy.ceph_site import CephSite, bucket_name
 from skyfacet.certificates import Keys, write_private
+from skyfacet.site import ceph_keys, ceph_watch
+from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
 
-KeysFolder = Annotated[Path, typer.Option(help="Made by `python -m deploy.site keys`.")]
+KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
 
 SLACK_GB = 2.0
 

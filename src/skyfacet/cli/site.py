@@ -1,0 +1,150 @@
+"""`skyfacet site`: the commands that set up and run the catalog and the store of a cluster."""
+
+import os
+import shutil
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from skyfacet.errors import BadInputError
+
+if TYPE_CHECKING:
+    from skyfacet.site.description import Site
+
+TEMPLATES = Path(__file__).parents[1] / "site" / "templates"
+
+commands = typer.Typer(help="Set up and run the catalog and the store of a cluster of machines.")
+
+
+@commands.command()
+def init(folder: Path) -> None:
+    """Make FOLDER, with a site.toml to fill in, and files for systemd, Slurm and Prometheus."""
+    if folder.exists() and any(folder.iterdir()):
+        raise BadInputError(f"{folder} is not empty: name a new folder.")
+    shutil.copytree(TEMPLATES, folder, dirs_exist_ok=True)
+    file = folder / "site.toml"
+    print(f"Name your machines in {file}, and then run `skyfacet site keys {file}`.")
+
+
+@commands.command()
+def keys(
+    site: Path,
+    authority: Annotated[
+        Path | None, typer.Option(help="The authority's key. Default: authority.key beside SITE.")
+    ] = None,
+    days: Annotated[int, typer.Option(min=1, help="How long the certificate lasts.")] = 3650,
+) -> None:
+    """Make the site's certificate authority, certificate and secrets.
+
+    Run it again to renew the certificate or to add a machine: the rest is kept.
+    """
+    os.umask(0o077)
+    found, authority = _read(site), authority or site.with_name("authority.key")
+    found.make_keys(authority, days)
+    print(f"Copy {found.keys} to every machine, privately. No machine needs {authority}.")
+
+
+@commands.command()
+def serve(
+    site: Path,
+    host: str,
+    directory: Path,
+    bootstrap: Annotated[bool, typer.Option(help="Only at a new cluster's first start.")] = False,
+    trust_disk: Annotated[bool, typer.Option(help="Only as the runbook says.")] = False,
+) -> None:
+    """Keep HOST's servers running, with their data in DIRECTORY. They die with this process."""
+    _open(site).serve(host, directory, bootstrap=bootstrap, trust_disk=trust_disk)
+
+
+@commands.command()
+def prepare(site: Path) -> None:
+    """Make the store ready. Run once, after `serve` has started everywhere and before any node."""
+    found = _open(site)
+    if found.store:
+        found.store.prepare(found.tls)
+
+
+@commands.command()
+def flags(site: Path) -> None:
+    """Print the flags that tell `skyfacet node` where the catalog and the store are."""
+    found = _read(site)
+    store = [f"--store={found.store.url(found.tls)}"] if found.store else []
+    print(f"--catalog={found.catalog}", *store)
+
+
+@commands.command()
+def status(site: Path) -> None:
+    """Say how the catalog and the store are. Exits 0 only if one more machine may be stopped."""
+    found = _open(site)
+    members = found.etcd
+    voting = [member for member in members if member.has_quorum()]
+    for member in members:
+        if member in voting:
+            print(f"{member.host}: votes")
+        elif member.testimony():
+            print(f"{member.host}: is starting, catching up or without a quorum; see its log")
+        else:
+            print(f"{member.host}: does not answer")
+    problems = found.store.problems(found.tls) if found.store else []
+    for problem in problems:
+        print(problem)
+    sys.exit(voting != members or bool(problems))
+
+
+@commands.command()
+def repair(
+    site: Path,
+    after_restore: Annotated[bool, typer.Option(help="Once, before any node starts.")] = False,
+) -> None:
+    """Restore every object's copies, after a machine has lost or rolled back its disk."""
+    found = _open(site)
+    if found.store:
+        found.store.repair(found.tls)
+        if after_restore:
+            found.store.reconcile(found.tls)
+
+
+@commands.command()
+def backup(
+    site: Path,
+    file: Path,
+    from_disk: Annotated[
+        Path | None,
+        typer.Option(help="With no quorum: the DIRECTORY of a stopped `serve` on this machine."),
+    ] = None,
+) -> None:
+    """Save the catalog in FILE, while the site runs."""
+    from skyfacet.site import etcd_backup
+
+    found = _open(site)
+    if from_disk:
+        etcd_backup.back_up_disk(from_disk / "etcd", found.tls, file)
+    else:
+        etcd_backup.back_up(found.etcd, file)
+    print(f"Saved the catalog in {file}.")
+
+
+@commands.command()
+def restore(site: Path, host: str, directory: Path, file: Path) -> None:
+    """Start the catalog again from the backup in FILE. Run on one member, with the site stopped."""
+    from skyfacet.site import etcd_backup
+
+    found = _open(site)
+    if host not in found.members:
+        raise BadInputError(f"{host} is not one of the members in {site}.")
+    etcd_backup.restore(file, directory.absolute() / "etcd", found.members.index(host), found.etcd)
+    print("Restored. Start `serve` here, and elsewhere only once `status` says that it votes.")
+
+
+def _read(path: Path) -> "Site":
+    from skyfacet.site.description import Site  # slow to load, so not at every command's start
+
+    return Site.read(path)
+
+
+def _open(path: Path) -> "Site":
+    from skyfacet.site.description import Site
+
+    return Site.open(path)

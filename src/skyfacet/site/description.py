@@ -1,0 +1,180 @@
+"""A site: which machine runs which servers of the catalog and the store.
+
+Every machine is given the same file, which templates/site.toml describes, and the same keys.
+"""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import timedelta
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from skyfacet.certificates import Authority, Keys
+from skyfacet.errors import BadInputError
+from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.site import secrets_file
+from skyfacet.site.ceph_site import CephSite
+from skyfacet.site.etcd import STOP_SECONDS, Member
+from skyfacet.site.seaweed_site import SeaweedSite
+
+RESTART_SECONDS = 1.0
+
+
+class StoreSite(Protocol):
+    """What a site needs from the table that describes its store."""
+
+    def hosts(self) -> set[str]:
+        """Every machine that runs one of its servers."""
+
+    def make_keys(self, keys: Keys) -> None:
+        """Add to the folder whichever keys of its own it lacks."""
+
+    def url(self, keys: Keys) -> str:
+        """The value of `skyfacet node --store`."""
+
+    def launchers(
+        self, host: str, directory: Path, keys: Keys, members: Sequence[Member]
+    ) -> dict[str, list[object]]:
+        """The module and arguments of each server that `host` runs, by role."""
+
+    def prepare(self, keys: Keys) -> None:
+        """Make a new store ready for its first object."""
+
+    def problems(self, keys: Keys) -> list[str]:
+        """A sentence for each reason why no further machine should be stopped now."""
+
+    def repair(self, keys: Keys) -> None:
+        """Restore every object's copies."""
+
+    def reconcile(self, keys: Keys) -> None:
+        """Put right whatever the store keeps in etcd, after etcd was restored from a backup."""
+
+
+class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    members: list[str]
+    apis: list[str] = []
+    keys: str = "keys"
+    etcd_port: int = 2379
+    ceph: CephSite | None = None
+    seaweed: SeaweedSite | None = None
+
+    def __post_init__(self) -> None:
+        if not self.members:
+            raise ValueError("Name at least one member")
+        if self.ceph and self.seaweed:
+            raise ValueError("Give one store, [ceph] or [seaweed]")
+
+    @classmethod
+    def read(cls, path: Path) -> "Site":
+        try:
+            site = msgspec.toml.decode(path.read_bytes(), type=cls)
+        except (OSError, msgspec.DecodeError) as error:
+            raise BadInputError(f"{path}: {error}") from None
+        return msgspec.structs.replace(site, keys=str(path.absolute().parent / site.keys))
+
+    @property
+    def store(self) -> StoreSite | None:
+        """None if the site has a store that is run by others."""
+        return self.ceph or self.seaweed
+
+    @property
+    def tls(self) -> Keys:
+        return Keys(Path(self.keys))
+
+    @property
+    def etcd(self) -> list[Member]:
+        port = self.etcd_port
+        return [Member(host, port, port + 1, port + 2, self.tls) for host in self.members]
+
+    @property
+    def catalog(self) -> str:
+        addresses, keys = ",".join(member.client for member in self.etcd), self.tls
+        return f"etcd://{addresses}?ca={keys.ca}&cert={keys.certificate}&key={keys.key}"
+
+    def launchers(self, host: str, directory: Path) -> dict[str, list[object]]:
+        """The module and arguments of each server that `host` runs, by role."""
+        found: dict[str, list[object]] = {}
+        if host in self.members:
+            place = directory / "etcd", self.members.index(host)
+            found["etcd"] = ["skyfacet.site.etcd", *place, *self.etcd, f"--keys={self.keys}"]
+        if self.store:
+            found |= self.store.launchers(host, directory, self.tls, self.etcd)
+        return found
+
+    @classmethod
+    def open(cls, path: Path) -> "Site":
+        """Read the site's file and its secrets, which must be private."""
+        os.umask(0o077)
+        site = cls.read(path)
+        for file in (site.tls.key, secrets_file.path_of(site.tls)):
+            if not file.exists():
+                raise BadInputError(f"{file} is missing: run `skyfacet site keys`, or copy it.")
+            if file.stat().st_mode & 0o007:
+                raise BadInputError(f"Every user can read {file}: replace it, as SECURITY.md says.")
+        secrets_file.export_store_secrets(site.tls)
+        return site
+
+    def make_keys(self, authority: Path, days: int) -> None:
+        """Issue a new certificate, and make whichever other keys and secrets are missing."""
+        if self.tls.ca.exists() and not authority.exists():
+            raise BadInputError(
+                f"{authority} is missing: bring it back, or remove {self.tls.ca} to make a new "
+                "authority, which every machine must then be given at once."
+            )
+        hosts = {*self.members, *self.apis, *(self.store.hosts() if self.store else ())}
+        issuer = Authority.load_or_create(authority)
+        issuer.issue(self.tls.folder, {*hosts, "127.0.0.1"}, timedelta(days=days))
+        secrets_file.complete(self.tls)
+        if self.store:
+            self.store.make_keys(self.tls)
+
+    def serve(self, host: str, directory: Path, *, bootstrap: bool, trust_disk: bool) -> None:
+        """Keep the servers of `host` running until this process is interrupted."""
+        launchers = self.launchers(host, directory.absolute())
+        if not launchers:
+            raise BadInputError(f"The site's file gives {host} no server to run.")
+        directory.mkdir(parents=True, exist_ok=True)
+        directory.chmod(0o700)
+        servers = {role: Server(role, launcher) for role, launcher in launchers.items()}
+        etcd, once = (
+            servers.get("etcd"),
+            ["--bootstrap"] * bootstrap + ["--trust-disk"] * trust_disk,
+        )
+        with suppress(KeyboardInterrupt):
+            if etcd:
+                etcd.keep_running(*once)
+            if bootstrap and "monitor" in servers:
+                servers["monitor"].keep_running("--bootstrap")
+            while True:
+                for server in servers.values():
+                    server.keep_running()
+                time.sleep(RESTART_SECONDS)
+        if etcd:
+            etcd.stop()  # so that a leader hands over, and no commit waits for an election
+
+
+@dataclass
+class Server:
+    role: str
+    launcher: list[object]
+    process: subprocess.Popen[bytes] | None = None
+
+    def keep_running(self, *options: str) -> None:
+        if self.process and self.process.poll() is None:
+            return
+        print(f"Starting {self.role}", file=sys.stderr)
+        command = [sys.executable, "-m", *map(str, self.launcher), *options]
+        self.process = subprocess.Popen(command_that_dies_with_parent(command))
+
+    def stop(self) -> None:
+        if self.process:
+            self.process.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                self.process.wait(STOP_SECONDS + 1)
