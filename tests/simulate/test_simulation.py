@@ -38,7 +38,9 @@ def test_chunks_hold_each_sample_of_the_dumps_once(preset):
     for chunk, footprint in zip(chunks_of(simulation), simulation.footprints(), strict=True):
         chunk.check()
         sampling = chunk.sampling
-        band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
+        earlier = simulation.windows[: sampling.window]
+        first = sampling.first_channel + sum(len(window.frequencies) for window in earlier)
+        band = slice(first, first + sampling.shape[1])
         np.add.at(seen[:, band], sampling.rows, 1)
         assert np.array_equal(sampling.uvw, uvw[sampling.rows])
         assert np.array_equal(sampling.frequencies, simulation.frequencies[band])
@@ -58,7 +60,7 @@ def test_a_chunk_depends_on_the_seed_and_nothing_else():
         first.chunk(first.chunk_count)
 
 
-@pytest.mark.parametrize("preset", PRESETS)
+@pytest.mark.parametrize("preset", [name for name in PRESETS if not PRESETS[name].is_realistic])
 def test_the_smallest_observation(preset):
     simulation = Simulation(
         preset, 0, antennas=3, channels=1, dumps=1, size=32, sources=0, directions=1

@@ -73,7 +73,7 @@ def ingest(
 
 
 def simulate(
-    preset: Annotated[str, typer.Argument(help="demo, standin, cored, wide, karoo or wedge.")],
+    preset: Annotated[str, typer.Argument(help="A name from docs/simulator.md, such as demo.")],
     name: NewName,
     seed: Annotated[int, typer.Option(min=0)] = 0,
     settings: Annotated[

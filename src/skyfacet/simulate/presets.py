@@ -25,7 +25,7 @@ class Preset:
     bandwidth: float = 0.32  # as a share of `frequency`
     hours: float = 4.0
     declination: float = -50.0  # degrees
-    sky: Literal["test pattern", "showpiece"] = "test pattern"
+    sky: Literal["test pattern", "showpiece", "deep field", "radio galaxy"] = "test pattern"
     sources: int = 7  # point sources
     extended: int = 1  # Gaussian sources placed at random
     noise: float = 1.0  # Jy, in each of the real and imaginary parts of a sample of weight 1
@@ -40,6 +40,29 @@ class Preset:
     bandpass_amplitude: float = 0.0
     bandpass_scale: float = 0.5  # the share of the band over which it changes
     streams: bool = False  # whether it is generated as runs want it, unless the user says otherwise
+    windows: int = 1  # spectral windows, which differ in length, channel width and order
+    scans: int = 1  # if there are several, the gaps between them take 40% of the time
+    circular: int = 0  # 1 if a Measurement Set is to have circular feeds, and not linear ones
+    delay: float = 0.0  # rms nanoseconds, of each antenna's clock, which drifts slowly
+    ripple: float = 0.0  # the amplitude of a standing wave in each antenna's bandpass
+    feed_phase: float = 0.0  # rms degrees between each antenna's two feeds, as they drift
+    interference: float = 0.0  # the share of samples that hold interference but no flag
+    dead: int = 0  # antennas that record only noise, and are not flagged
+
+    # The rest are for the skies "deep field" and "radio galaxy" alone.
+    dynamic_range: float = 6e4  # the brightest source, over the noise of a naturally weighted image
+    bright: int = 0  # sources far above the rest; every other one is at the beam's half power
+    outside: int = 0  # bright sources outside the image, within twice its half-width
+    diffuse: int = 0  # faint patches, many beams wide
+    spectra: float = 1.0  # a factor on every spectral index and curvature; 0 makes them flat
+    dish: float = 0.0  # the diameter in metres of the aperture that makes the beam; 0 for none
+    beam_ellipticity: float = 0.0  # of the beam, which turns with the parallactic angle
+    pointing_error: float = 0.0  # rms of each antenna's, as a share of the beam's width
+    ionosphere: float = 0.0  # rms degrees by which phases differ, a quarter of the image apart
+
+    @property
+    def is_realistic(self) -> bool:
+        return self.sky in ("deep field", "radio galaxy")
 
 
 _STANDIN = Preset(antennas=200, channels=1600, dumps=64, size=8192)
@@ -56,6 +79,41 @@ _KAROO = Preset(
     uneven_weights=True,
     weight_period=8,
     streams=True,
+)
+
+_FAINT = Preset(
+    antennas=64,
+    channels=128,
+    dumps=48,
+    size=1024,
+    field=2.0,
+    w_depth=math.inf,
+    density_ratio=30.0,
+    reach=0.7,
+    frequency=1.285e9,
+    bandwidth=0.6,
+    sky="deep field",
+    sources=800,
+    extended=20,
+    diffuse=3,
+    noise=0.1,
+    flagged=0.03,
+    dynamic_range=30.0,
+    dish=13.5,
+)
+_DISHES = replace(
+    _FAINT,
+    dynamic_range=6e4,
+    bright=5,
+    outside=2,
+    gain_phase=25.0,
+    gain_amplitude=0.08,
+    delay=0.3,
+    ripple=0.02,
+    feed_phase=0.5,
+    interference=0.005,
+    dead=1,
+    ionosphere=1.0,
 )
 
 TRUE_DUMPS = 1564
@@ -103,6 +161,26 @@ PRESETS = {
     "wedge": replace(
         _KAROO, size=4096, channels=1000, dumps=98, directions=1 / 96, w_depth=32.0, streams=False
     ),
+    "dishes": _DISHES,
+    "stations": replace(
+        _DISHES,
+        antennas=48,
+        field=7.0,
+        frequency=144e6,
+        bandwidth=0.33,
+        declination=-27.0,
+        dish=35.0,
+        noise=3.0,
+        dynamic_range=1e4,
+        delay=3.0,
+        ionosphere=6.0,
+        windows=3,
+        scans=4,
+    ),
+    "galaxy": replace(
+        _DISHES, sky="radio galaxy", dynamic_range=1e4, sources=200, outside=0, circular=1
+    ),
+    "faint": _FAINT,
 }
 
 OPTIONS: dict[str, tuple[type, float, float]] = {
@@ -117,7 +195,7 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "bandwidth": (float, 1e-6, 0.6),
     "directions": (float, 1e-6, 1),
     "hours": (float, 1e-3, 12),
-    "sources": (int, 0, 1000),
+    "sources": (int, 0, 5000),
     "extended": (int, 0, 1000),
     "noise": (float, 0, 1e6),
     "flagged": (float, 0, 1),
@@ -127,8 +205,30 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "bandpass_phase": (float, 0, 360),
     "bandpass_amplitude": (float, 0, 1),
     "bandpass_scale": (float, 1e-6, 1e3),
+    "frequency": (float, 1e7, 1e12),
+    "declination": (float, -90, 35),
+    "windows": (int, 1, 16),
+    "scans": (int, 1, 1000),
+    "circular": (int, 0, 1),
+    "delay": (float, 0, 1e3),
+    "ripple": (float, 0, 0.5),
+    "feed_phase": (float, 0, 45),
+    "interference": (float, 0, 0.2),
+    "dead": (int, 0, 100),
+    "dynamic_range": (float, 1, 1e8),
+    "bright": (int, 0, 100),
+    "outside": (int, 0, 100),
+    "diffuse": (int, 0, 100),
+    "spectra": (float, 0, 3),
+    "dish": (float, 0, 1e3),
+    "beam_ellipticity": (float, 0, 0.2),
+    "pointing_error": (float, 0, 0.1),
+    "ionosphere": (float, 0, 360),
 }
 """The fields of a preset that a user may set: each one's type, least and greatest value."""
+
+_FIELD_OPTIONS = set(list(OPTIONS)[list(OPTIONS).index("dynamic_range") :])
+_WIDEST_DEEP_FIELD = 40  # degrees, so that the sources outside the image are above the horizon
 
 
 def configure(name: str, options: dict[str, float]) -> Preset:
@@ -148,4 +248,13 @@ def configure(name: str, options: dict[str, float]) -> Preset:
         scale = changes["size"] / _KAROO.size
         changes.setdefault("channels", math.ceil(scale * _KAROO.channels))
         changes.setdefault("dumps", math.ceil(scale * TRUE_DUMPS))
-    return replace(PRESETS[name], **changes)
+    preset = replace(PRESETS[name], **changes)
+    if not preset.is_realistic and (wrong := _FIELD_OPTIONS.intersection(options)):
+        raise BadInputError(f"Set {min(wrong)} only for dishes, stations, galaxy or faint.")
+    if preset.is_realistic and preset.field > _WIDEST_DEEP_FIELD:
+        raise BadInputError(f"Set field to at most {_WIDEST_DEEP_FIELD} degrees for this preset.")
+    if preset.dead > preset.antennas - 3:
+        raise BadInputError("Leave at least three antennas that are not dead.")
+    if preset.windows > 1 and preset.channels < 4 * preset.windows:
+        raise BadInputError("Give at least four channels for each window.")
+    return preset

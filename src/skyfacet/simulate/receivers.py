@@ -17,6 +17,7 @@ from skyfacet.simulate.presets import Preset
 INTERFERENCE = 1000.0
 """Jy added to each flagged sample, so that ignoring a flag shows."""
 
+_BURST_NOISE = 20  # unflagged interference is typically this many times a sample's noise
 _POOL_BITS = 19
 _SPECTRA = 256
 _FLAGGED_BANDS = 2  # where weights have a period
@@ -112,6 +113,31 @@ class ReceiverEffects:
             visibilities += noise
         if self._preset.flagged:
             visibilities.real += np.float32(INTERFERENCE) * (weights == 0)
+        if self._preset.interference:
+            self._add_bursts(visibilities, rows, band)
+
+    def _add_bursts(
+        self, visibilities: NDArray[np.complex64], rows: NDArray[np.int64], band: slice
+    ) -> None:
+        """Add interference that no flag marks, in place.
+
+        Nine tenths of it are in single channels of single dumps, on half of the baselines. The
+        rest fill whole rows, as a fault in a correlator would.
+        """
+        share, count = self._preset.interference, self._preset.channels
+        dumps, places = np.unique(self._tracks.locate(rows)[0], return_inverse=True)
+        cells = self._tracks.rows + dumps[:, None] * count + np.arange(band.start, band.stop)
+        by_row = self._fractions(rows, 1)
+        hit = (self._fractions(cells, 1) < 1.8 * share)[places] & (by_row > 0.5)[:, None]
+        hit[by_row < 0.1 * share] = True
+        row, channel = np.nonzero(hit)
+        samples = 2 * (rows[row] * count + band.start + channel)
+        heights = _BURST_NOISE * self._preset.noise * 25 ** (self._fractions(samples, 3) - 0.5)
+        visibilities[row, channel] += heights * np.exp(2j * np.pi * self._fractions(samples + 1, 3))
+
+    def _fractions(self, numbers: NDArray[np.int64], stream: int) -> NDArray[np.float64]:
+        """Return a random fraction of 1 for each number, which is always the same for it."""
+        return (self._hash(numbers, stream) >> 32) / 2**32
 
     def _hash(self, rows: NDArray[np.int64], stream: int) -> NDArray[np.uint64]:
         """Hash each row's number with SplitMix64. Its high bits are the good ones."""

@@ -21,6 +21,12 @@ def make_sources(preset: Preset, rng: np.random.Generator) -> Sources:
     return np.concatenate([scene(size, preset.sources, rng), gaussians])
 
 
+def radio_galaxy(size: int, rng: np.random.Generator) -> Sources:
+    """Make a radio galaxy a quarter of the image long, near its centre. The core comes first."""
+    centre = complex(*rng.uniform(0.47, 0.53, 2))
+    return _place_shape(_radio_galaxy(rng), centre, np.exp(2j * np.pi * rng.random()) / 8, size)
+
+
 def _test_pattern(size: int, count: int, rng: np.random.Generator) -> Sources:
     """Make point sources where imaging errors are worst: on corners, and on the seams of facets."""
     last, eighth, half = size - 1, size // 8, size // 2

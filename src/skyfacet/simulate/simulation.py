@@ -17,8 +17,9 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import arrays, scenes
 from skyfacet.simulate.blocks import Blocks
+from skyfacet.simulate.deep_field import DeepField
 from skyfacet.simulate.gains import GainErrors
-from skyfacet.simulate.presets import configure
+from skyfacet.simulate.presets import Preset, configure
 from skyfacet.simulate.receivers import ReceiverEffects
 from skyfacet.simulate.skies import Sky
 
@@ -26,6 +27,7 @@ from skyfacet.simulate.skies import Sky
 _TRANSIT = 51624 * 86400.0  # seconds since MJD 0
 _GREENWICH_SIDEREAL_TIME = math.radians(178.82)
 
+_ON_SOURCE = 0.6  # the share of the time that scans take, if there are several
 _DUMP_VISIBILITIES = 2**22
 _ROWS_AT_ONCE = 2**16
 
@@ -40,6 +42,7 @@ class Dump:
     uvw: NDArray[np.float64]  # [row, 3], metres
     visibilities: NDArray[np.complex64]  # [row, channel]
     weights: NDArray[np.float32]  # [row, channel], or [row, 1]; 0 where flagged
+    scan: int = 0
 
 
 class Simulation:
@@ -57,10 +60,16 @@ class Simulation:
         array_rng, sky_rng, receiver_rng, gain_rng = np.random.default_rng(seed).spawn(4)
 
         duration, bandwidth = figures.hours * 3600, figures.bandwidth * figures.frequency
-        seconds = duration * _centres(figures.dumps)
+        self.scans = np.arange(figures.dumps) * figures.scans // figures.dumps
+        """The number of each dump's scan."""
+        on_source = _ON_SOURCE if figures.scans > 1 else 1.0
+        gaps = (1 - on_source) * (self.scans / max(self.scans[-1], 1) - 0.5)
+        seconds = duration * (on_source * _centres(figures.dumps) + gaps)
         self._times = _TRANSIT + seconds
-        self.interval = duration / figures.dumps
-        self.frequencies = figures.frequency + bandwidth * _centres(figures.channels)
+        self.interval = on_source * duration / figures.dumps
+        self.windows = _spectral_windows(figures)
+        self.frequencies = np.concatenate([window.frequencies for window in self.windows])
+        """Of all the channels, window after window, in Hz."""
         self.pointing = Pointing(
             right_ascension=_GREENWICH_SIDEREAL_TIME + arrays.LONGITUDE,
             declination=math.radians(figures.declination),
@@ -70,26 +79,39 @@ class Simulation:
             telescope="Karoo Ridge",
         )
         self.tracks, self.image = arrays.design_array_and_image(
-            figures, self.frequencies, seconds, array_rng
+            figures, np.sort(self.frequencies), seconds, array_rng
         )
         self.antenna_positions = self.tracks.itrf()
-        self.sky = Sky(self.image, scenes.make_sources(figures, sky_rng))
+        self.field: DeepField | None = None
+        """The true sky of a realistic preset, to which `sky` is only a flat approximation."""
+        if figures.is_realistic:
+            arguments = figures, self.image, self.tracks, self.frequencies, _TRANSIT, sky_rng
+            self.field = DeepField(*arguments)
+            self.sky = Sky(self.image, self.field.at_pixel_centres(self.frequencies))
+        else:
+            self.sky = Sky(self.image, scenes.make_sources(figures, sky_rng))
         self.visibilities = self.tracks.rows * figures.channels
-        self._bands = channel_blocks(self.frequencies)
+        self._starts = np.cumsum([0, *(len(window.frequencies) for window in self.windows)])
+        self._bands = [
+            slice(start + band.start, start + band.stop)
+            for start, window in zip(self._starts.tolist(), self.windows, strict=False)
+            for band in channel_blocks(np.array(window.frequencies))
+        ]
         self.receivers = ReceiverEffects(figures, self.tracks, self._bands, receiver_rng)
         self._gains = GainErrors(figures, _TRANSIT, gain_rng)
+        self.dead_antennas = self._gains.dead
         self._blocks = Blocks(self.tracks, self.frequencies)
 
     @cached_property
     def contents(self) -> Contents:
-        channels, dumps = len(self.frequencies), tuple(self._times.tolist())
-        widths = (self.pointing.bandwidth / channels,) * channels
+        dumps = tuple(self._times.tolist())
         return Contents(
-            windows=(Window(0, tuple(self.frequencies.tolist()), widths),),
+            windows=self.windows,
             times=(dumps[0], dumps[-1]),
             dumps=dumps,
             antennas=tuple(f"A{number:04}" for number in range(self.preset.antennas)),
             field="simulated",
+            dish=self.preset.dish,
         )
 
     @property
@@ -145,7 +167,7 @@ class Simulation:
         groups, first_row = self._blocks.groups(block), self._blocks.span(block).start
         out = np.zeros((len(groups), len(self._bands)), SUMMARY)
         out["footprint"] = self.block_footprints(block).reshape(out.shape)
-        out["first_channel"] = [band.start for band in self._bands]
+        out["first_channel"], out["window"] = zip(*map(self._place_of, self._bands), strict=True)
         ends = groups.order[np.column_stack([groups.edges[:-1], groups.edges[1:] - 1])]
         dumps, _ = self.tracks.locate(first_row + ends.astype(np.int64))
         out["times"] = self._times[dumps[:, None]]
@@ -174,7 +196,7 @@ class Simulation:
         """Measure the figures that make this observation hard to image, such as its field and w
         range.
         """
-        longest, deepest = np.array(self.tracks.extent) * self.frequencies[-1] / SPEED_OF_LIGHT
+        longest, deepest = np.array(self.tracks.extent) * self.frequencies.max() / SPEED_OF_LIGHT
         return {
             "visibilities": self.visibilities,
             "size": self.image.size,
@@ -182,7 +204,7 @@ class Simulation:
             "pixel_arcseconds": math.degrees(self.image.pixel) * 3600,
             "longest_baseline_metres": self.tracks.extent[0],
             "reach": float(2 * longest * self.image.pixel),
-            "density_ratio": self.tracks.density_ratio(self.frequencies),
+            "density_ratio": self.tracks.density_ratio(np.sort(self.frequencies)),
             "w_depth": float(deepest * self.image.max_abs_n_minus_one),
         }
 
@@ -226,6 +248,7 @@ class Simulation:
                 uvw=parts[0].sampling.uvw,
                 visibilities=np.hstack([part.visibilities for part in parts]),
                 weights=weights[0] if self.receivers.unit_weights else np.hstack(weights),
+                scan=int(self.scans[dump]),
             )
 
     def _sample(self, rows: NDArray[np.int64], band: slice) -> Sampling:
@@ -234,10 +257,15 @@ class Simulation:
             self.tracks.uvw(rows),
             self.frequencies[band].copy(),
             rows,
-            band.start,
+            *self._place_of(band),
             times=self._times[dumps],
             antennas=self.tracks.pairs.take(baselines, axis=1).T,
         )
+
+    def _place_of(self, band: slice) -> tuple[int, int]:
+        """Return a sub-band's first channel within its window, and the number of that window."""
+        window = int(self._starts.searchsorted(band.start, side="right")) - 1
+        return band.start - int(self._starts[window]), window
 
     def observe(self, sampling: Sampling, visibilities: bool = True) -> Chunk:
         """Generate the visibilities and weights of any rows, in consecutive channels of one
@@ -245,11 +273,15 @@ class Simulation:
 
         Without `visibilities`, only the weights are generated, and the visibilities are all 0.
         """
-        band = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
+        first = int(self._starts[sampling.window]) + sampling.first_channel
+        band = slice(first, first + sampling.shape[1])
         weights = self.receivers.weights(sampling.rows, band)
         if not visibilities:
             return Chunk(sampling, np.broadcast_to(np.complex64(0), sampling.shape), weights)
-        values = self.sky.visibilities(sampling.uvw, sampling.frequencies)
+        if self.field:
+            values = self.field.visibilities(sampling)
+        else:
+            values = self.sky.visibilities(sampling.uvw, sampling.frequencies)
         self._gains.corrupt(values, sampling)  # before the noise, which is not the sky's
         self.receivers.corrupt(values, weights, sampling.rows, band)
         return Chunk(sampling, values, weights)
@@ -261,6 +293,25 @@ def _group_batches(groups: RowGroups) -> Iterator[tuple[NDArray[np.int64], NDArr
     for first, stop in pairwise(np.union1d(firsts, [len(groups)])):
         edges = groups.edges[first : stop + 1]
         yield groups.order[edges[0] : edges[-1]].astype(np.int64), edges - edges[0]
+
+
+def _spectral_windows(preset: Preset) -> tuple[Window, ...]:
+    """Divide the band into windows with gaps between them, each longer than the last.
+
+    Their channels differ in width too, and those of every other window descend.
+    """
+    bandwidth, order = preset.bandwidth * preset.frequency, np.arange(preset.windows + 1)
+    counts = np.diff(np.rint(preset.channels * (order / preset.windows) ** 1.25).astype(int))
+    centres = preset.frequency + bandwidth * _centres(preset.windows)
+    span = bandwidth / preset.windows * (0.85 if preset.windows > 1 else 1)
+    return tuple(
+        Window(
+            number,
+            tuple((centre + (-1) ** number * span * _centres(count)).tolist()),
+            (span / count,) * count,
+        )
+        for number, (centre, count) in enumerate(zip(centres, counts.tolist(), strict=True))
+    )
 
 
 def _centres(count: int) -> NDArray[np.float64]:

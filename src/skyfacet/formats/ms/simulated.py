@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from casacore.tables import default_ms, makearrcoldesc, maketabdesc
 
+from skyfacet.data.contents import Window
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.tables import Table, open_subtable, tiled_manager
 from skyfacet.formats.output import atomic_output
@@ -18,7 +19,7 @@ if TYPE_CHECKING:  # slow to import, and every process that reads a set imports 
     from skyfacet.simulate import Simulation
 
 _CORRELATIONS = {9: (0, 0), 10: (0, 1), 11: (1, 0), 12: (1, 1)}  # XX, XY, YX, YY
-_PARALLEL_HANDS = {9: (0, 0), 12: (1, 1)}
+_CIRCULAR = {5: (0, 0), 6: (0, 1), 7: (1, 0), 8: (1, 1)}  # RR, RL, LR, LL
 _CELL_COLUMNS = {"DATA": "complex", "FLAG": "boolean", "WEIGHT_SPECTRUM": "float"}
 _BYTES_PER_CORRELATION = 12.25  # of data, weight and flag
 _PIECE_SAMPLES = 2**17
@@ -35,7 +36,7 @@ def write_simulation(
     channels: slice = _ALL,
     cross_hands: bool = True,
 ) -> None:
-    """Write a simulated, unpolarised observation as a Measurement Set in linear correlations.
+    """Write a simulated, unpolarised observation as a Measurement Set.
 
     The set appears only when whole.
 
@@ -44,15 +45,18 @@ def write_simulation(
         path: of the new Measurement Set.
         tiled: whether to store cells in tiles of whole rows, or in casacore's StandardStMan.
         dumps: the stretch of time to write.
-        channels: the sub-band to write.
-        cross_hands: whether to write XY and YX, which are 0 and take half of the space.
+        channels: the sub-band to write, of each spectral window.
+        cross_hands: whether to write the cross hands, which are 0 and take half of the space.
     """
-    correlations = _CORRELATIONS if cross_hands else _PARALLEL_HANDS
-    width = len(simulation.frequencies[channels])
+    correlations = _CIRCULAR if simulation.preset.circular else _CORRELATIONS
+    correlations = {code: (p, q) for code, (p, q) in correlations.items() if cross_hands or p == q}
+    ends = np.cumsum([len(window.frequencies) for window in simulation.windows])
+    columns = [each[channels] for each in np.split(np.arange(ends[-1]), ends[:-1])]
+    width, several = sum(map(len, columns)), len(columns) > 1
     rows = len(range(simulation.tracks.dumps)[dumps]) * simulation.tracks.rows_per_dump
     with (
         atomic_output(path, replace=False) as draft,
-        closing(_create_main_table(draft, (width, len(correlations)), tiled)) as main,
+        closing(_create_main_table(draft, (width, len(correlations)), tiled, several)) as main,
     ):
         needed = rows * width * len(correlations) * _BYTES_PER_CORRELATION
         free = shutil.disk_usage(draft).free
@@ -61,7 +65,9 @@ def write_simulation(
                 f"{path} would take {needed / 1e9:,.1f} GB and {free / 1e9:,.1f} GB are free: "
                 "simulate fewer dumps, or write to a larger disk."
             )
-        for dump in simulation.dumps(dumps):
+        for dump, window, own in (
+            (dump, *each) for dump in simulation.dumps(dumps) for each in enumerate(columns)
+        ):
             start = main.nrows()
             _append_rows(
                 main,
@@ -73,17 +79,18 @@ def write_simulation(
                 INTERVAL=np.full(len(dump.time), simulation.interval),
                 EXPOSURE=np.full(len(dump.time), simulation.interval),
                 STATE_ID=np.full(len(dump.time), -1, np.int32),
+                DATA_DESC_ID=np.full(len(dump.time), window, np.int32),
+                SCAN_NUMBER=np.full(len(dump.time), dump.scan, np.int32),
             )
             weights = np.broadcast_to(dump.weights, dump.visibilities.shape)
-            _put_samples(
-                main, start, dump.visibilities[:, channels], weights[:, channels], len(correlations)
-            )
+            _put_samples(main, start, dump.visibilities[:, own], weights[:, own], len(correlations))
         _fill_subtables(main, simulation, channels, correlations)
 
 
-def _create_main_table(path: Path, shape: tuple[int, int], tiled: bool) -> Table:
+def _create_main_table(path: Path, shape: tuple[int, int], tiled: bool, varies: bool) -> Table:
+    cells = {"ndim": 2} if varies else {"shape": shape}
     columns = [
-        makearrcoldesc(name, 0, shape=shape, valuetype=kind) for name, kind in _CELL_COLUMNS.items()
+        makearrcoldesc(name, 0, **cells, valuetype=kind) for name, kind in _CELL_COLUMNS.items()
     ]
     columns += [
         makearrcoldesc(name, 0.0, shape=shape[1:], options=1, valuetype="float")
@@ -127,11 +134,11 @@ def _fill_subtables(
     main: Table, simulation: Simulation, channels: slice, correlations: dict[int, tuple[int, int]]
 ) -> None:
     """Fill a new Measurement Set's subtables with the simulation's antennas, field and channels."""
-    pointing, frequencies = simulation.pointing, simulation.frequencies[channels]
+    pointing, preset = simulation.pointing, simulation.preset
     antennas = len(simulation.antenna_positions)
     times = [main.getcell("TIME", row) for row in (0, main.nrows() - 1)]
     direction = [[[pointing.right_ascension, pointing.declination]]]
-    widths = np.full((1, len(frequencies)), pointing.bandwidth / len(simulation.frequencies))
+    count, feeds = len(simulation.windows), ["R", "L"] if preset.circular else ["X", "Y"]
     subtables: dict[str, dict[str, object]] = {
         "ANTENNA": {
             "NAME": simulation.contents.antennas,
@@ -139,33 +146,23 @@ def _fill_subtables(
             "TYPE": ["GROUND-BASED"] * antennas,
             "MOUNT": ["ALT-AZ"] * antennas,
             "POSITION": simulation.antenna_positions,
-            "DISH_DIAMETER": [_DISH_METRES] * antennas,
+            "DISH_DIAMETER": [preset.dish or _DISH_METRES] * antennas,
         },
         "FEED": {
             "ANTENNA_ID": range(antennas),
             "SPECTRAL_WINDOW_ID": [-1] * antennas,
             "BEAM_ID": [-1] * antennas,
             "NUM_RECEPTORS": [2] * antennas,
-            "POLARIZATION_TYPE": [["X", "Y"]] * antennas,
+            "POLARIZATION_TYPE": [feeds] * antennas,
             "RECEPTOR_ANGLE": [[0, np.pi / 2]] * antennas,
             "POL_RESPONSE": [np.eye(2, dtype=np.complex64)] * antennas,
             "BEAM_OFFSET": np.zeros((antennas, 2, 2)),
         },
-        "DATA_DESCRIPTION": {"SPECTRAL_WINDOW_ID": [0], "POLARIZATION_ID": [0]},
+        "DATA_DESCRIPTION": {"SPECTRAL_WINDOW_ID": range(count), "POLARIZATION_ID": [0] * count},
         "POLARIZATION": {
             "NUM_CORR": [len(correlations)],
             "CORR_TYPE": [list(correlations)],
             "CORR_PRODUCT": [list(correlations.values())],
-        },
-        "SPECTRAL_WINDOW": {
-            "NUM_CHAN": [len(frequencies)],
-            "CHAN_FREQ": [frequencies],
-            "CHAN_WIDTH": widths,
-            "EFFECTIVE_BW": widths,
-            "RESOLUTION": widths,
-            "REF_FREQUENCY": [frequencies.mean()],
-            "TOTAL_BANDWIDTH": [widths.sum()],
-            "MEAS_FREQ_REF": [_TOPOCENTRIC],
         },
         "FIELD": {
             "NAME": [simulation.contents.field],
@@ -179,3 +176,21 @@ def _fill_subtables(
     for name, columns in subtables.items():
         with open_subtable(main, name, write=True) as subtable:
             _append_rows(subtable, **columns)
+    with open_subtable(main, "SPECTRAL_WINDOW", write=True) as subtable:
+        for window in simulation.windows:
+            _append_window(subtable, window, channels)
+
+
+def _append_window(table: Table, window: Window, channels: slice) -> None:
+    frequencies, widths = np.array(window.frequencies[channels]), np.array(window.widths[channels])
+    _append_rows(
+        table,
+        NUM_CHAN=[len(frequencies)],
+        CHAN_FREQ=[frequencies],
+        CHAN_WIDTH=[widths if frequencies[0] <= frequencies[-1] else -widths],
+        EFFECTIVE_BW=[widths],
+        RESOLUTION=[widths],
+        REF_FREQUENCY=[frequencies.mean()],
+        TOTAL_BANDWIDTH=[widths.sum()],
+        MEAS_FREQ_REF=[_TOPOCENTRIC],
+    )
