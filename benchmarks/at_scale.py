@@ -3,13 +3,15 @@
 Records and samples go to the standard output as lines of JSON. docs/scaling.md has the recipes.
 """
 
+import math
 import sys
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -18,12 +20,16 @@ import typer
 from benchmarks import points
 from benchmarks.checks import PROMISED_ERROR
 from benchmarks.cycle import Cycle
+from benchmarks.dropping import NOTE
 from benchmarks.main_job import figures
 from skyfacet.api.schemas import CHECKPOINT_SECONDS
 from skyfacet.cli.parsing import shard
-from skyfacet.client import Client, RunOptions, RunStatus
+from skyfacet.client import Client, RunOptions, RunStatus, wording
+from skyfacet.client.ingest import nearby_urls
 from skyfacet.client.models import upload_model
+from skyfacet.client.parallel import in_threads
 from skyfacet.errors import SkyfacetError
+from skyfacet.science.weighting import NATURAL
 
 SUSTAINED_SECONDS = 180.0
 _TRACE_SECONDS = 2.0
@@ -46,6 +52,7 @@ class Record:
     plan: dict[str, float]
     statistics: dict[str, float]
     trace: list[tuple[float, int, float]]  # seconds, visibilities gridded, share in every facet
+    steps: dict[str, dict[str, float]] = field(default_factory=dict)  # if there were several
 
     @property
     def rate(self) -> float:
@@ -63,53 +70,100 @@ class Record:
 
 
 @app.command()
-def invert(name: str, repeats: int = 1, checkpoint_seconds: float = CHECKPOINT_SECONDS) -> None:
-    """Invert a simulated observation, and check its counts. `sample` checks its pixels."""
+def invert(
+    name: str,
+    repeats: int = 1,
+    seconds: Annotated[float, typer.Option(help="Go on repeating for at least so long.")] = 0,
+    weight: str = "natural",
+    checkpoint_seconds: float = CHECKPOINT_SECONDS,
+) -> None:
+    """Invert a simulated observation, and check its counts. `sample` checks its pixels.
+
+    `sample` knows only natural weights. With others the sky must be one source, and only that
+    source's pixel is checked.
+    """
     with Client() as client:
         cycle = _cycle(client, name, RunOptions(checkpoint_seconds=checkpoint_seconds))
-        plan = cycle.plan()
-        for _ in range(repeats):
-            _measure(
-                cycle, plan, lambda: client.invert(name, cycle.simulation.image, cycle.options)
-            )
+        image, weighting = cycle.simulation.image, wording.weighting(weight)
+        plan = client.plan(name, image, cycle.options, weighting=weighting)
+        say(figures(plan))
+        submit = partial(client.invert, name, image, cycle.options, weighting=weighting)
+        began, records = time.monotonic(), list[Record]()
+        while len(records) < repeats or time.monotonic() < began + seconds:
+            records.append(_measure(cycle, plan, submit))
+        say(cycle.timing(f"mean of {len(records)}", (time.monotonic() - began) / len(records)))
+        for record in records:  # only now, so that the passes follow each other at once
+            _require_exact_counts(cycle, record)
+            if weighting != NATURAL:
+                _require(points.lone_source_error(client, record.run, cycle.simulation))
 
 
 @app.command()
 def sample(runs: list[str], share: str = "0/1") -> None:
-    """Pixels of every N-th facet beside their direct sums. Give each machine its own share, I/N."""
+    """Pixels of every facet, and their direct sums. Give each machine its own share, I/N."""
     with Client() as client:
         client.nodes()
         for run in runs:
-            for each in points.sample_facets(client, run, shard(share)):
-                print(msgspec.json.encode(each).decode())
+            print(msgspec.json.encode(points.sample_image(client, run, shard(share))).decode())
 
 
 @app.command()
 def judge(files: list[Path]) -> None:
     """The error of each run, from all that `sample` printed. Needs no cluster."""
-    decoder = msgspec.json.Decoder(points.FacetSample)
+    decoder = msgspec.json.Decoder(points.Sample)
     samples = [each for file in files for each in decoder.decode_lines(file.read_bytes())]
     worst = 0.0 if samples else np.inf
     for run, group in groupby(sorted(samples, key=lambda each: each.run), lambda each: each.run):
         own = list(group)
         overall, faint = points.image_errors(own)
-        pixels = sum(len(each.found) for each in own)
-        say(f"{run}: {pixels} pixels of {len(own)} facets, error {overall:.1e}, faint {faint:.1e}")
+        pixels, facets = len(own[0].sums) - 1, sum(len(each.found) for each in own)
+        say(f"{run}: {pixels} pixels of {facets} facets, error {overall:.1e}, faint {faint:.1e}")
         worst = max(worst, overall, faint)
     _require(worst)
 
 
 @app.command()
-def predict(name: str) -> None:
+def predict(
+    name: str,
+    dropping: Annotated[bool, typer.Option(help="The nodes use benchmarks/dropping.")] = False,
+) -> None:
     """Predict a model of points in every facet, and check the counts and the values."""
     with Client() as client:
         cycle = _cycle(client, name, RunOptions())
-        plan = cycle.plan()
+        say(figures(plan := cycle.plan()))
         sparse = points.SparseModel(cycle.recipe, int(plan["facets"]), int(plan["facet_pixels"]))
         model = upload_model(client, sparse.model, cycle.simulation.pointing, None)
-        run = _measure(cycle, plan, lambda: client.predict(name, model))
-        say(f"  error {(error := sparse.error(client, run.id)):.1e}")
-    _require(error)
+        record = _measure(cycle, plan, lambda: client.predict(name, model))
+        _require_exact_counts(cycle, record)
+        if not dropping:
+            _require(sparse.error(client, record.run))
+
+
+@app.command()
+def dropped(name: str, notes: Path, facets: int = 64) -> None:
+    """Check the samples that this machine's gridders noted, of the chunks that they dropped."""
+    with Client() as client:
+        cycle = _cycle(client, name, RunOptions())
+    tile = cycle.simulation.image.size // math.isqrt(facets)
+    noted = np.concatenate([np.fromfile(file, NOTE) for file in notes.iterdir()])
+    say(f"one sample from each of {len(noted)} chunks")
+    _require(points.SparseModel(cycle.recipe, facets, tile).noted_error(noted))
+
+
+@app.command()
+def read_back(run: str, share: str = "0/1", start_at: float = 0, threads: int = 12) -> None:
+    """Time reading a share of a predict's chunks through the API. Start all machines together."""
+    number, count = shard(share)
+    with Client() as client:
+        client.connection.preferred = nearby_urls(client.nodes(), count)
+        own = np.array_split(client.predicted(run), count)[number].tolist()
+        time.sleep(max(0, start_at - time.time()))
+        began, chunks = (
+            time.monotonic(),
+            in_threads(partial(client.predicted_chunk, run), own, threads),
+        )
+        size = sum(chunk.visibilities.nbytes for chunk in chunks)
+    print(f"read {size / 1e6:.0f} MB in {time.monotonic() - began:.1f} s")
 
 
 def _cycle(client: Client, name: str, options: RunOptions) -> Cycle:
@@ -119,7 +173,7 @@ def _cycle(client: Client, name: str, options: RunOptions) -> Cycle:
     return Cycle(client, recipe, options, name)
 
 
-def _measure(cycle: Cycle, plan: dict[str, float], submit: Callable[[], RunStatus]) -> RunStatus:
+def _measure(cycle: Cycle, plan: dict[str, float], submit: Callable[[], RunStatus]) -> Record:
     trace: list[tuple[float, int, float]] = []
 
     def watch(status: RunStatus | None) -> None:
@@ -133,7 +187,6 @@ def _measure(cycle: Cycle, plan: dict[str, float], submit: Callable[[], RunStatu
                 f"{status.progress:.1%}, on {len(live.placement)} nodes; {live.waiting_for}"
             )
 
-    say(figures(plan))
     began, submitted = time.monotonic(), time.time()
     id = submit().id
     planned = time.monotonic()
@@ -151,17 +204,23 @@ def _measure(cycle: Cycle, plan: dict[str, float], submit: Callable[[], RunStatu
         plan=plan,
         statistics=run.statistics,
         trace=trace,
+        steps={step.name: step.statistics for step in run.steps if len(run.steps) > 1},
     )
-    cycle.require_exact_counts(run, int(plan["facets"]))
     print(msgspec.json.encode(record).decode(), flush=True)
-    say(f"{id}, counts exact\n{cycle.anatomy(run, record.seconds, plan)}")
+    say(f"{id}\n{cycle.anatomy(run, record.seconds, plan)}")
     say(cycle.timing(f"{run.kind}{' of generated input' * record.generated}", record.seconds))
     if sustained := record.sustained():
         say(f"  sustained for {SUSTAINED_SECONDS:.0f} s: {sustained:.3g} visibilities/s")
-    return run
+    return record
+
+
+def _require_exact_counts(cycle: Cycle, record: Record) -> None:
+    cycle.require_exact_counts(cycle.client.status(record.run), int(record.plan["facets"]))
+    say(f"{record.run}: counts exact")
 
 
 def _require(error: float) -> None:
+    say(f"error {error:.1e}")
     if not error <= PROMISED_ERROR:
         sys.exit("An answer is wrong, so its time does not count.")
 

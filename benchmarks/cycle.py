@@ -3,6 +3,7 @@
 import time
 from dataclasses import dataclass, replace
 from fractions import Fraction
+from functools import cached_property
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from skyfacet.client import Client, RunOptions, RunStatus, new_id
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.models import Model, upload_model
 from skyfacet.client.results import RemoteImage
+from skyfacet.data.chunks import Tally
 
 MIB = 2**20
 
@@ -93,9 +95,13 @@ class Cycle:
     def timing(self, step: str, seconds: float, error: float | None = None) -> Timing:
         return Timing(step, self.simulation.visibilities, seconds, self.cores, error)
 
+    @cached_property
+    def _sent(self) -> Tally:
+        return self.simulation.tally()
+
     def require_exact_counts(self, run: RunStatus, facets: int) -> None:
         """An error of 1e-6 cannot show one lost chunk among millions, but the manifest can."""
-        manifest, sent = self.client.manifest(run.id), self.simulation.tally()
+        manifest, sent = self.client.manifest(run.id), self._sent
         if (observation := self.client.observation(self.name)).senders:  # each cuts its own files
             last = self.client.ingest_progress(observation).deliveries[-1]
             sent = replace(sent, chunks=last.indices.stop)
@@ -131,6 +137,11 @@ class Cycle:
                 f"{kind.replace('_', ' ')} peak {peak / MIB:.0f} MiB, plan {planned / MIB:.0f},"
                 f" cap {cap / MIB:.0f}{' OVER THE PLAN' if peak > planned else ''}"
             )
+        if read := found["cache_read_bytes"] + found["store_read_bytes"]:
+            share = found["cache_read_bytes"] / read
+            lines.append(f"read {read / 1e9:.1f} GB, of which {share:.0%} from the nodes' caches")
+        cores = found["coordinator_cpu_seconds"] / seconds
+        lines.append(f"the coordinator took {cores:.2f} cores")
         mishaps = ("units_replayed", "units_speculated", "facets_moved", "facets_restored")
         lines += [f"{name.replace('_', ' ')}: {found[name]:g}" for name in mishaps if found[name]]
         return "\n".join(f"  {line}" for line in [*lines, *run.warnings])

@@ -59,10 +59,10 @@ class Answers(httpx.HTTPTransport):
 class Crowd:
     """All users send the same data under their own names, so one reference checks every run."""
 
-    def __init__(self, cluster: LocalCluster, client: Client, recipe: SimulationRecipe) -> None:
+    def __init__(self, client: Client, recipe: SimulationRecipe) -> None:
         self.answers = Answers()
         self.offered = itertools.count()
-        self._home, self._client = cluster.home, client
+        self._client = client
         self._cycle = cycle = Cycle(client, recipe, RunOptions())
         self._chunks = list(generated(cycle.simulation))
         pixels, self._image = dense_model(recipe), cycle.simulation.image
@@ -85,7 +85,8 @@ class Crowd:
 
     def user(self, rate: float, seconds: float, name: str) -> list[str]:
         """Returns the runs that were acknowledged. The last reads what this user ingested."""
-        connect = partial(Client, home=self._home, owner=name, transport=self.answers)
+        locate = self._client.connection.locate
+        connect = partial(Client, locate=locate, owner=name, transport=self.answers)
         patient, hasty, runs = connect(patience=600), connect(patience=0), []
         with ThreadPoolExecutor(1) as background:
             ingest = background.submit(self._ingest, patient, name)
@@ -157,7 +158,7 @@ def overload(
     """Prints the figures, and yields what went wrong."""
     cluster.await_engine(cluster.nodes())
     with Client(home=cluster.home) as client, peak_memory(cluster) as peaks:
-        crowd = Crowd(cluster, client, recipe)
+        crowd = Crowd(client, recipe)
         capacity, began = crowd.capacity(), time.monotonic()
         user = partial(crowd.user, times * capacity / users, seconds)
         accepted = list(in_threads(user, (f"user{number}" for number in range(users)), users))

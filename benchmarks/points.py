@@ -20,19 +20,18 @@ from skyfacet.simulate import Simulation
 from skyfacet.simulate.skies import SOURCE, Sky
 
 _INSIDE = 4  # random pixels of each facet
-_ROWS_AT_ONCE = 2**18
+_ROWS_AT_ONCE = 2**13
 _CHUNKS, _ROWS_OF_CHUNK = 200, 4
 
 
 @dataclass(frozen=True)
-class FacetSample:
-    """Some pixels of one facet of a run, and what they should be. The last are the random ones."""
+class Sample:
+    """One machine's share of the check of one image, at the `landmarks` of every facet."""
 
     run: str
-    facet: int
-    facets: int
-    found: list[float]
-    truth: list[float]
+    share: tuple[int, int]
+    found: dict[int, list[float]]  # the image's pixels, for this share of the facets
+    sums: list[float]  # at all the pixels, over this share of the rows; and last, the weights' sum
 
 
 def landmarks(
@@ -50,47 +49,53 @@ def landmarks(
     return np.concatenate([sources, corners, chosen]).T
 
 
-def sample_facets(client: Client, run: str, share: tuple[int, int]) -> list[FacetSample]:
-    """Share (i, n) is every n-th facet from facet i on, and only those tiles are fetched."""
+def sample_image(client: Client, run: str, share: tuple[int, int]) -> Sample:
+    """Share (i, n) fetches every n-th facet, and adds up every n-th block of rows."""
     recipe = client.observation(client.status(run).observation).recipe
     if recipe is None or (preset := simulation_of(recipe).preset).noise or preset.extended:
         raise BadInputError("The closed form needs a simulation with noise=0 and extended=0.")
     simulation, image = simulation_of(recipe), RemoteImage(client, run)
     count, tile = len(image.info.tiles), image.info.tile
-    facets = range(share[0], count, share[1])
-    if not facets:
-        return []
-    rng = np.random.default_rng([recipe.seed, *share])
-    pixels = [landmarks(simulation, tile, facet, rng) for facet in facets]
-    means = _means(recipe.model_dump_json(), *map(tuple, np.hstack(pixels).tolist()))
-    truths = np.split(means, np.cumsum([len(y) for y, _ in pixels])[:-1])
-    samples = []
-    for facet, (y, x), truth in zip(facets, pixels, truths, strict=True):
-        found = image.tile(*divmod(facet, image.tiles_per_side))[y % tile, x % tile]
-        samples.append(FacetSample(run, facet, count, found.tolist(), truth.tolist()))
-    return samples
+    rng = np.random.default_rng(recipe.seed)
+    pixels = [landmarks(simulation, tile, facet, rng) for facet in range(count)]
+    sums = _sums(recipe.model_dump_json(), *map(tuple, np.hstack(pixels).tolist()), share)
+    found = {}
+    for facet in range(share[0], count, share[1]):
+        y, x = pixels[facet] % tile
+        found[facet] = image.tile(*divmod(facet, image.tiles_per_side))[y, x].tolist()
+    return Sample(run, share, found, sums)
 
 
-def image_errors(samples: list[FacetSample]) -> tuple[float, float]:
+def image_errors(samples: list[Sample]) -> tuple[float, float]:
     """Over all of one run's pixels, and over the faint random ones, which sources would hide."""
-    if sorted(each.facet for each in samples) != list(range(samples[0].facets)):
-        raise BadInputError(f"Run {samples[0].run} needs one sample of every facet.")
+    count = samples[0].share[1]
+    if sorted(each.share for each in samples) != [(number, count) for number in range(count)]:
+        raise BadInputError(f"Run {samples[0].run} needs one sample from each of {count} shares.")
+    by_facet = sorted(facet for each in samples for facet in each.found.items())
+    found = np.concatenate([pixels for _, pixels in by_facet])
+    sums = np.sum([each.sums for each in samples], axis=0)
+    truth = sums[:-1] / sums[-1]
+    faint = np.cumsum([len(pixels) for _, pixels in by_facet])[:, None] - 1 - np.arange(_INSIDE)
+    return reference.error(found, truth), reference.error(found[faint], truth[faint])
 
-    def error(part: slice) -> float:
-        found = np.concatenate([each.found[part] for each in samples])
-        return reference.error(found, np.concatenate([each.truth[part] for each in samples]))
 
-    return error(slice(None)), error(slice(-_INSIDE, None))
+def lone_source_error(client: Client, run: str, simulation: Simulation) -> float:
+    """Of the one pixel that is known whatever the weights: a lone source's, which is its flux."""
+    [y], [x], [flux] = simulation.sky.points
+    image = RemoteImage(client, run)
+    tile = image.info.tile
+    return reference.error(image.tile(y // tile, x // tile)[y % tile, x % tile], flux)
 
 
 @cache
-def _means(recipe_json: str, y: tuple[int, ...], x: tuple[int, ...]) -> np.ndarray:
+def _sums(
+    recipe_json: str, y: tuple[int, ...], x: tuple[int, ...], share: tuple[int, int]
+) -> list[float]:
     """Kept, because repeats of a run are checked at the same pixels."""
     recipe = SimulationRecipe.model_validate_json(recipe_json)
-    rows = simulation_of(recipe).tracks.rows
+    starts = range(0, simulation_of(recipe).tracks.rows, _ROWS_AT_ONCE)[share[0] :: share[1]]
     work = partial(_row_sums, recipe, np.array([y, x]))
-    sums = sum(in_processes(work, range(0, rows, _ROWS_AT_ONCE), usable_cores()))
-    return sums[:-1] / sums[-1]
+    return sum(in_processes(work, starts, usable_cores()), np.zeros(len(y) + 1)).tolist()
 
 
 def _row_sums(recipe: SimulationRecipe, pixels: np.ndarray, start: int) -> np.ndarray:
@@ -118,6 +123,14 @@ class SparseModel:
         sources["y"], sources["x"], sources["flux"] = y, x, rng.integers(1, 129, len(y)) / 128
         self._sky = Sky(simulation.image, sources)
         self.model = Model(simulation.image, self._sky.model)
+
+    def noted_error(self, notes: np.ndarray) -> float:
+        """Of the samples that `benchmarks.dropping` has noted, by the direct sum."""
+        image, scaled = self._simulation.image, notes["uvw"] * notes["frequency"][:, None]
+        truth = reference.direct_predict(
+            scaled, np.ones(1), image.size, image.pixel, *self._sky.points
+        )
+        return reference.error(notes["value"], truth[:, 0])
 
     def error(self, client: Client, run: str) -> float:
         """Of a few rows of many chunks, by the direct sum."""

@@ -1,8 +1,9 @@
-"""Forty users with uneven demand share a local cluster. Exits with 1 if any is let down.
+"""Forty users with uneven demand share a cluster. Exits with 1 if any is let down.
 
 Each has their own token. One queues large runs, a few keep many small ones queued, and the rest
 submit one now and then. All the while each asks for a run's status twice a second, and lists the
 queue every five, with thousands of old runs in the catalog. Every answer is checked.
+It uses the cluster at SKYFACET_URL, with no old runs, or else starts one here.
 """
 
 import argparse
@@ -26,7 +27,7 @@ from benchmarks.checks import PROMISED_ERROR, SpotCheck
 from benchmarks.cycle import Cycle
 from benchmarks.overload import Crowd
 from skyfacet.api.schemas import SimulationRecipe
-from skyfacet.catalog import MAX_KEYS
+from skyfacet.catalog import MAX_KEYS, Catalog
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.parallel import in_threads
 from skyfacet.state.records import Run
@@ -66,8 +67,8 @@ def watch(url: str, tokens: list[str], run: str, seconds: float) -> dict[str, li
 
     def poll(token: str) -> None:
         with Client(url, token) as client:
-            urls = [node.url for node in client.nodes()]
-        with Client(random.choice(urls), token) as client:
+            urls = [node.url for node in client.nodes() if node.url]
+        with Client(",".join(random.sample(urls, len(urls))), token) as client:
             end, queued = time.monotonic() + seconds, [run]
             for number in itertools.count(random.randrange(POLLS_PER_LISTING)):
                 time.sleep(random.uniform(0, 2 * POLL_SECONDS))
@@ -98,22 +99,23 @@ def keep_submitting(crowd: Crowd, client: Client, pause: float, end: float) -> l
     return done
 
 
-def share(cluster: LocalCluster, large: SimulationRecipe, load: Load) -> Iterator[str]:
+def share(
+    admin: Client, catalog: Catalog | None, large: SimulationRecipe, load: Load
+) -> Iterator[str]:
     """Prints the figures, and yields what went wrong. Speed is printed, and not judged."""
-    cluster.await_engine(cluster.nodes())
-    url, admin = cluster.urls[0], Client(home=cluster.home)
-    crowd = Crowd(
-        cluster, admin, SimulationRecipe(preset="standin", seed=large.seed, options=SMALL)
-    )
+    url = ",".join(admin.connection.locate().urls)
+    crowd = Crowd(admin, SimulationRecipe(preset="standin", seed=large.seed, options=SMALL))
     cycle = Cycle(admin, large, RunOptions())
     admin.simulate(large.preset, "large", seed=large.seed, options=large.options, streamed=True)
     alone = [admin.wait(crowd.submit(admin, "common", 1)) for _ in range(3)][-1]
-    runs = Runs(cluster.catalog, None)
-    make_history(runs, runs.get(alone.id), load.old_runs)
+    if catalog:
+        runs = Runs(catalog, None)
+        make_history(runs, runs.get(alone.id), load.old_runs)
     names = [admin.users.add(f"user{number}").name for number in range(load.users)]
     tokens = [admin.users.issue(name).token for name in names]
     hog, *others = (Client(url, token, patience=600) for token in tokens)
 
+    print("the users begin", flush=True)
     hogged = [hog.invert("large", cycle.simulation.image).id for _ in range(LARGE_RUNS)]
     busy = [(client, 0.0) for client in others[:BUSY_USERS]] * BUSY_RUNS
     light = [(client, min(PAUSE_SECONDS, load.seconds / 2)) for client in others[BUSY_USERS:]]
@@ -153,11 +155,17 @@ def _summarise(what: str, values: list[float], unit: str) -> None:
 def main(arguments: argparse.Namespace) -> None:
     for recipe in setting.recipes(arguments):
         with ExitStack() as stack:
-            home = stack.enter_context(setting.scratch(arguments))
-            catalog = stack.enter_context(EtcdCluster(home)).url if arguments.etcd else None
-            stack.enter_context(setting.local_service(arguments, home, catalog))
             load = Load(arguments.users, arguments.seconds, arguments.old_runs)
-            problems = list(share(LocalCluster(home, catalog), recipe, load))
+            if os.environ.get("SKYFACET_URL"):
+                admin, catalog = stack.enter_context(Client()), None
+            else:
+                home = stack.enter_context(setting.scratch(arguments))
+                etcd = stack.enter_context(EtcdCluster(home)).url if arguments.etcd else None
+                admin = stack.enter_context(setting.local_service(arguments, home, etcd))
+                cluster = LocalCluster(home, etcd)
+                cluster.await_engine(cluster.nodes())
+                catalog = cluster.catalog
+            problems = list(share(admin, catalog, recipe, load))
         print(f"load average {os.getloadavg()[0]:.0f}", flush=True)
         if problems:
             sys.exit("\n".join(problems))
