@@ -18,6 +18,7 @@ from typing import Any
 
 from skyfacet.coordinator.inheritance import InheritedJobs
 from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
+from skyfacet.scheduler.attention import Attention
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR, AdaptivePingTimeout
@@ -43,9 +44,11 @@ REPLACEMENT_SECONDS = 5.0
 """The longest that facets wait for a replacement facet worker on a node that is otherwise well."""
 
 GRIDDER_PINGS_PER_SECOND = 50
-NODE_PINGS_PER_SECOND = 250
 NODE_PING_SECONDS = 0.5
 """The seconds between pings of each facet worker, which stands for its node."""
+
+LONGEST_REST = 4.0
+"""The seconds after which a node that is seldom checked may turn out to need it more often."""
 
 LATE_SECONDS = 1.0
 """Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
@@ -54,7 +57,6 @@ PROBE_SECONDS = 3.0
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 
 LINK_SECONDS = 1.0
-LINK_TIMINGS_PER_SECOND = 50
 LINK_PEERS = 3
 """The number of other nodes that a node times its link with, since each pair keeps a connection."""
 
@@ -119,6 +121,7 @@ class WorkerFleet:
         self.facet_workers: set[Worker] = set()
         self.speeds = SlowWorkerDetector()
         self.links = SlowLinkDetector()
+        self.attention = Attention()
         self.busy = False
         """Whether any pass is under way. Links are timed only then."""
         self.deposed = False
@@ -331,11 +334,16 @@ class WorkerFleet:
             if gridders and not pings:
                 self._spawn(self._second_opinion(gridders[0]))
             elif (not pings or now > min(pings) + LATE_SECONDS) and self._silence.is_lost(
-                worker.node, since, self._heard, now
+                worker.node, since, self._last_heard(worker), now
             ):
                 for each in (worker, *gridders):
                     self._retire(each, f"its node was silent for {now - since:.1f} s")
                 self._replacing.pop(worker.node, None)
+
+    def _last_heard(self, suspect: Worker) -> dict[str, float]:
+        """Return when a node last answered, and when each of those that are pinged often did."""
+        nodes = {each.node for each in (suspect, *self.attention.close)}
+        return {node: when for node, when in self._heard.items() if node in nodes}
 
     async def _second_opinion(self, gridder: Worker) -> None:
         with suppress(WorkerLostError):
@@ -500,9 +508,15 @@ class WorkerFleet:
         self._spawn(self._keep_probing(worker))
         self._spawn(self._keep_timing_link(worker))
         while True:
-            nodes = len(self.facet_workers)
-            await asyncio.sleep(max(NODE_PING_SECONDS, nodes / NODE_PINGS_PER_SECOND))
+            await self._rest(worker, NODE_PING_SECONDS)
             await self._ping(worker)
+
+    async def _rest(self, worker: Worker, shortest: float) -> None:
+        """Wait until a facet worker's next check is due, which is sooner once it takes a facet."""
+        rested = 0.0
+        while (left := shortest * self.attention.slowness(worker) - rested) > 1e-3:
+            await asyncio.sleep(step := min(left, LONGEST_REST))
+            rested += step
 
     async def _keep_probing(self, worker: Worker) -> None:
         with suppress(WorkerLostError):
@@ -522,8 +536,9 @@ class WorkerFleet:
         node, turns, doubts = host.node, count(), 0
         while host in self._members:
             doubts = doubts + 1 if self.links.needs_retiming(node) else 0
-            period = max(LINK_SECONDS, len(self.facet_workers) / LINK_TIMINGS_PER_SECOND)
-            await asyncio.sleep(0 if 0 < doubts < 2 * LINK_PEERS else period)
+            await (
+                asyncio.sleep(0) if 0 < doubts < 2 * LINK_PEERS else self._rest(host, LINK_SECONDS)
+            )
             if not (self.busy or node in self.links.slow) or len(self.facet_workers) < LINK_PEERS:
                 continue
             ring = sorted(self.facet_workers)

@@ -221,6 +221,8 @@ class Coordinator:
             if self._heartbeat:
                 self._heartbeat.touch()
             self._fleet.busy = bool(self._passes)
+            hosts = {host for each in self._passes for host in each.schedule.facets.counts()}
+            self._fleet.attention.update(self._fleet.facet_workers, hosts)
             self._fleet.tick()
             self._share()
             self._admit()

@@ -19,6 +19,7 @@ from skyfacet.coordinator.passes.base import (
 from skyfacet.errors import DamagedError
 from skyfacet.operations.base import Job, PassResults, Reduce
 from skyfacet.planning import Plan
+from skyfacet.planning.units import UNHURRIED_GRIDDERS
 from skyfacet.scheduler.invert import (
     FinishFacetOrder,
     InvertSchedule,
@@ -39,6 +40,7 @@ from skyfacet.workers.gridder import Gridder
 UNPACED_HOSTS = 16
 PERIOD_PER_HOST = 0.04
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
+Among very many gridders, every host counts.
 Nothing is held back while no unit is being gridded, as at the end of a pass."""
 
 
@@ -123,7 +125,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         tickets, unanswered = count(), dict[int, UnitOffer]()
         with suppress(WorkerLostError):
             while self.schedule.backlog[host]:
-                period = max(0, len(self._collecting) - UNPACED_HOSTS) * PERIOD_PER_HOST
+                unpaced = UNPACED_HOSTS if len(self._fleet.gridders) <= UNHURRIED_GRIDDERS else 0
+                period = max(0, len(self._collecting) - unpaced) * PERIOD_PER_HOST
                 due = asyncio.get_running_loop().time() + period
                 offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
                 unanswered |= offers

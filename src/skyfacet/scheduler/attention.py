@@ -1,0 +1,35 @@
+"""How often the coordinator checks on each node, so that the checks cost the same at any size.
+
+A pass stands still while a node that holds one of its facets is silent, so those nodes are checked
+often. Any other node holds only a few units, and can be missed for longer.
+"""
+
+import heapq
+from collections.abc import Set
+
+from skyfacet.scheduler.messages import Worker
+
+CLOSE_NODES = 32
+"""So many nodes are checked at the full rate. If more than that hold facets, they share it."""
+
+OTHER_NODES = 12
+"""All the other nodes together get as many checks as so many would at the full rate."""
+
+
+class Attention:
+    """The choice of the facet workers that are checked often. Each stands for its node."""
+
+    def __init__(self) -> None:
+        self.close: Set[Worker] = set()
+        self._others: Set[Worker] = set()
+
+    def update(self, workers: Set[Worker], hosts: Set[Worker]) -> None:
+        """Choose the `hosts` of facets, and as many more of the `workers` as there is room for."""
+        close = workers & hosts
+        self.close = close | set(heapq.nsmallest(CLOSE_NODES - len(close), workers - close))
+        self._others = workers - self.close
+
+    def slowness(self, worker: Worker) -> float:
+        """Return the time between checks of this worker, as a multiple of the shortest."""
+        shares = len(self.close) / CLOSE_NODES
+        return max(1.0, shares, len(self._others) / OTHER_NODES if worker in self._others else 0)
