@@ -329,7 +329,7 @@ class WorkerFleet:
         if now > since + self._silence.limit(worker.node, WORKER_FLOOR, now):
             self._retire(worker, f"it was silent for {now - since:.1f} s")
         elif worker in self.facet_workers:
-            gridders = sorted(each for each in self.gridders if each.node == worker.node)
+            gridders = self._gridders_on(worker.node)
             pings = [at for each in gridders if (at := self._members[each].pinged) is not None]
             if gridders and not pings:
                 self._spawn(self._second_opinion(gridders[0]))
@@ -339,6 +339,9 @@ class WorkerFleet:
                 for each in (worker, *gridders):
                     self._retire(each, f"its node was silent for {now - since:.1f} s")
                 self._replacing.pop(worker.node, None)
+
+    def _gridders_on(self, node: str) -> list[Worker]:
+        return sorted(each for each in self.gridders if each.node == node)
 
     def _last_heard(self, suspect: Worker) -> dict[str, float]:
         """Return when a node last answered, and when each of those that are pinged often did."""
@@ -548,11 +551,11 @@ class WorkerFleet:
             peer = ring[(ring.index(host) + 1 + turn % min(LINK_PEERS, len(ring) - 1)) % len(ring)]
             if self._addresses[peer.node] == self._addresses[node]:
                 continue  # there is no link between two nodes of one machine
-            staff = [host, *sorted(each for each in self.gridders if each.node == node)]
+            staff = [host, *self._gridders_on(node)] if doubts else [host]
             timer = staff[doubts % len(staff)]
             with suppress(WorkerLostError):
                 timing = await self.call(timer, CEILING, WorkerActor.time_link, peer.name)
                 now = self._clock.now()
                 if host in self._members and self.links.record(node, peer.node, timing, now):
-                    for worker in staff:
+                    for worker in (host, *self._gridders_on(node)):
                         self._retire(worker, "its node's link is slow")

@@ -14,6 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
+from itertools import count
 from typing import Any
 
 from skyfacet.catalog import MAX_KEYS
@@ -58,6 +59,10 @@ EMPTY_QUEUE_SECONDS = 0.01
 """With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
 
 TICK_SECONDS = 0.25
+GRIDDERS_PER_TICK = 500
+"""A gridder is offered a unit whenever it ends one. Besides that, all of them are looked over, at
+about this many for each tick."""
+
 NODES_SECONDS = 0.5
 USE_SECONDS = 10.0
 """The seconds between commits of each owner's usage, which is the most a new leader can lose."""
@@ -217,6 +222,7 @@ class Coordinator:
             await asyncio.sleep(rest)
 
     async def _tick(self) -> None:
+        ticks = count()
         while True:
             if self._heartbeat:
                 self._heartbeat.touch()
@@ -230,7 +236,8 @@ class Coordinator:
             for each in self._passes:
                 with each.contain_errors():
                     each.tick()
-            self._dispatch_to_all_gridders()
+            if next(ticks) % max(1, len(self._fleet.gridders) // GRIDDERS_PER_TICK) == 0:
+                self._dispatch_to_all_gridders()
             await asyncio.sleep(TICK_SECONDS)
 
     async def _keep_standing(self) -> None:
