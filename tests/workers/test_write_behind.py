@@ -47,7 +47,7 @@ def test_no_chunk_is_overwritten_while_it_waits(tmp_path):
         store.permits.release(len(shapes))
     refs, ranges = zip(*(each.result() for each in writer.objects), strict=True)
     assert len(refs) < len(shapes) / 4 and all(read(store, ref) for ref in refs)
-    for index, (number, start, size, checksum) in enumerate(chain(*ranges)):
+    for index, (number, start, size, checksum, _) in enumerate(chain(*ranges)):
         values = np.frombuffer(read(store, Ref(refs[number].key, size, checksum), start), "<c8")
         assert values.size == np.prod(shapes[index]) and (values == index + 1j).all()
     assert index == len(shapes) - 1

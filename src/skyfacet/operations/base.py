@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.catalog import Catalog
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.planning.faceting import FINEST_ACCURACY
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.state.records import Observation, decode
@@ -319,6 +320,7 @@ class Map(Operation):
     MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("visibilities",)
 
     model: Input
+    accuracy: float = FINEST_ACCURACY  # which bounds the error of storing them in fewer bytes
 
     @abstractmethod
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:

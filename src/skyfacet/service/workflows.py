@@ -93,7 +93,8 @@ class WorkflowBuilder:
             ImageData(observation, self._context.source(observation)),
         )
         data = self._dataset(whole, model.geometry, None)
-        return Prediction(data=data, model=self.documents.image("model", model))
+        stored = self.documents.image("model", model)
+        return Prediction(data=data, model=stored, accuracy=new.options.accuracy)
 
     def _solve_workflow(self, new: NewSolve) -> Calibrate:
         self.observation = self._context.observations.get(new.observation)

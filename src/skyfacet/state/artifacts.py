@@ -74,13 +74,14 @@ class StoredGains:
 
 class ChunkRange(NamedTuple):
     """The byte range of a stored object that holds a predicted chunk, as complex64
-    [row, channel].
+    [row, channel] or in the form of `skyfacet.state.packing`.
     """
 
     object: int  # its place in the `refs` of its `ChunkIndex`
     start: int  # bytes
     size: int
     checksum: str
+    packed: bool = False
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.errors import DamagedError
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import ChunkIndex
+from skyfacet.state.packing import unpack
 from skyfacet.state.records import decode
 from skyfacet.store import Ref, Store, read
 
@@ -84,8 +85,10 @@ class PredictedChunks:
 
         def values_at(place: int) -> memoryview:
             unit = self._unit_at(place)
-            number, start, size, checksum = indices[unit].ranges[place - self._edges[unit]]
-            return read(store, Ref(indices[unit].refs[number].key, size, checksum), start)
+            found = indices[unit].ranges[place - self._edges[unit]]
+            ref = Ref(indices[unit].refs[found.object].key, found.size, found.checksum)
+            data = read(store, ref, found.start)
+            return unpack(data).data.cast("B") if found.packed else data
 
         members = self._places_in_plan(index)
         if members[0][1] is None:

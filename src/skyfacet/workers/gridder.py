@@ -27,6 +27,7 @@ from skyfacet.operations.base import (
     Reduce,
     Rewrite,
     RewriteUnit,
+    Visibilities,
 )
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.runtime import served_by_thread_pool
@@ -39,6 +40,7 @@ from skyfacet.scheduler.messages import (
     WorkAbandonedError,
     WorkerHoldings,
 )
+from skyfacet.state import packing
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.records import encode
 from skyfacet.state.runs import folder
@@ -272,6 +274,7 @@ class Gridder(WorkerActor[_State]):
         assert isinstance(operation, Map)
         with self._attempt(job, attempt, released, number) as (state, check):
             samplings = deque(each.sampling for each in self._open_chunks(state.source, chunks))
+            bandwidths = [packing.bandwidth(job.layout.image, each) for each in samplings]
             with self._core:
                 turn = _CoreUseTimer()
                 check()
@@ -283,8 +286,11 @@ class Gridder(WorkerActor[_State]):
                 indices = list(map(chunk_index, chunks))
                 writer = UnitWriter(self._behind, partial(_predicted_key, job, indices[0]))
                 arrays = unit.predict(model.images(), turn.waiting()(writer.next_chunk_array))
-                for _ in zip(indices, operation.produce(arrays), strict=True):
+                for cycles, values in zip(bandwidths, operation.produce(arrays), strict=True):
                     check()
+                    # On a local disk, writing all the bytes costs less than packing them.
+                    if self._store.remote:
+                        _pack_last_chunk(writer, values, cycles, operation.accuracy)
                 writer.flush()
                 spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
                 del unit, arrays  # the next unit needs its memory
@@ -368,6 +374,13 @@ class Gridder(WorkerActor[_State]):
             if id != job.id:
                 other.cache.clear()
         return self._reserve.workspace(job.layout, job.sample_bytes)
+
+
+def _pack_last_chunk(
+    writer: UnitWriter, values: Visibilities, cycles: float, accuracy: float
+) -> None:
+    if (packed := packing.pack(values, cycles, accuracy)) is not None:
+        writer.replace_last_chunk(packed)
 
 
 def _predicted_key(job: Job, index: int, kind: str = "predicted") -> str:

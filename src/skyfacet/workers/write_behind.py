@@ -30,6 +30,14 @@ class WrittenChunksObject(NamedTuple):
     ranges: list[ChunkRange]
 
 
+class _Span(NamedTuple):
+    """The bytes of a buffer that hold one chunk."""
+
+    start: int
+    stop: int
+    packed: bool = False
+
+
 class BackgroundWriter:
     """A writer of objects in the background, which holds at most `size` bytes. For one thread."""
 
@@ -50,7 +58,7 @@ class BackgroundWriter:
         return memory[-memory.ctypes.data % mmap.PAGESIZE :][:size]
 
     def write(
-        self, key: str, number: int, buffer: NDArray[np.uint8], spans: list[slice]
+        self, key: str, number: int, buffer: NDArray[np.uint8], spans: list[_Span]
     ) -> Future[WrittenChunksObject]:
         """Begin to write the chunks at these spans of a buffer, as object `number` of a unit."""
         end = _whole_pages(spans[-1].stop)
@@ -83,7 +91,7 @@ class UnitWriter:
         self.objects: list[Future[WrittenChunksObject]] = []
         self._behind, self._new_key = behind, new_key
         self._buffer = _NO_BUFFER
-        self._spans: list[slice] = []
+        self._spans: list[_Span] = []
 
     def next_chunk_array(self, shape: tuple[int, int]) -> NDArray[np.complex64]:
         """Return the [row, channel] array for the next chunk. Its contents are arbitrary."""
@@ -91,8 +99,14 @@ class UnitWriter:
         if start + size > len(self._buffer):
             self.flush()
             self._buffer, start = self._behind.buffer(max(OBJECT_BYTES, _whole_pages(size))), 0
-        self._spans.append(slice(start, start + size))
-        return self._buffer[self._spans[-1]].view("<c8").reshape(shape)
+        self._spans.append(_Span(start, start + size))
+        return self._buffer[start : start + size].view("<c8").reshape(shape)
+
+    def replace_last_chunk(self, packed: NDArray[np.uint8]) -> None:
+        """Store this packed form of the last chunk in its place. It must be no larger."""
+        start = self._spans[-1].start
+        self._spans[-1] = _Span(start, start + len(packed), packed=True)
+        self._buffer[start : start + len(packed)] = packed
 
     def flush(self) -> None:
         """Start writing the chunks that have been gathered so far, as one object."""
@@ -104,9 +118,12 @@ class UnitWriter:
 
 
 def _put(
-    store: Store, key: str, number: int, data: memoryview, spans: list[slice]
+    store: Store, key: str, number: int, data: memoryview, spans: list[_Span]
 ) -> WrittenChunksObject:
-    ranges = [ChunkRange(number, at.start, at.stop - at.start, checksum(data[at])) for at in spans]
+    ranges = [
+        ChunkRange(number, start, stop - start, checksum(data[start:stop]), packed)
+        for start, stop, packed in spans
+    ]
     return WrittenChunksObject(write(store, key, data), ranges)
 
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from skyfacet.operations import Predict
 from skyfacet.operations.base import Dataset, Input
+from skyfacet.planning.faceting import FINEST_ACCURACY
 from skyfacet.workflows.base import StepHistory, Workflow
 
 
@@ -13,6 +14,7 @@ class Prediction(Workflow):
 
     data: Dataset
     model: Input
+    accuracy: float = FINEST_ACCURACY
 
     def steps(self, history: StepHistory) -> None:
-        history.run("predict", Predict(model=self.model), self.data)
+        history.run("predict", Predict(model=self.model, accuracy=self.accuracy), self.data)

@@ -1,0 +1,63 @@
+"""A packed chunk is smaller and within its tolerance, and whatever would not be is left plain."""
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.state import packing
+
+IMAGE = ImageGeometry(4096, 2e-5)
+CORNER = [0], [0], [1.0]
+
+
+def predicted(channels: int, sky: tuple, rows: int = 600) -> tuple[np.ndarray, float]:
+    """Rows that turn by about a tenth of a cycle a channel at most, and their bandwidth."""
+    frequencies = 1e9 + 1e5 * np.arange(channels)
+    uvw = np.random.default_rng(channels).uniform(-1.2, 1.2, (rows, 3)) * SPEED_OF_LIGHT / 1e5
+    values = reference.direct_predict(uvw, frequencies, IMAGE.size, IMAGE.pixel, *sky)
+    sampling = Sampling(uvw, frequencies, np.arange(rows), 0)
+    return values.astype(np.complex64), packing.bandwidth(IMAGE, sampling)
+
+
+@pytest.mark.parametrize("channels", [63, 128, 129, 641])
+@pytest.mark.parametrize("dense", [False, True])
+def test_a_model_s_visibilities_are_halved_within_the_tolerance(channels: int, dense: bool) -> None:
+    rng = np.random.default_rng(0)
+    sky = (*rng.integers(IMAGE.size, size=(2, 20)), rng.standard_normal(20)) if dense else CORNER
+    values, cycles = predicted(channels, sky)
+    packed = packing.pack(values, cycles, 1e-6)
+    assert packed is not None and len(packed) < 0.52 * values.nbytes and len(packed) % 8 == 0
+    assert reference.error(packing.unpack(packed.data), values) <= packing.ERROR_SHARE * 1e-6
+
+
+@pytest.mark.parametrize("spoilt", [0, 1e-3, np.nan, np.inf])
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_one_sample_that_does_not_fit_leaves_the_chunk_plain(spoilt: float) -> None:
+    values, cycles = predicted(200, CORNER)
+    values[-1, -1] = spoilt and values[-1, -1] + spoilt
+    assert packing.pack(values, cycles, 1e-6) is None
+
+
+@pytest.mark.parametrize("scale", [1e-30, 1e25])
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_values_whose_squares_are_out_of_range_are_left_plain(scale: float) -> None:
+    values, cycles = predicted(200, CORNER)
+    assert packing.pack(values * np.float32(scale), cycles, 1e-6) is None
+
+
+def test_a_wrong_bandwidth_or_a_finer_accuracy_leaves_the_chunk_plain() -> None:
+    values, cycles = predicted(200, CORNER)
+    assert packing.pack(values, cycles / 2, 1e-6) is None
+    assert packing.pack(values, cycles, 1e-8) is None
+
+
+@pytest.mark.parametrize(("rows", "channels"), [(600, 1), (600, 4), (1, 200)])
+def test_a_chunk_with_nothing_to_gain_is_left_plain(rows: int, channels: int) -> None:
+    assert packing.pack(*predicted(channels, CORNER, rows), 1e-6) is None
+
+
+def test_an_empty_model_unpacks_to_zeros() -> None:
+    packed = packing.pack(np.zeros((600, 200), np.complex64), 0.1, 1e-6)
+    assert packed is not None and not packing.unpack(packed.data).any()
