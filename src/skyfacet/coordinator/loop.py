@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
-from pathlib import Path
 from itertools import count
+from pathlib import Path
 from typing import Any
 
 from skyfacet.catalog import MAX_KEYS
