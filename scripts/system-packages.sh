@@ -42,6 +42,8 @@ if [ "$1" = test-tools ]; then
     need unshare util-linux
     need mount mount
     ls /usr/lib/*/faketime/libfaketimeMT.so.1 >/dev/null 2>&1 || missing="$missing libfaketime"
+    [ -e /usr/share/casacore/data/geodetic/Observatories ] ||
+        missing="$missing casacore-data-observatories" # for DP3
 fi
 if [ -z "$missing" ] && has_python; then
     exit 0

@@ -7,7 +7,6 @@ import shutil
 import numpy as np
 import pytest
 from astropy.io import fits
-from casacore.tables import table
 from scipy.optimize import least_squares
 
 from skyfacet import __version__, reference
@@ -19,14 +18,9 @@ from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.weighted import gaussian
-from tests.support.wsclean import WSCLEAN_ERROR, assert_same_sky, wsclean
+from tests.support.wsclean import WSCLEAN_ERROR, assert_same_sky, column, wsclean
 
 SIZE = 256
-
-
-def column(path, name):
-    with table(str(path), ack=False) as main:
-        return main.getcol(name)
 
 
 @pytest.mark.filterwarnings("ignore::astropy.wcs.FITSFixedWarning")

@@ -97,7 +97,7 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
     ("change", "message"),
     [
         ({"pixels": np.where(np.eye(50, k=3), np.nan, 0)}, "NaN.*x = 3, y = 0"),
-        ({"pixels": PIXELS[:48]}, "50 by 48"),
+        ({"pixels": PIXELS[:48]}, "CRPIX1 = 26 and CRPIX2 = 25"),
         ({"pixels": PIXELS[:49, :49]}, "even"),
         ({"pixels": np.zeros((1, 3, 50, 50))}, "3 planes"),
         ({"pixels": np.zeros(50)}, "no image"),

@@ -104,9 +104,7 @@ def test_a_missing_chunk_leaves_the_earlier_model(tmp_path):
 
 def export_and_die(path, owner, method, calls):
     """Export with gain 2, and be killed just after so many calls of a method."""
-    owner = {"slabs": model._RowSorter, "target": model._TargetMeasurementSet, "table": table}[
-        owner
-    ]
+    owner = {"slabs": model.RowSorter, "target": model.TargetMeasurementSet, "table": table}[owner]
     original, countdown = getattr(owner, method), iter(range(calls - 1, -1, -1))
 
     def fatal(*arguments, **options):

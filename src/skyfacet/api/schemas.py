@@ -11,7 +11,7 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.options import Option
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Beam, ImageGeometry, Pointing, Stokes
+from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes
 from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
@@ -332,6 +332,9 @@ class NewPredict(RequestBody):
     owner: Owner
     observation: str
     model: Identifier = Field(description="The id of a model, or of a complete invert run.")
+    centre: Direction | None = Field(
+        default=None, description="The model's, in J2000 radians, if not the phase centre."
+    )
     options: RunOptions = Field(default_factory=RunOptions)
 
 

@@ -11,7 +11,7 @@ from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import display
-from skyfacet.client.options import AnyCleaning, Running, Selecting, Solving, Weights
+from skyfacet.client.options import AnyCleaning, Centred, Running, Selecting, Solving, Weights
 from skyfacet.errors import BadInputError
 
 if TYPE_CHECKING:
@@ -50,6 +50,7 @@ def invert(
     names: selecting.Names,
     *,
     size: sizing.Size = None,
+    height: sizing.Height = None,
     scale: sizing.Scale = None,
     selection: Selecting,
     channels_out: selecting.ChannelsOut = 1,
@@ -85,7 +86,7 @@ def invert(
     window = None if mask is None else model_named(mask, "mask")
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)
-        image = sizing.geometry(client, names, size, scale, stokes)
+        image = sizing.geometry(client, names, size, scale, stokes, height)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             run = client.invert(
@@ -119,6 +120,7 @@ def predict(
     name: Name,
     model: Sky,
     *,
+    centre: Centred,
     to_ms: outputs.ToMs = None,
     detach: Detach = False,
     options: Running,
@@ -134,7 +136,7 @@ def predict(
             outputs.check_ms_output(client, name, to_ms)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
-            run = client.predict(name, sky, options, update).id
+            run = client.predict(name, sky, options, update, centre=centre).id
         if detach:
             leave(run)
             return

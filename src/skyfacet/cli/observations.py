@@ -33,7 +33,7 @@ def ingest(
         list[Path],
         typer.Argument(
             metavar="OBS.ms...",
-            help="Or an MSv4 in Zarr. Several are sub-bands or stretches of one observation.",
+            help="Or MSv4, or UVFITS. Several are sub-bands or stretches of one observation.",
         ),
     ],
     name: NewName,

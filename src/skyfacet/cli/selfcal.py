@@ -25,6 +25,7 @@ def selfcal(
     names: selecting.Names,
     *,
     size: sizing.Size = None,
+    height: sizing.Height = None,
     scale: sizing.Scale = None,
     output: outputs.ImageOutput = None,
     count: Count = None,
@@ -53,9 +54,9 @@ def selfcal(
         parent = cycles.parent_named(client, origin) if origin else None
         chosen = cycles.cycles(count, final, solving, cycle or (), parent.cycle if parent else 0)
         if parent:
-            image = cycles.image_of(client, parent, size, wording.pixel(scale))
+            image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
         else:
-            image = sizing.geometry(client, names, size, scale)
+            image = sizing.geometry(client, names, size, scale, height=height)
         ensure_workers()
         run = client.selfcal(
             names,

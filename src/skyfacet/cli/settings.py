@@ -115,6 +115,12 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
         match name:
             case "pixel":
                 yield "scale", _format_angle(value)
+            case "size" if group.get("shape"):
+                yield from zip(("height", "size"), group["shape"], strict=True)
+            case "shape":
+                pass
+            case "centre":
+                yield name, [f"{each!r}rad" for each in value]
             case "taper":
                 yield name, _format_angle(value)
             case "scheme":

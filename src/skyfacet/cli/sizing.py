@@ -14,6 +14,9 @@ from skyfacet.data.sky import ImageGeometry
 Size = Annotated[
     int | None, typer.Option(help="Pixels along each side of the image. Default: suggested.")
 ]
+Height = Annotated[
+    int | None, typer.Option(help="Pixels from south to north, if not the same as --size.")
+]
 Scale = Annotated[
     str | None,
     typer.Option(metavar="ANGLE", help="A pixel's width, such as 2.5asec. Default: suggested."),
@@ -32,8 +35,9 @@ def geometry(
     size: int | None,
     scale: str | None,
     stokes: str | None = None,
+    height: int | None = None,
 ) -> ImageGeometry:
-    suggestion = client.suggest(names, size, wording.pixel(scale), stokes)
+    suggestion = client.suggest(names, size, wording.pixel(scale), stokes, height)
     if suggestion.reasons:
         print(*suggestion.reasons, f"Using {suggestion.options}.", sep="\n", file=sys.stderr)
     return suggestion.image

@@ -67,10 +67,14 @@ def parent_named(api: Api, text: str) -> Parent:
     return Parent.model_validate({"run": run, "cycle": cycle or good[-1]})
 
 
-def image_of(api: Api, parent: Parent, size: int | None, pixel: float | None) -> ImageGeometry:
+def image_of(
+    api: Api, parent: Parent, size: int | None, pixel: float | None, height: int | None = None
+) -> ImageGeometry:
     """Return a branched run's image geometry, taking a missing size or pixel from its parent."""
     own = ImageGeometry(**api.status(parent.run).provenance.settings["image"])
-    return ImageGeometry(own.size if size is None else size, own.pixel if pixel is None else pixel)
+    if size is None:
+        height, size = height or own.sides[0], own.sides[1]
+    return ImageGeometry.rectangle(size, height or size, own.pixel if pixel is None else pixel)
 
 
 def _with_settings(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:

@@ -23,7 +23,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.client.api import Api, new_id
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import ImageGeometry, Stokes, stokes_in, stokes_name
+from skyfacet.data.sky import Direction, ImageGeometry, Stokes, stokes_in, stokes_name
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -55,10 +55,19 @@ class Jobs(Api):
         size: int | None = None,
         pixel: float | None = None,
         stokes: str | None = None,
+        height: int | None = None,
     ) -> ImageSuggestion:
         """Suggest an image's size and scale for the observations, keeping whichever of them is
         given.
+
+        With a `height`, the image is not square, and `size` is its width.
         """
+        if height is not None:
+            if size is None:
+                raise BadInputError("An image's height needs its width: give --size too.")
+            square = self.suggest(names, max(size, height), pixel, stokes)
+            image = ImageGeometry.rectangle(size, height, square.image.pixel)
+            return ImageSuggestion(image, square.reasons)
         if size is not None and pixel is not None:
             return ImageSuggestion(ImageGeometry(size, pixel), ())
         return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
@@ -111,7 +120,7 @@ class Jobs(Api):
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
-        with self._model_uploader(name, options, progress, image) as stored:
+        with self._model_uploader(name, options, progress, image, selection.centre) as stored:
             new = NewInvert(
                 owner=self.owner,
                 observation=name,
@@ -151,7 +160,7 @@ class Jobs(Api):
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names))
         defaults = default_cycles(done=parent.cycle if parent else 0)
-        with self._model_uploader(name, options, progress, image) as stored:
+        with self._model_uploader(name, options, progress, image, selection.centre) as stored:
             new = NewSelfcal(
                 owner=self.owner,
                 observation=name,
@@ -188,12 +197,22 @@ class Jobs(Api):
         model: Model | str,
         options: RunOptions | None = None,
         progress: Progress | None = None,
+        *,
+        centre: Direction | None = None,
     ) -> RunStatus:
-        """Queue a run that predicts a model, which may be the id of a complete invert run."""
+        """Queue a run that predicts a model, which may be the id of a complete invert run.
+
+        `centre` is the model's, in J2000 radians, if it is not the phase centre. The visibilities
+        are always for the observation's own phase centre.
+        """
         options = options or RunOptions()
-        with self._model_uploader(name, options, progress) as stored:
+        with self._model_uploader(name, options, progress, None, centre) as stored:
             new = NewPredict(
-                owner=self.owner, observation=name, model=stored(model), options=options
+                owner=self.owner,
+                observation=name,
+                model=stored(model),
+                centre=centre,
+                options=options,
             )
             return self._queue(new)
 
@@ -215,7 +234,7 @@ class Jobs(Api):
         the `gains` of an earlier run, if one is named.
         """
         options = options or RunOptions()
-        with self._model_uploader(name, options, progress) as stored:
+        with self._model_uploader(name, options, progress, None, selection.centre) as stored:
             new = NewSolve(
                 owner=self.owner,
                 observation=name,
@@ -278,7 +297,8 @@ class Jobs(Api):
         name: str,
         options: RunOptions,
         progress: Progress | None,
-        image: ImageGeometry | None = None,
+        image: ImageGeometry | None,
+        centre: Direction | None,
     ) -> Iterator[Callable[[Model | str], str]]:
         """Yield a function that uploads a model and returns its id.
 
@@ -293,7 +313,7 @@ class Jobs(Api):
                 return model
             if image:
                 image.require_pixels_of(model.geometry)
-            sent.append(self._upload(name, model, options, progress))
+            sent.append(self._upload(name, model, options, progress, centre))
             return sent[-1]
 
         try:
@@ -307,11 +327,16 @@ class Jobs(Api):
             raise
 
     def _upload(
-        self, name: str, model: Model, options: RunOptions, progress: Progress | None
+        self,
+        name: str,
+        model: Model,
+        options: RunOptions,
+        progress: Progress | None,
+        centre: Direction | None,
     ) -> str:
         from skyfacet.client.models import upload_model
 
-        pointing = self.observation(name).pointing
+        pointing = self.observation(name).pointing.at(centre)
         if model.check_pointing:
             model.check_pointing(pointing)
         self.plan(name, model.geometry, options)  # to be refused before anything is stored

@@ -22,7 +22,7 @@ def lazy_dataset(image: RemoteImage) -> xarray.Dataset:
 class _LazyPixels(BackendArray):
     def __init__(self, image: RemoteImage) -> None:
         self._image = image
-        self.shape = (image.info.geometry.size,) * 2
+        self.shape = image.info.geometry.sides
         self.dtype = np.dtype(image.info.dtype)
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[np.floating]:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from itertools import product
 from numbers import Real
 from pathlib import Path
@@ -17,6 +18,7 @@ from skyfacet.client.parallel import Progress, in_threads, reporting
 from skyfacet.data.quantities import Written, angle
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
+from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:
@@ -39,15 +41,16 @@ class Model:
 
     @classmethod
     def from_array(cls, pixels: NDArray[np.floating], pixel: Written) -> Self:
-        """Make a model from a square [y, x] array and a pixel's width, with a unit or
+        """Make a model from a [y, x] array and a pixel's width, with a unit or
         in radians.
         """
-        if pixels.ndim != 2 or pixels.shape[0] != pixels.shape[1] or np.iscomplexobj(pixels):
-            raise BadInputError("Give the model as a real, square [y, x] array.")
+        if pixels.ndim != 2 or np.iscomplexobj(pixels):
+            raise BadInputError("Give the model as a real [y, x] array.")
         _require_finite(pixels)
         dtype: PixelType = "float32" if np.can_cast(pixels.dtype, np.float32) else "float64"
         radians = float(pixel) if isinstance(pixel, Real) else angle(pixel)
-        return cls(ImageGeometry(len(pixels), radians), lambda y, x: pixels[y, x], dtype)
+        geometry = ImageGeometry.rectangle(pixels.shape[1], pixels.shape[0], radians)
+        return cls(geometry, partial(read_padded, geometry, lambda y, x: pixels[y, x]), dtype)
 
     @classmethod
     def from_fits(cls, path: str | Path, role: "Role" = "model") -> Self:

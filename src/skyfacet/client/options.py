@@ -16,6 +16,7 @@ from skyfacet.api.schemas import RunOptions, explain
 from skyfacet.client import wording
 from skyfacet.data.options import option_in, options_of
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
@@ -79,6 +80,7 @@ def _shared_solve_options() -> OptionGroup:
 
 Running = Annotated[RunOptions, OptionGroup.of(RunOptions)]
 Selecting = Annotated[Selection, OptionGroup.of(wording.selection)]
+Centred = Annotated[Direction | None, OptionGroup.of(wording.direction)]
 Weights = Annotated[Weighting, OptionGroup.of(wording.weighting)]
 AnyCleaning = Annotated[Cleaning | None, OptionGroup.of(Cleaning, _cleaning_if_asked, niter=None)]
 FinalCleaning = Annotated[Cleaning, OptionGroup.of(Cleaning, **vars(FINAL_CLEANING))]

@@ -69,7 +69,7 @@ class RemoteImage:
         return np.frombuffer(data, self._dtype).reshape(side, side)
 
     def pieces(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
-        """Download every tile of the image, and yield each as (y, x, pixels)."""
+        """Download every tile of the image's square, and yield each as (y, x, pixels)."""
         size, side = self.info.geometry.size, self.info.tile
 
         def piece(index: int) -> tuple[int, int, NDArray[np.floating]]:
@@ -85,7 +85,11 @@ class RemoteImage:
         A stored tile may have 256 MB, so a small region is made of the viewer's patches instead.
         Those are float32, and so are exact for all that runs make.
         """
-        rows, columns = (range(self.info.geometry.size)[each] for each in (y, x))
+        geometry = self.info.geometry
+        rows, columns = (
+            range(geometry.size)[window][each]
+            for window, each in zip(geometry.window, (y, x), strict=True)
+        )
 
         def pixels_fetched(side: int) -> int:
             return math.prod(side * len([*overlaps(each, side)]) for each in (rows, columns))

@@ -13,6 +13,7 @@ from skyfacet.data import quantities
 from skyfacet.data.options import Option
 from skyfacet.data.quantities import Written
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.science.weighting import Weighting
 
@@ -26,6 +27,10 @@ TIME_SLACK = 0.0005
 _DISTANCE = "Such as 100, 2klambda, or in metres 50m or 3km."
 _Indices = tuple[int, int] | None
 _Ends = tuple[Written, Written] | None
+Centre = Annotated[
+    _Ends,
+    Option("Shift the phase centre to here, such as 12h30m49s +12d23m28s.", metavar="RA DEC"),
+]
 
 
 def pixel(scale: "Written | None") -> float | None:
@@ -64,6 +69,7 @@ def selection(
     time_range: Annotated[
         _Ends, Option("In UTC, such as 2024-03-21T02:30:00.", metavar="FIRST LAST")
     ] = None,
+    centre: Centre = None,
 ) -> Selection:
     return Selection(
         windows=None if spw is None else _parse_windows(spw),
@@ -72,7 +78,12 @@ def selection(
         dumps=_parse_range(interval, index),
         times=time_range
         and (_seconds(time_range[0]) - TIME_SLACK, _seconds(time_range[1]) + TIME_SLACK),
+        centre=direction(centre),
     )
+
+
+def direction(centre: Centre = None) -> Direction | None:
+    return None if centre is None else quantities.direction(centre)
 
 
 def date_text(seconds: float) -> str:

@@ -1,5 +1,6 @@
 """Applying a user's selection of times and channels to chunks, and to their summaries."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache
 from typing import NamedTuple
@@ -83,6 +84,10 @@ class ChunkSelector:
         if not in_time.all():
             weights = weights * in_time[:, None]
         return Chunk(self.sampling(sampling), chunk.visibilities[:, kept], weights, chunk.tally)
+
+    def kept_channels(self, window: int, first: int, frequencies: Sequence[float]) -> slice:
+        """Return which of a selected chunk's channels are not cut from its ends."""
+        return _span_of_true(np.array(self._selection.wanted(window, first, frequencies)))
 
     def _wanted_channels(self, sampling: Sampling) -> NDArray[np.bool_]:
         frequencies = sampling.frequencies.tolist()

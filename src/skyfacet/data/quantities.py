@@ -9,7 +9,7 @@ import re
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from skyfacet.errors import BadInputError
 
@@ -22,6 +22,7 @@ else:
 
 NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
 _QUANTITY = re.compile(rf"\s*({NUMBER})\s*([A-Za-z/]*)\s*")
+_SIXTIETHS = re.compile(r"\s*([-+]?)(\d+)([hd:.])(\d+)[m:.](\d+\.?\d*)s?\s*")
 _DEGREE = math.pi / 180
 
 
@@ -105,6 +106,41 @@ wavelengths = Dimension(
     {"": 1.0, "lambda": 1.0, "klambda": 1e3, "Mlambda": 1e6},
 )
 length = Dimension("a uv distance", "100lambda, 2klambda, 50m or 3km", "m", {"m": 1.0, "km": 1e3})
+
+
+def direction(written: Any) -> tuple[float, float]:
+    """Parse a right ascension and a declination, or take astropy's SkyCoord, as J2000 radians."""
+    if hasattr(written, "icrs"):
+        place = written if written.frame.name == "icrs" else written.transform_to("fk5")
+        if getattr(place, "equinox", None) is not None and place.equinox.jyear != 2000:
+            place = written.icrs
+        return float(place.ra.rad), float(place.dec.rad)
+    parts = written.replace(",", " ").split() if isinstance(written, str) else list(written)
+    if len(parts) == 2:
+        ra, dec = sky_angle(parts[0], hours=True), sky_angle(parts[1], hours=False)
+        if ra is not None and dec is not None:
+            return ra, dec
+    raise BadInputError(
+        f"'{' '.join(map(str, parts))}' is not a direction: "
+        "write it like 12h30m49.4s +12d23m28s, or 187.706deg 12.391deg."
+    )
+
+
+def sky_angle(written: Written, hours: bool) -> float | None:
+    """Parse an angle with a unit, or in sixtieths, as radians. Return None if it is neither.
+
+    12h30m49.4s is always in hours, and 12d23m28s and 12.23.28.0 in degrees. 12:30:49.4 is in
+    hours if `hours` is set.
+    """
+    match = _SIXTIETHS.fullmatch(written) if isinstance(written, str) else None
+    if match is None:
+        return angle.read(written)
+    sign, whole, mark, minutes, seconds = match.groups()
+    if int(minutes) >= 60 or float(seconds) > 60:
+        return None
+    total = int(whole) + int(minutes) / 60 + float(seconds) / 3600
+    degrees = 15 * total if mark == "h" or (hours and mark == ":") else total
+    return math.radians(-degrees if sign == "-" else degrees)
 
 
 def byte_size(text: str) -> int:

@@ -7,6 +7,7 @@ from itertools import pairwise
 from typing import Self
 
 from skyfacet.data.contents import Contents
+from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
 
 ALL_TIMES = -math.inf, math.inf
@@ -14,7 +15,7 @@ ALL_TIMES = -math.inf, math.inf
 
 @dataclass(frozen=True)
 class Selection:
-    """A selection of spectral windows, channels and times.
+    """A selection of spectral windows, channels and times, and the direction that they face.
 
     A sample must meet every condition that is given. Each observation is judged by itself.
 
@@ -27,8 +28,10 @@ class Selection:
     frequencies: tuple[float, float] | None = None  # of the channels' centres, Hz
     dumps: tuple[int, int] | None = None  # among the observation's distinct times
     times: tuple[float, float] | None = None  # seconds since MJD 0
+    centre: Direction | None = None  # J2000: the phase centre, if not the observation's own
 
     def __post_init__(self) -> None:
+        check_direction(self.centre)
         for name, span in (("channels", self.channels), ("dumps", self.dumps)):
             if span and not 0 <= span[0] < span[1]:
                 raise BadInputError(
@@ -39,8 +42,13 @@ class Selection:
                 raise BadInputError(f"Give two finite {name}, the lesser first.")
 
     def __bool__(self) -> bool:
-        """Return whether the selection has any condition, and so may leave data out."""
+        """Return whether the selection changes the data in any way."""
         return self != EVERYTHING
+
+    @property
+    def has_conditions(self) -> bool:
+        """Whether the selection may leave data out."""
+        return bool(replace(self, centre=None))
 
     def wanted(self, window: int, first: int, frequencies: Sequence[float]) -> list[bool]:
         """Return whether each channel is selected, for channels from `first` of the window on."""

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 from skyfacet.errors import BadInputError
@@ -18,6 +18,9 @@ SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be som
 _LATEST_START = 5e10  # seconds, either side of MJD 0: further dates cannot be written in FITS
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
+Direction = tuple[float, float]
+"""A right ascension and a declination, in radians."""
+
 Stokes = Literal["I", "Q", "U", "V"]
 STOKES: tuple[Stokes, ...] = ("I", "Q", "U", "V")
 """The Stokes parameters, in the order of their codes in FITS and casacore, which count from 1."""
@@ -29,10 +32,14 @@ class ImageGeometry:
 
     Arrays are indexed [y, x], as FITS stores them, with
     l = (size/2 - x) pixel and m = (y - size/2) pixel.
+
+    An image that is not square has a `shape`. The square around it is still what is computed and
+    stored, but only its `window` is cleaned and given to the user.
     """
 
     size: int
     pixel: float
+    shape: tuple[int, int] | None = None  # height and width, of which the greater is `size`
 
     def __post_init__(self) -> None:
         if abs(self.size) > LARGEST_IMAGE:
@@ -47,6 +54,26 @@ class ImageGeometry:
             raise BadInputError("The pixel scale must be a positive angle, such as 2.5asec.")
         if self.size * self.pixel >= math.sqrt(2):
             raise field_too_wide(self.size)
+        if self.shape and not (self.size == max(self.shape) > min(self.shape) >= 2):
+            raise BadInputError("Give a width and a height that differ, and the greater as size.")
+        if self.shape and min(self.shape) % 2:
+            odd = min(self.shape)
+            raise BadInputError(f"The image's sides must be even: use {odd + 1} instead of {odd}.")
+
+    @classmethod
+    def rectangle(cls, width: int, height: int, pixel: float) -> "ImageGeometry":
+        return cls(max(width, height), pixel, None if width == height else (height, width))
+
+    @property
+    def sides(self) -> tuple[int, int]:
+        """The height and the width of the image that the user sees."""
+        return self.shape or (self.size, self.size)
+
+    @property
+    def window(self) -> tuple[slice, slice]:
+        """The [y, x] part of the square that the user sees. Both have the same centre."""
+        y, x = (slice((self.size - each) // 2, (self.size + each) // 2) for each in self.sides)
+        return y, x
 
     def require_pixels_of(self, model: "ImageGeometry") -> None:
         """Raise `BadInputError` unless a model or mask has this image's size and pixel scale."""
@@ -54,8 +81,14 @@ class ImageGeometry:
             scale = math.degrees(model.pixel) * 3600
             raise BadInputError(
                 "The model or mask has other pixels than the image: "
-                f"ask for --size {model.size} --scale {scale:.15g}asec, or regrid it."
+                f"ask for {model.size_options} --scale {scale:.15g}asec, or regrid it."
             )
+
+    @property
+    def size_options(self) -> str:
+        """The options of the command that ask for this many pixels."""
+        height, width = self.sides
+        return f"--size {width} --height {height}" if self.shape else f"--size {width}"
 
     @property
     def max_abs_n_minus_one(self) -> float:
@@ -97,8 +130,12 @@ class Pointing:
             )
 
     @property
-    def direction(self) -> tuple[float, float]:
+    def direction(self) -> Direction:
         return self.right_ascension, self.declination
+
+    def at(self, centre: Direction | None) -> "Pointing":
+        """Return this pointing with its phase centre moved, unless `centre` is None."""
+        return replace(self, right_ascension=centre[0], declination=centre[1]) if centre else self
 
 
 def stokes_in(text: str) -> tuple[Stokes, ...]:
@@ -131,6 +168,18 @@ class Beam:
     major: float
     minor: float
     angle: float  # of the major axis, from north through east
+
+
+def check_direction(direction: Direction | None) -> None:
+    if direction and not (abs(direction[0]) <= math.tau and abs(direction[1]) <= math.pi / 2):
+        raise BadInputError(
+            "Give a right ascension within 24 hours, and a declination from -90 to 90 degrees."
+        )
+
+
+def direction_text(direction: Sequence[float]) -> str:
+    """Format a direction as the option --centre takes it, with every digit that it has."""
+    return " ".join(f"{math.degrees(each)!r}deg" for each in direction)
 
 
 def separation(one: Sequence[float], other: Sequence[float]) -> float:

@@ -67,7 +67,8 @@ class VisibilityReader(ABC):
         """Return the rows within `span` that have this spectral setup and belong to the field."""
 
     @abstractmethod
-    def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]: ...
+    def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        """Return the rows' baselines in metres, as [row, 3], with v towards the north of J2000."""
 
     @abstractmethod
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:

@@ -16,10 +16,17 @@ from astropy.io import fits
 from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import STOKES, ImageGeometry, Pointing, separation
+from skyfacet.data.sky import STOKES, ImageGeometry, Pointing, direction_text, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
-from skyfacet.formats.output import UNLABELLED, ImageMetadata, Piece, atomic_output, checked_pieces
+from skyfacet.formats.output import (
+    UNLABELLED,
+    ImageMetadata,
+    Piece,
+    atomic_output,
+    checked_pieces,
+    read_padded,
+)
 
 Role = Literal["model", "mask"]
 
@@ -34,10 +41,10 @@ _JANSKYS = {"": 1.0, "m": 1e-3, "u": 1e-6, "k": 1e3}
 
 def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
     """Return the FITS keywords that place an image on the sky, in frequency and in time."""
-    scale, centre = math.degrees(geometry.pixel), geometry.size / 2 + 1
+    scale, (height, width) = math.degrees(geometry.pixel), geometry.sides
     axes = [
-        ("RA---SIN", centre, math.degrees(pointing.right_ascension), -scale, "deg"),
-        ("DEC--SIN", centre, math.degrees(pointing.declination), scale, "deg"),
+        ("RA---SIN", width / 2 + 1, math.degrees(pointing.right_ascension), -scale, "deg"),
+        ("DEC--SIN", height / 2 + 1, math.degrees(pointing.declination), scale, "deg"),
         ("FREQ", 1.0, pointing.frequency, pointing.bandwidth or 1.0, "Hz"),  # WCS forbids 0
         ("STOKES", 1.0, _stokes_code(pointing), 1.0, ""),
     ]
@@ -79,7 +86,8 @@ def image_header(
     geometry: ImageGeometry, pointing: Pointing, dtype: str, label: ImageMetadata
 ) -> fits.Header:
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
-    header.update(sky_keywords(geometry, pointing), NAXIS1=geometry.size, NAXIS2=geometry.size)
+    height, width = geometry.sides
+    header.update(sky_keywords(geometry, pointing), NAXIS1=width, NAXIS2=height)
     header.update(label_keywords(label))
     for line in _history_lines("", label.provenance):
         header.add_history(line)
@@ -94,19 +102,19 @@ def write_image(
     dtype: str = "float32",
     label: ImageMetadata = UNLABELLED,
 ) -> None:
-    """Write a FITS image from pieces that cover it once, in any order.
+    """Write a FITS image from pieces that cover its square once, in any order.
 
     The file appears only when whole.
     """
-    size, stored = geometry.size, np.dtype(dtype).newbyteorder(">")
+    (height, width), stored = geometry.sides, np.dtype(dtype).newbyteorder(">")
     head = image_header(geometry, pointing, dtype, label).tostring().encode("ascii")
-    records = math.ceil(size**2 * stored.itemsize / _RECORD_BYTES)
+    records = math.ceil(height * width * stored.itemsize / _RECORD_BYTES)
     with atomic_output(path, replace=True) as draft, draft.open("wb") as file:
         file.write(head)
         file.truncate(len(head) + records * _RECORD_BYTES)
-        for y, x, pixels in checked_pieces(size, pieces):
+        for y, x, pixels in checked_pieces(geometry, pieces):
             for row, values in enumerate(pixels, start=y):
-                file.seek(len(head) + (row * size + x) * stored.itemsize)
+                file.seek(len(head) + (row * width + x) * stored.itemsize)
                 file.write(values.astype(stored).data)
 
 
@@ -119,8 +127,8 @@ class FitsModel:
     def __init__(self, path: str | Path, role: Role = "model") -> None:
         self.path, self._role = Path(path), role
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
-            size, axes = self._image_size(hdu.shape), Axes.read(hdu.header)
-            self.geometry = ImageGeometry(size, self._pixel_scale(axes, size))
+            sides, axes = self._width_and_height(hdu.shape), Axes.read(hdu.header)
+            self.geometry = ImageGeometry.rectangle(*sides, self._pixel_scale(axes, sides))
             self._check_frame(hdu.header)
             self._janskys = self._janskys_per_unit(hdu.header) if role == "model" else 1.0
             self.dtype: Literal["float32", "float64"] = (
@@ -139,14 +147,18 @@ class FitsModel:
         if separation(self._centre, wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
             raise self._refusal(
                 f"is centred on {_format_direction(self._centre)}",
-                f"regrid it to the observation's phase centre, {_format_direction(wanted)}",
+                f"regrid it to the observation's phase centre, {_format_direction(wanted)}, "
+                f"or give --centre {direction_text(self._centre)}",
             )
 
     def read(self, y: slice, x: slice) -> NDArray[np.floating]:
-        """Read the region [y, x] of the model, in Jy/pixel.
+        """Read the region [y, x] of the square around the model, in Jy/pixel.
 
         Each call opens the file afresh, so threads may share a model.
         """
+        return read_padded(self.geometry, self._read_pixels, y, x)
+
+    def _read_pixels(self, y: slice, x: slice) -> NDArray[np.floating]:
         with self._open() as hdu:
             plane = (0,) * (len(hdu.shape) - 2)
             pixels = np.asarray(hdu.section[(*plane, y, x)], self.dtype)
@@ -166,7 +178,7 @@ class FitsModel:
                 "is not a FITS image, or is truncated or damaged", "give a complete FITS file"
             ) from error
 
-    def _image_size(self, shape: tuple[int, ...]) -> int:
+    def _width_and_height(self, shape: tuple[int, ...]) -> tuple[int, int]:
         if len(shape) < 2:
             raise self._refusal("has no image in its first HDU", "give a plain FITS image")
         *planes, height, width = shape
@@ -174,20 +186,20 @@ class FitsModel:
             raise self._refusal(
                 f"has {math.prod(planes)} planes", "give one Stokes parameter at one frequency"
             )
-        if height != width:
-            raise self._refusal(f"is {width} by {height} pixels", "pad it to a square")
-        return width
+        return width, height
 
-    def _pixel_scale(self, axes: Axes, size: int) -> float:
+    def _pixel_scale(self, axes: Axes, sides: tuple[int, int]) -> float:
         if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:
             raise self._refusal(
                 "has a slant projection" if axes.slanted else f"has the axes {axes.types[:2]}",
                 "regrid it to the plain projection RA---SIN, DEC--SIN",
             )
-        if not np.allclose(axes.pixels[:2], size / 2 + 1, rtol=0, atol=1e-6) and size % 2 == 0:
+        x, y = (side // 2 + 1 for side in sides)
+        is_even = not any(side % 2 for side in sides)
+        if is_even and not np.allclose(axes.pixels[:2], (x, y), rtol=0, atol=1e-6):
             raise self._refusal(
                 f"has its reference pixel at {axes.pixels[:2].tolist()}",
-                f"regrid it so that CRPIX1 = CRPIX2 = {size // 2 + 1}",
+                f"regrid it so that CRPIX1 = {x} and CRPIX2 = {y}",
             )
         (east, skew_x), (skew_y, north) = axes.matrix[:2, :2]
         if not axes.north_up or max(abs(skew_x), abs(skew_y)) > _SCALE_TOLERANCE * abs(north):
@@ -226,10 +238,10 @@ class FitsModel:
             raise self._refusal(f"has coordinates in {name}", "regrid it to J2000")
 
     def _check_pixels(self) -> None:
-        size = self.geometry.size
-        step = max(1, _PIXELS_PER_READ // size)
-        for top in range(0, size, step):
-            finite = np.isfinite(self.read(slice(top, top + step), slice(None)))
+        height, width = self.geometry.sides
+        step = max(1, _PIXELS_PER_READ // width)
+        for top in range(0, height, step):
+            finite = np.isfinite(self._read_pixels(slice(top, top + step), slice(None)))
             if not finite.all():
                 y, x = np.unravel_index(finite.argmin(), finite.shape)
                 raise self._refusal(

@@ -1,17 +1,19 @@
 """Writing output files atomically, so that each appears whole or not at all."""
 
+import math
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError
 
 Piece = tuple[int, int, NDArray]
@@ -120,14 +122,42 @@ def make_durable(paths: Iterable[Path]) -> None:
             os.close(descriptor)
 
 
-def checked_pieces(size: int, pieces: Iterable[Piece]) -> Iterator[Piece]:
-    """Yield an image's pieces without their padding, and raise at the end unless they fill it."""
-    count = 0
+def checked_pieces(geometry: ImageGeometry, pieces: Iterable[Piece]) -> Iterator[Piece]:
+    """Cut the pieces of an image's square to its window, and yield them with their places there.
+
+    Raises at the end unless they have filled it.
+    """
+    size, (rows, columns), count = geometry.size, geometry.window, 0
     for y, x, padded in pieces:
         if not (0 <= y < size and 0 <= x < size):
             raise ValueError(f"A piece at ({y}, {x}) lies outside an image of {size} pixels.")
-        pixels = padded[: size - y, : size - x]
-        count += pixels.size
-        yield y, x, pixels
-    if count != size**2:
-        raise ValueError(f"The pieces hold {count} pixels, but the image has {size**2}.")
+        top, left = max(y, rows.start), max(x, columns.start)
+        pixels = padded[top - y : max(0, rows.stop - y), left - x : max(0, columns.stop - x)]
+        if pixels.size:
+            count += pixels.size
+            yield top - rows.start, left - columns.start, pixels
+    if count != (wanted := math.prod(geometry.sides)):
+        raise ValueError(f"The pieces hold {count} pixels, but the image has {wanted}.")
+
+
+def read_padded(
+    geometry: ImageGeometry,
+    read: Callable[[slice, slice], NDArray[np.floating]],
+    y: slice,
+    x: slice,
+) -> NDArray[np.floating]:
+    """Read the region [..., y, x] of an image's square, given a reader of its window alone."""
+    if geometry.shape is None:
+        return read(y, x)
+    wanted = [range(geometry.size)[each] for each in (y, x)]
+    starts, stops = [], []
+    for own, window in zip(wanted, geometry.window, strict=True):
+        starts.append(max(own.start, window.start))
+        stops.append(min(own.stop, window.stop))
+    spans = list(zip(starts, stops, wanted, geometry.window, strict=True))
+    if any(start >= stop for start, stop, *_ in spans):
+        corner = read(slice(0, 1), slice(0, 1))
+        return np.zeros((*corner.shape[:-2], *map(len, wanted)), corner.dtype)
+    pixels = read(*(slice(a - window.start, b - window.start) for a, b, _, window in spans))
+    margins = [(start - own.start, own.stop - stop) for start, stop, own, _ in spans]
+    return np.pad(pixels, [(0, 0)] * (pixels.ndim - 2) + margins)

@@ -39,8 +39,8 @@ def source_table(
         "peak": sources["peak"] * (units.Jy / units.beam),
         "width": (width * units.rad).to(units.arcsec),
         "resolved": width > math.sqrt(beam.major * beam.minor),
-        "x": sources["x"],
-        "y": sources["y"],
+        "x": sources["x"] - geometry.window[1].start,
+        "y": sources["y"] - geometry.window[0].start,
     }
     return QTable(columns, meta={"frequency": pointing.frequency})
 
@@ -83,7 +83,8 @@ def write_components(
 
 
 def _celestial_wcs(geometry: ImageGeometry, pointing: Pointing) -> WCS:
-    keywords = sky_keywords(geometry, pointing)
+    """Return the coordinates of the pixels of an image's whole square."""
+    keywords = sky_keywords(ImageGeometry(geometry.size, geometry.pixel), pointing)
     return WCS({k: v for k, v in keywords.items() if k[-1] in "12" or k == "LONPOLE"})
 
 

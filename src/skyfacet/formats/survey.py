@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from skyfacet.data.contents import MAX_DUMPS, Contents, band_centre_and_width
 from skyfacet.data.sky import Pointing, Stokes
 from skyfacet.errors import BadInputError
+from skyfacet.formats import frames
 from skyfacet.formats.archive import Rows, VisibilityReader
 
 PROBE_SAMPLES = 2**19
@@ -63,7 +64,7 @@ class FileSurvey:
                 "is flagged, not finite, without weight or an autocorrelation: "
                 "check its flags and weights."
             )
-        if field.frame.upper() not in ("J2000", "FK5", "ICRS"):
+        if not frames.is_supported(field.frame):
             raise BadInputError(
                 f"The phase centre of {archive.path} is in the {field.frame} frame: "
                 "convert it to J2000."
@@ -83,7 +84,8 @@ class FileSurvey:
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels
         )
-        pointing = Pointing(*field.direction, *spectrum, dumps[0], field.telescope, self._stokes[0])
+        centre = frames.to_j2000(field.direction, field.frame).direction
+        pointing = Pointing(*centre, *spectrum, dumps[0], field.telescope, self._stokes[0])
         return pointing, contents
 
     def _has_weight(self, setup: int, rows: Rows, stokes: Stokes) -> bool:

@@ -48,7 +48,7 @@ def write_image(
     """
     with atomic_output(path, replace=False) as draft:
         image = _create_group(draft, geometry, pointing, tile, dtype, label)
-        for y, x, pixels in checked_pieces(geometry.size, pieces):
+        for y, x, pixels in checked_pieces(geometry, pieces):
             image[y : y + pixels.shape[0], x : x + pixels.shape[1]] = pixels
 
 
@@ -61,22 +61,21 @@ def _create_group(
     label: ImageMetadata,
 ) -> zarr.Array:
     """Create an image's Zarr group and coordinates, and return the empty array for its pixels."""
-    size = geometry.size
     group = zarr.create_group(store, zarr_format=3, attributes=label.provenance)
     bare: dict[str, Any] = {"serializer": BytesCodec(endian="little"), "compressors": None}
-    north = (np.arange(size) - size // 2) * geometry.pixel
-    for name, towards, cosines in (("l", "east", 0 - north), ("m", "north", north)):
+    north, west = ((np.arange(side) - side // 2) * geometry.pixel for side in geometry.sides)
+    for name, towards, cosines in (("l", "east", 0 - west), ("m", "north", north)):
         group.create_array(
             name,
             data=cosines,
-            chunks=(size,),
+            chunks=cosines.shape,
             dimension_names=[name],
             attributes={"long_name": f"direction cosine towards the {towards}"},
             **bare,
         )
     image = group.create_array(
         "image",
-        shape=(size, size),
+        shape=geometry.sides,
         chunks=(tile, tile),
         dtype=dtype,
         fill_value=0,

@@ -59,6 +59,12 @@ class FacetBoxes:
         mask = None
         if materials.mask:
             mask = read_region(facet.store, materials.mask, *whole.whole) != 0
+        if image.shape:
+            y, x = (
+                (inside.start <= pixels) & (pixels < inside.stop)
+                for inside, pixels in zip(image.window, np.ogrid[whole.whole], strict=True)
+            )
+            mask = y & x if mask is None else y & x & mask
         residual = self._read(materials.residual, "residual")
         model = self._read(materials.model, "model")
         self.model = model[whole.inner]

@@ -34,7 +34,7 @@ class ImageSuggestion:
 
     @property
     def options(self) -> str:
-        return f"--size {self.image.size} --scale {angle.text(self.image.pixel, 'asec')}"
+        return f"{self.image.size_options} --scale {angle.text(self.image.pixel, 'asec')}"
 
     def __repr__(self) -> str:
         return "\n".join([*self.reasons, self.options])

@@ -35,7 +35,8 @@ class InvertInputs:
             self._sources = [context.source(self._members[0])]
         else:
             self._sources = [whole_source(context.store, each) for each in self._members]
-        self._require_one_centre()
+        if not request.selection.centre:
+            self._require_one_centre()
         self.stokes = self._stokes_parameters()
         self._require_windows()
         self.whole = self.data_for_stokes(None, request.selection)
@@ -78,7 +79,7 @@ class InvertInputs:
             if not same_centre(first.pointing, other.pointing, self._request.image.pixel):
                 raise BadInputError(
                     f"{first.name} and {other.name} have different phase centres: "
-                    "image them apart, or shift one to the other's centre and ingest it again."
+                    "image them apart, or give both the same one with --centre."
                 )
 
     def _stokes_parameters(self) -> list[Stokes]:

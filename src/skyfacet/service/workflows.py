@@ -7,7 +7,8 @@ from dataclasses import replace
 from skyfacet.api.schemas import NewInvert, NewPredict, NewSelfcal, NewSolve, PlanRequest
 from skyfacet.data.chunks import Tally
 from skyfacet.data.contents import Contents
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.selection import Selection
+from skyfacet.data.sky import ImageGeometry, direction_text
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
@@ -30,6 +31,7 @@ from skyfacet.state.artifacts import ArtifactKind, StoredImage
 from skyfacet.state.gains import gains_of
 from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
+from skyfacet.state.views import View
 from skyfacet.store import checksum
 from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate
 from skyfacet.workflows.base import RunDocuments, Workflow
@@ -87,17 +89,23 @@ class WorkflowBuilder:
         return self._image(new, inputs, self._refer_to(model), gains)
 
     def _predict_workflow(self, new: NewPredict) -> Prediction:
-        self.observation = observation = self._context.observations.get(new.observation)
-        model, whole = (
-            self._find_model(new.model),
-            ImageData(observation, self._context.source(observation)),
-        )
+        observation = self._context.observations.get(new.observation)
+        source = self._context.source(observation)
+        whole = ImageData(observation, source)
+        if new.centre:
+            view = View.choose([observation], [source], Selection(centre=new.centre))
+            whole = ImageData(view.observation, view, view.picks)
+        self.observation = whole.observation
+        model = self._find_model(new.model)
         data = self._dataset(whole, model.geometry, None)
         stored = self.documents.image("model", model)
         return Prediction(data=data, model=stored, accuracy=new.options.accuracy)
 
     def _solve_workflow(self, new: NewSolve) -> Calibrate:
-        self.observation = self._context.observations.get(new.observation)
+        observation = self._context.observations.get(new.observation)
+        self.observation = replace(
+            observation, pointing=observation.pointing.at(new.selection.centre)
+        )
         model = self._find_model(new.model)
         request = PlanRequest(
             observation=new.observation, image=model.geometry, selection=new.selection
@@ -337,7 +345,7 @@ class WorkflowBuilder:
         if not same_centre(model.pointing, observation.pointing, model.geometry.pixel):
             raise BadInputError(
                 f"The model is not centred on the phase centre of {observation.name}: "
-                "use one that is."
+                f"use one that is, or give --centre {direction_text(model.pointing.direction)}."
             )
         if geometry:
             geometry.require_pixels_of(model.geometry)

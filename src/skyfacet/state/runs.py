@@ -38,7 +38,7 @@ from skyfacet.state.records import (
     decode_readable_entries,
     encode,
 )
-from skyfacet.state.sources import whole_source
+from skyfacet.state.views import open_source
 from skyfacet.store import Ref, Store, checksum, delete_many, find_damage, read, write
 
 T = TypeVar("T")
@@ -464,7 +464,7 @@ class Runs:
         indices = {unit: self._chunk_index(ref) for unit, ref in refs.items()}
 
         def coordinates() -> Sampling:
-            return whole_source(self.store, run.observation).sampling(index)
+            return open_source(self.store, step.observation).sampling(index)
 
         return chunks.read(self.store, index, indices, coordinates)
 

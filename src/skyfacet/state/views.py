@@ -3,21 +3,25 @@
 A view is an `Observation` with `members`. Its chunks are those of the members that the selection
 touches, numbered afresh, and it has accepted what ingest accepted of just those. So the planner,
 the passes and the proof of exactly-once treat it as they do any other. It exists only in its run.
+
+A view may also have another phase centre. Its chunks are then shifted as they are read.
 """
 
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling, Tally, tally_of
+from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, Tally, footprints, tally_of
 from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.data.cuts import ChunkSelector
+from skyfacet.data.directions import PhaseShift
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.science.calibration import Span
@@ -27,6 +31,7 @@ from skyfacet.state.sources import ChunkSource, OpenChunk, WholeSource, whole_so
 from skyfacet.store import RangeReader, Store, checksum, read, read_ranges
 
 _BLOCK_BITS = 4096
+_READERS = 16
 
 
 def open_source(
@@ -66,7 +71,7 @@ class View(ChunkSource):
         picks, accepted, pointings = list[NDArray[np.bool_]](), Tally(), list[Pointing]()
         for member, source in zip(members, sources, strict=True):
             before = accepted
-            if selection:
+            if selection.has_conditions:
                 cut = ChunkSelector(selection, source.contents)
                 for summaries in source.summaries():
                     picks.append(cut.selected_chunks_mask(summaries))
@@ -77,11 +82,12 @@ class View(ChunkSource):
             if accepted != before:
                 pointings.append(_selected_pointing(member.pointing, source, selection))
         identity = checksum(encode(([member.id for member in members], selection)))
+        pointing = _combined_pointing(pointings) if pointings else members[0].pointing
         observation = Observation(
             name=", ".join(member.name for member in members),
             id=identity,
             owner=members[0].owner,
-            pointing=_combined_pointing(pointings) if pointings else members[0].pointing,
+            pointing=pointing.at(selection.centre),
             fingerprint=f"view-{identity}",
             state="sealed",
             accepted=accepted,
@@ -124,14 +130,63 @@ class View(ChunkSource):
         return self._read_picks()
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
+        if self.observation.selection.centre:
+            yield from self._shifted_footprint_pages
+            return
         for member, summaries in self._selected_summaries():
             cut = self._cuts[member]
             yield cut.footprints(summaries) if cut else summaries["footprint"]
 
+    def footprints(self, chosen: NDArray[np.integer] | None = None) -> NDArray[np.void]:
+        if chosen is None or not self.observation.selection.centre:
+            return super().footprints(chosen)
+        with ThreadPoolExecutor(_READERS, "footprints") as threads:
+            samplings = threads.map(self.sampling, chosen.tolist())
+            return np.array([footprints(s.uvw, [s.frequencies])[0] for s in samplings], FOOTPRINT)
+
     def open(self, index: int) -> OpenChunk:
-        source, cut, own = self._locate(index)
-        whole = source.open(own)
-        return _OpenCutChunk(whole, cut, cut.sampling(whole.sampling)) if cut else whole
+        member, own = self._locate(index)
+        chunk, cut, shift = (
+            self._sources[member].open(own),
+            self._cuts[member],
+            self._shifts[member],
+        )
+        if cut:
+            chunk = _OpenCutChunk(chunk, cut, cut.sampling(chunk.sampling))
+        return _OpenShiftedChunk(chunk, shift, shift.sampling(chunk.sampling)) if shift else chunk
+
+    @cached_property
+    def _shifted_footprint_pages(self) -> list[NDArray[np.void]]:
+        """The chunks' footprints about the new phase centre, found from their rows' coordinates.
+
+        The stored footprints cannot just be rotated, because rows near the axes of the uv plane
+        may now be mirrored differently. Chunks that are sub-bands of the same rows are read once.
+        """
+        pages, first = [], 0
+        with ThreadPoolExecutor(_READERS, "footprints") as threads:
+            for member, summaries in self._selected_summaries():
+                starts = _starts_of_row_groups(summaries)
+                find = partial(self._shifted_footprints, member)
+                groups = threads.map(
+                    find, (first + starts).tolist(), np.split(summaries, starts[1:])
+                )
+                pages.append(np.concatenate(list(groups)))
+                first += len(summaries)
+        return pages
+
+    def _shifted_footprints(
+        self, member: int, first: int, summaries: NDArray[np.void]
+    ) -> NDArray[np.void]:
+        """Find the footprints of chunks that have the same rows, from the chunk `first` on."""
+        sampling, cut = self.sampling(first), self._cuts[member]
+        bands = [sampling.frequencies]
+        for each in summaries[1:]:
+            place = int(each["window"]), int(each["first_channel"])
+            window = self._sources[member].contents.window(place[0])
+            assert window is not None, "ingest checks every chunk against the contents"
+            band = window.frequencies[place[1] : place[1] + int(each["footprint"]["channels"])]
+            bands.append(np.array(band[cut.kept_channels(*place, band)] if cut else band))
+        return footprints(sampling.uvw, bands)
 
     def _selected_summaries(self) -> Iterator[tuple[int, NDArray[np.void]]]:
         """Yield the selected chunks' summaries in batches, each with its observation's number."""
@@ -145,10 +200,11 @@ class View(ChunkSource):
     def _selection_mask(self) -> NDArray[np.bool_]:
         return np.unpackbits(np.frombuffer(zlib.decompress(self.picks), np.uint8)).view(bool)
 
-    def _locate(self, index: int) -> tuple[WholeSource, ChunkSelector | None, int]:
+    def _locate(self, index: int) -> tuple[int, int]:
+        """Return the number of a chunk's observation, and its index there."""
         place = self._selected_positions[index]
         member = bisect_right(self._starts, place) - 1
-        return self._sources[member], self._cuts[member], place - self._starts[member]
+        return member, place - self._starts[member]
 
     @cached_property
     def _selected_positions(self) -> "_SetBitIndex":
@@ -158,8 +214,14 @@ class View(ChunkSource):
     def _cuts(self) -> list[ChunkSelector | None]:
         selection = self.observation.selection
         return [
-            ChunkSelector(selection, each.contents) if selection else None for each in self._sources
+            ChunkSelector(selection, each.contents) if selection.has_conditions else None
+            for each in self._sources
         ]
+
+    @cached_property
+    def _shifts(self) -> list[PhaseShift | None]:
+        centre, members = self.observation.selection.centre, self.observation.members
+        return [PhaseShift(each.pointing.direction, centre) if centre else None for each in members]
 
 
 @dataclass(frozen=True)
@@ -177,6 +239,24 @@ class _OpenCutChunk(OpenChunk):
 
     def is_in_memory(self) -> bool:
         return self.whole.is_in_memory()
+
+
+@dataclass(frozen=True)
+class _OpenShiftedChunk(OpenChunk):
+    stored: OpenChunk
+    shift: PhaseShift
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        chunk = self.stored.read(visibilities)
+        return self.shift.chunk(chunk) if visibilities else replace(chunk, sampling=self.sampling)
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        rows, channels = self.sampling.shape
+        return self.stored.max_bytes(visibilities) + visibilities * 8 * rows * channels
+
+    def is_in_memory(self) -> bool:
+        return self.stored.is_in_memory()
 
 
 class _SetBitIndex:
@@ -198,6 +278,17 @@ class _SetBitIndex:
         return block * _BLOCK_BITS + int(places[index - self._before[block]])
 
 
+def _starts_of_row_groups(summaries: NDArray[np.void]) -> NDArray[np.intp]:
+    """Return where each run of chunks begins that are consecutive sub-bands of the same rows."""
+    before, after = summaries[:-1], summaries[1:]
+    same = after["first_channel"] == before["first_channel"] + before["footprint"]["channels"]
+    same &= (after["window"] == before["window"]) & (after["times"] == before["times"]).all(axis=1)
+    same &= after["footprint"]["rows"] == before["footprint"]["rows"]
+    for name in ("directions", "slopes"):
+        same &= (after["footprint"][name] == before["footprint"][name]).all(axis=1)
+    return np.flatnonzero(np.r_[True, ~same])
+
+
 def _compress_mask(picks: NDArray[np.bool_]) -> bytes:
     return zlib.compress(np.packbits(picks).tobytes())
 
@@ -212,7 +303,7 @@ def _first_frequencies(summaries: NDArray[np.void], contents: Contents) -> NDArr
 
 def _selected_pointing(pointing: Pointing, source: WholeSource, selection: Selection) -> Pointing:
     """Return the pointing with its band and start time narrowed to the selection."""
-    if not selection:
+    if not selection.has_conditions:
         return pointing
     contents = source.contents
     frequency, bandwidth = band_centre_and_width(selection.channels_of(contents))

@@ -12,6 +12,7 @@ from skyfacet.client.models import Model, model_named
 from skyfacet.client.notebook.runs import Run
 from skyfacet.client.options import (
     AnyCleaning,
+    Centred,
     FinalCleaning,
     Running,
     Selecting,
@@ -81,6 +82,7 @@ class Cluster:
         size: int | None = None,
         scale: "Written | None" = None,
         *,
+        height: int | None = None,
         channels_out: int = 1,
         stokes: str | None = None,
         make_psf: bool = False,
@@ -94,12 +96,13 @@ class Cluster:
     ) -> Run:
         """Image one or more observations, and with `niter` clean the image.
 
-        A size or a scale that is left out is as `suggest` gives it.
+        A size or a scale that is left out is as `suggest` gives it. With a `height`, the image is
+        not square, and `size` is its width.
         """
         with display.progress_bar("Sending the model") as update:
             status = self.client.invert(
                 names,
-                self.client.suggest(names, size, wording.pixel(scale), stokes).image,
+                self.client.suggest(names, size, wording.pixel(scale), stokes, height).image,
                 options,
                 selection=selection,
                 channels_out=channels_out,
@@ -115,10 +118,10 @@ class Cluster:
         return Run(self.client, status.id)
 
     @with_options
-    def predict(self, name: str, model: Sky, *, options: Running) -> Run:
+    def predict(self, name: str, model: Sky, *, centre: Centred, options: Running) -> Run:
         """Predict the visibilities that a model in Jy/pixel would give in an observation."""
         with display.progress_bar("Sending the model") as update:
-            status = self.client.predict(name, _model(model), options, update)
+            status = self.client.predict(name, _model(model), options, update, centre=centre)
         return Run(self.client, status.id)
 
     @with_options
@@ -139,6 +142,7 @@ class Cluster:
         size: int | None = None,
         scale: "Written | None" = None,
         *,
+        height: int | None = None,
         cycles: int | None = None,
         cycle: str | Sequence[str] = (),
         parent: Run | str | None = None,
@@ -158,9 +162,9 @@ class Cluster:
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
         if start:
-            image = cycling.image_of(self.client, start, size, wording.pixel(scale))
+            image = cycling.image_of(self.client, start, size, wording.pixel(scale), height)
         else:
-            image = self.suggest(names, size, scale).image
+            image = self.client.suggest(names, size, wording.pixel(scale), height=height).image
         with display.progress_bar("Sending the mask") as update:
             status = self.client.selfcal(
                 names,

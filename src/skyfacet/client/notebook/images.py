@@ -35,7 +35,7 @@ class Image:
         self._remote = RemoteImage(client, run, product)
         self._client, self._run, self._product = client, run, self._remote.product
         info = self._remote.info
-        self.shape: tuple[int, int] = (info.geometry.size,) * 2
+        self.shape: tuple[int, int] = info.geometry.sides
         """The whole image's size in pixels, as [y, x]."""
         self.header: Header = image_header(
             info.geometry, info.pointing, info.dtype, self._remote.label()
@@ -47,16 +47,14 @@ class Image:
 
     def __repr__(self) -> str:
         scale = quantities.angle.text(self._remote.info.geometry.pixel, "asec", digits=6)
-        size = self.shape[0]
-        return (
-            f"<{self._product} of run {self._run}: {size} x {size} pixels of {scale}, {self.unit}>"
-        )
+        size = f"{self.shape[1]} x {self.shape[0]}"
+        return f"<{self._product} of run {self._run}: {size} pixels of {scale}, {self.unit}>"
 
     def __getitem__(self, where: tuple[slice, slice]) -> CCDData:
         """Download the cut-out under two slices of pixels, y first."""
         if not (isinstance(where, tuple) and [type(each) for each in where] == [slice, slice]):
             raise BadInputError("Give two slices, y first, as in image[100:200, 300:400].")
-        y, x = (range(self.shape[0])[each] for each in where)
+        y, x = (range(side)[each] for side, each in zip(self.shape, where, strict=True))
         if not (y and x and y.step == x.step == 1):
             raise BadInputError("Give slices that hold some pixels, and have no step.")
         where = slice(y.start, y.stop), slice(x.start, x.stop)

@@ -8,6 +8,7 @@ import xxhash
 from skyfacet.data.contents import Window
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
+from skyfacet.formats.frames import J2000, to_j2000
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
 CORRELATIONS = dict(
@@ -59,6 +60,18 @@ def read_field(main: Table, number: int) -> Field:
     return Field(
         name, direction, frame, _telescope(main), _antenna_names(main), _dish_diameters(main)
     )
+
+
+def uvw_frame(main: Table, number: int) -> J2000:
+    """Return what turns a field's UVW to the axes of J2000.
+
+    They are in the frame of its phase centre, unless their column says that it is J2000 already.
+    """
+    with open_subtable(main, "FIELD") as fields:
+        right_ascension, declination = fields.getcell("PHASE_DIR", number).ravel()[:2].tolist()
+        converted = to_j2000((right_ascension, declination), _direction_frame(fields, number))
+    stated = main.getcolkeywords("UVW").get("MEASINFO", {}).get("Ref")
+    return J2000(converted.direction) if stated in ("J2000", "ICRS") else converted
 
 
 def _dish_diameters(main: Table) -> tuple[float, ...]:

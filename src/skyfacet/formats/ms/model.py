@@ -6,6 +6,7 @@ and fills its part of a draft column, which becomes MODEL_DATA only when it is w
 
 import math
 import pickle
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -19,10 +20,11 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
-from skyfacet.formats.ms.description import identity, read_setup
-from skyfacet.formats.ms.swap import open_for_swap, replacing_column
+from skyfacet.formats.ms.description import identity, read_setup, uvw_frame
+from skyfacet.formats.ms.swap import open_for_swap, replacing_columns
 from skyfacet.formats.ms.tables import (
     Table,
+    data_columns,
     filled,
     read_column,
     segments,
@@ -37,6 +39,7 @@ _SLAB_ROWS = 2**20
 _ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
+_COLUMN_NAME = re.compile(r"(?!SKYFACET_)[A-Za-z]\w{0,63}", re.ASCII)
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
 
@@ -54,40 +57,56 @@ class _RowMetadata(NamedTuple):
         return cls(*map(view.getcol, ("UVW", "FIELD_ID", "DATA_DESC_ID")))
 
 
+class RowBatch(NamedTuple):
+    """Some rows of a Measurement Set whose cells have one shape."""
+
+    rows: Rows
+    setup: SpectralSetup
+    ours: NDArray[np.bool_]  # [row], whether it belongs to the observation's field
+    model: NDArray[np.complex64] | None  # [row, channel]
+
+
 def identify(path: str | Path) -> str:
     """Return the digest by which a Measurement Set is matched to the chunks ingested from it."""
     with open_for_swap(Path(path)) as main:
         return identity(main)
 
 
-def check_model_target(path: str | Path, samplings: Iterable[Sampling] = ()) -> None:
+def check_model_target(
+    path: str | Path, samplings: Iterable[Sampling] = (), column: str = _COLUMN
+) -> None:
     """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples."""
     with open_for_swap(Path(path)) as main:
-        target = _TargetMeasurementSet(main)
+        target = TargetMeasurementSet(main, column)
         for sampling in samplings:
             target.check(sampling)
 
 
-def write_model_column(path: str | Path, predicted: Iterable[Predicted]) -> None:
+def write_model_column(
+    path: str | Path, predicted: Iterable[Predicted], column: str = _COLUMN
+) -> None:
     """Write predicted chunks, given in any order, to a Measurement Set's MODEL_DATA column.
 
     Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
     """
-    with open_for_swap(Path(path)) as main, replacing_column(main, _COLUMN) as (draft, scratch):
-        target = _TargetMeasurementSet(main)
-        slabs = _RowSorter(main, scratch, target.most_channels)
+    with (
+        open_for_swap(Path(path)) as main,
+        replacing_columns(main, {column: None}) as (drafts, scratch),
+    ):
+        target = TargetMeasurementSet(main, column)
+        slabs = RowSorter(main, scratch, target.most_channels)
         for sampling, visibilities in predicted:
             if target.field is None:
                 target.check(sampling)  # the others are checked in row order, which is far quicker
             target.check_numbers(sampling.rows)
             slabs.add(sampling, visibilities)
-        target.add_column(draft)
+        target.add_column(drafts[column])
         for span in slabs.spans:
-            target.fill(draft, span, slabs.take(span))
+            target.fill(drafts[column], span, slabs.take(span))
 
 
-class _RowSorter:
+class RowSorter:
     """Scratch files through which predicted chunks are sorted back into ranges of whole rows."""
 
     def __init__(self, main: Table, folder: Path, channels: int) -> None:
@@ -128,18 +147,26 @@ class _RowSorter:
         self._samples = 0
 
 
-class _TargetMeasurementSet:
-    """The Measurement Set that predicted visibilities are written to.
+class TargetMeasurementSet:
+    """The Measurement Set that a column of visibilities is written to.
 
     The samples' rows say which field is meant.
     """
 
-    def __init__(self, main: Table) -> None:
+    def __init__(self, main: Table, column: str) -> None:
         if main.partnames() != [main.name()]:
             raise BadInputError(
                 f"{main.name()} only refers to other Measurement Sets: write to a deep copy of it."
             )
-        self._main, self._rows = main, main.nrows()
+        other_kinds = set(main.colnames()) - set(data_columns(main))
+        if column in {"DATA", "WEIGHT_SPECTRUM", *other_kinds} or not _COLUMN_NAME.fullmatch(
+            column
+        ):
+            raise BadInputError(
+                f"Visibilities are never written to {column[:64]!r}: "
+                "name a column such as CORRECTED_DATA or RESIDUAL_DATA."
+            )
+        self._main, self._rows, self._column = main, main.nrows(), column
         used = (np.unique(read_column(main, "DATA_DESC_ID", span)) for span in segments(main))
         self._setups = {key: read_setup(main, key) for key in set(np.hstack([*used]).tolist())}
         self._frequencies = {key: np.array(s.window.frequencies) for key, s in self._setups.items()}
@@ -157,44 +184,60 @@ class _TargetMeasurementSet:
     def _check_rows_match(self, sampling: Sampling, places: _RowMetadata) -> None:
         if self.field is None:
             self.field = int(places.fields[0])
-        if (places.fields != self.field).any() or not np.array_equal(places.uvw, sampling.uvw):
+            self.frame = uvw_frame(self._main, self.field)
+        uvw = self.frame.uvw(places.uvw)
+        if (places.fields != self.field).any() or not np.array_equal(uvw, sampling.uvw):
             raise self._mismatch_error("has other rows or uvw coordinates than")
         channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
         for key in set(places.descriptions.tolist()):
             if not np.array_equal(self._frequencies[key][channels], sampling.frequencies):
                 raise self._mismatch_error("has other frequencies than")
 
-    def add_column(self, name: str) -> None:
+    def setup_of(self, row: int) -> SpectralSetup:
+        return self._setups[self._main.getcell("DATA_DESC_ID", row)]
+
+    def add_column(self, name: str, kind: str = "complex") -> None:
+        """Add an empty column, with a value of casacore's type `kind` for each correlation."""
         if self.field is None:
             raise self._mismatch_error("has more samples than were predicted for")
         shapes = {setup.cell_shape for setup in self._setups.values()}
         fixed = list(max(shapes)) if len(shapes) == 1 else []
-        column = makearrcoldesc(name, 0j, ndim=2, shape=fixed, valuetype="complex")
+        column = makearrcoldesc(name, 0, ndim=2, shape=fixed, valuetype=kind)
         self._main.addcols(maketabdesc(column), tiled_manager(name, max(shapes)))
 
     def fill(self, draft: str, span: range, parts: Iterable[Predicted]) -> None:
+        for rows, setup, ours, model in self.batches(span, parts):
+            cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
+            if ours.any():
+                first, second, *_ = setup.hands("I")
+                cells[..., first] = cells[..., second] = model
+            view = select(self._main, rows)
+            kept = np.flatnonzero(~ours)
+            if len(kept) and len(kept := kept[filled(view, self._column)[kept]]):
+                cells[kept] = select(view, kept).getcol(self._column)
+            view.putcol(draft, cells)
+
+    def batches(self, span: range, parts: Iterable[Predicted] | None) -> Iterator[RowBatch]:
+        """Yield a range of rows in batches, with the predictions for them if `parts` are given.
+
+        Raises unless those match the rows, and cover all of them that belong to the field.
+        """
         places = _RowMetadata.read(self._main, np.arange(span.start, span.stop))
         values = np.zeros((len(span), self.most_channels), np.complex64)
         given = np.zeros(values.shape, bool)
-        for sampling, visibilities in parts:
+        for sampling, visibilities in parts or ():
             rows, first = sampling.rows - span.start, sampling.first_channel
             self._check_rows_match(sampling, _RowMetadata._make(column[rows] for column in places))
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
         ours, located = places.fields == self.field, np.isfinite(places.uvw).all(axis=1)
         for setup, rows in self._same_shape_batches(places.descriptions):
-            channels = setup.cell_shape[0]
-            if not given[rows[(ours & located)[rows]], :channels].all():
-                raise self._mismatch_error("has more samples than were predicted for")
-            cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
-            if ours[rows].any():
-                first, second, *_ = setup.hands("I")
-                cells[..., first] = cells[..., second] = values[rows, :channels]
-            view = select(self._main, rows + span.start)
-            kept = np.flatnonzero(~ours[rows])
-            if len(kept) and len(kept := kept[filled(view, _COLUMN)[kept]]):
-                cells[kept] = select(view, kept).getcol(_COLUMN)
-            view.putcol(draft, cells)
+            channels, model = setup.cell_shape[0], None
+            if parts is not None:
+                if not given[rows[(ours & located)[rows]], :channels].all():
+                    raise self._mismatch_error("has more samples than were predicted for")
+                model = values[rows, :channels]
+            yield RowBatch(rows + span.start, setup, ours[rows], model)
 
     def _same_shape_batches(
         self, descriptions: NDArray[np.int32]

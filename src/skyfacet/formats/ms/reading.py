@@ -18,10 +18,12 @@ from skyfacet.formats.archive import (
     choose_field,
 )
 from skyfacet.formats.correlations import Samples
-from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup
+from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
+from skyfacet.formats.ms.originals import weight_columns
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
+    data_columns,
     file_stamps,
     filled,
     open_main,
@@ -68,11 +70,12 @@ class _MainTable(VisibilityReader):
             self._field = field = choose_field(path, names, wanted_field)
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
-            self._identity = identity(main)
-            self._tiles = find_tiled_columns(main, [column, "FLAG", "WEIGHT_SPECTRUM"])
-            self._has_spectra = "WEIGHT_SPECTRUM" in main.colnames() and not is_empty(
-                main, "WEIGHT_SPECTRUM"
-            )
+            self._identity, self._frame = identity(main), uvw_frame(main, field)
+            self._weights = spectrum, unflag = weight_columns(main, column)
+            self._needed = [column, "FLAG", *([unflag] if unflag else [])]
+            if spectrum in main.colnames() and not is_empty(main, spectrum):
+                self._needed.append(spectrum)
+            self._tiles = find_tiled_columns(main, self._needed)
         self._uniform = len(counts) == 1
 
     def identity(self) -> str:
@@ -80,7 +83,7 @@ class _MainTable(VisibilityReader):
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
         columns = self._quick_columns(setup)
-        if len(columns) < 2 + self._has_spectra or not {self.column, "FLAG"} <= set(columns):
+        if not set(self._needed) <= set(columns):
             return None
         row_bytes = sum(each.row_bytes for each in columns.values())
         return ScatteredReads(row_bytes, columns[self.column].contiguous_bytes)
@@ -121,7 +124,7 @@ class _MainTable(VisibilityReader):
 
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with self._open() as main:
-            return read_rows(main, "UVW", rows)
+            return self._frame.uvw(read_rows(main, "UVW", rows))
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with self._open() as main:
@@ -141,7 +144,7 @@ class _MainTable(VisibilityReader):
     ) -> list[Samples]:
         with self._open() as main:
             cells = CellReader(main, rows, self.setups[setup], channels, self._quick_columns(setup))
-            return read_stokes(cells, self.column, stokes, excluded)
+            return read_stokes(cells, self.column, self._weights, stokes, excluded)
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
         for start in range(0, len(rows), _SEARCH_ROWS):
@@ -152,7 +155,8 @@ class _MainTable(VisibilityReader):
         shape = self.setups[setup].cell_shape
         with self._open() as main:
             ends = select(main, rows[[0, -1]])
-            weights = "WEIGHT_SPECTRUM" if filled(ends, "WEIGHT_SPECTRUM").all() else "WEIGHT"
+            spectrum = self._weights.spectrum
+            weights = spectrum if filled(ends, spectrum).all() else "WEIGHT"
             for name in (self.column, "FLAG", weights):
                 wanted = shape[1:] if name == "WEIGHT" else shape
                 if not filled(ends, name).all() or ends.getcol(name).shape[1:] != wanted:
@@ -170,8 +174,7 @@ class _MainTable(VisibilityReader):
 
 
 def _check_columns(main: Table, column: str) -> None:
-    present = main.colnames()
-    data = [name for name in present if main.coldatatype(name).endswith("complex")]
+    present, data = main.colnames(), data_columns(main)
     if column not in data:
         remedy = f"choose one of {', '.join(data)} with --column" if data else "add one"
         raise BadInputError(f"{main.name()} has no data column {column}: {remedy}.")

@@ -9,6 +9,7 @@ from numpy.typing import DTypeLike, NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
+from skyfacet.formats.ms.originals import WeightColumns
 from skyfacet.formats.ms.tables import Table, filled, read_rows, select
 from skyfacet.formats.ms.tiles import TiledColumn
 
@@ -57,7 +58,11 @@ class CellReader:
 
 
 def read_stokes(
-    cells: CellReader, column: str, stokes: Sequence[Stokes], excluded: NDArray[np.bool_]
+    cells: CellReader,
+    column: str,
+    weight_columns: WeightColumns,
+    stokes: Sequence[Stokes],
+    excluded: NDArray[np.bool_],
 ) -> list[Samples]:
     """Read a data column, and form the visibilities and weights of each Stokes parameter.
 
@@ -65,14 +70,16 @@ def read_stokes(
     """
     all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
-    has_spectrum = cells.filled("WEIGHT_SPECTRUM")
+    has_spectrum = cells.filled(weight_columns.spectrum)
     for piece in _uniform_slices(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
         data = cells.read(column, piece, np.complex64)
         if has_spectrum[piece.start]:
-            given = cells.read("WEIGHT_SPECTRUM", piece, np.float32)
+            given = cells.read(weight_columns.spectrum, piece, np.float32)
         else:
             given = cells.view.getcol("WEIGHT", piece.start, len(data))[:, None]
         flags = cells.read("FLAG", piece, np.bool_)
+        if weight_columns.unflag:
+            flags = flags & ~cells.read(weight_columns.unflag, piece, np.bool_)
         for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
             hands.reduce(data, given, flags, excluded[piece], (visibilities[piece], weights[piece]))
     return out

@@ -1,9 +1,9 @@
-"""Replacing a column so that a reader finds the old one or the new one, never part of either."""
+"""Replacing columns so that a reader finds the old ones or the new ones, never a mixture."""
 
 import filecmp
 import secrets
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
@@ -27,25 +27,49 @@ def open_for_swap(path: Path) -> AbstractContextManager[Table]:
 
 
 @contextmanager
-def replacing_column(main: Table, column: str) -> Iterator[tuple[str, Path]]:
-    """Replace a column atomically: yield a temporary name to fill it under, and a
-    scratch folder.
+def replacing_columns(
+    main: Table, columns: Mapping[str, str | None]
+) -> Iterator[tuple[dict[str, str], Path]]:
+    """Replace some columns, all at once or not at all.
+
+    Args:
+        main: A table that was opened with `open_for_swap`.
+        columns: For each column, the name under which the old one is kept, or None to delete it.
+
+    Yields:
+        For each column, a temporary name to fill it under; and a scratch folder.
     """
-    scratch, draft, old = Path(main.name(), _SCRATCH), _temporary_name(), _temporary_name()
+    scratch, drafts = Path(main.name(), _SCRATCH), {name: _temporary_name() for name in columns}
     with reporting_write_errors(main.name()):
         _tidy(main)  # after a killed export; we hold the lock, so none is running
         scratch.mkdir()
         try:
-            yield draft, scratch
+            yield drafts, scratch
             _commit(main)
-            if column in main.colnames():
-                main.renamecol(column, old)
-            main.renamecol(draft, column)
-            _commit(main)  # both new names reach the disk in one file
+            old = [(name, kept or _temporary_name()) for name, kept in columns.items()]
+            renames = [pair for pair in old if pair[0] in main.colnames()]
+            _rename_all(main, [*renames, *((draft, name) for name, draft in drafts.items())])
+            _commit(main)  # all the new names reach the disk in one file
         finally:
-            if old in main.colnames() and column not in main.colnames():
-                main.renamecol(old, column)
             _tidy(main)
+
+
+def is_temporary(column: str) -> bool:
+    return column.startswith(_TEMPORARY)
+
+
+def _rename_all(main: Table, renames: list[tuple[str, str]]) -> None:
+    """Rename columns in turn. If that is interrupted, as by Ctrl-C, give back their old names."""
+    begun = []
+    try:
+        for old, new in renames:
+            begun.append((old, new))
+            main.renamecol(old, new)
+    except BaseException:
+        for old, new in reversed(begun):
+            if old not in main.colnames():
+                main.renamecol(new, old)
+        raise
 
 
 def _temporary_name() -> str:
@@ -64,7 +88,7 @@ def _tidy(main: Table) -> None:
     for name in (_SCRATCH, _UNDO):
         shutil.rmtree(Path(main.name(), name), ignore_errors=True)
     for name in main.colnames():
-        if name.startswith(_TEMPORARY):
+        if is_temporary(name):
             _remove_column(main, name)
 
 

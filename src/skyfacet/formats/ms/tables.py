@@ -89,6 +89,11 @@ def file_stamps(table: Table) -> list[tuple[int, int]]:
     return [(file.stat().st_size, file.stat().st_mtime_ns) for file in files]
 
 
+def data_columns(main: Table) -> list[str]:
+    """List the columns that can hold visibilities."""
+    return [name for name in main.colnames() if main.coldatatype(name).endswith("complex")]
+
+
 def read_column(table: Table, name: str, rows: range) -> NDArray:
     return table.getcol(name, rows.start, len(rows))
 

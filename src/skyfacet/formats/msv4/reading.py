@@ -15,6 +15,7 @@ from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import LABEL, Field, Rows, VisibilityReader, choose_field, split
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
+from skyfacet.formats.frames import to_j2000
 from skyfacet.formats.msv4.partitions import (
     Partition,
     chunk_bytes,
@@ -66,6 +67,8 @@ class ProcessingSet(VisibilityReader):
             self.setups = self._read_setups()
             antennas = (each.values("antenna_xds/antenna_name").tolist() for each in partitions)
             self._antennas = tuple(dict.fromkeys(name for own in antennas for name in own))
+        field = self.field()
+        self._frame = to_j2000(field.direction, field.frame)
 
     def field(self) -> Field:
         with translating_zarr_errors(self.path):
@@ -98,7 +101,7 @@ class ProcessingSet(VisibilityReader):
 
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         cells, places = self._read(setup, "uvw", rows)
-        return np.asarray(cells[places], np.float64)
+        return self._frame.uvw(np.asarray(cells[places], np.float64))
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with translating_zarr_errors(self.path):

@@ -13,6 +13,7 @@ from fastapi import APIRouter, Query, Response
 
 from skyfacet.api.schemas import AbsentError, Identifier, Index, ManifestInfo, VerificationResult
 from skyfacet.data.chunks import Chunk
+from skyfacet.data.directions import PhaseShift
 from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
@@ -123,8 +124,12 @@ async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> 
         data = context.runs.predicted_chunk(run, index)
         if data is None:
             raise AbsentError(f"Run {id} has not written chunk {index}.")
-        sampling = context.source(run.observation).sampling(index)
+        [stored] = run.observation.members or [run.observation]
+        sampling = context.source(stored).sampling(index)
         visibilities = np.frombuffer(data, "<c8").reshape(sampling.shape)
+        if centre := run.observation.selection.centre:
+            shift = PhaseShift(stored.pointing.direction, centre)
+            visibilities = shift.undo(visibilities, sampling)
         weights = np.ones((sampling.shape[0], 1), np.float32)
         return encode_chunk(Chunk(sampling, visibilities, weights))
 

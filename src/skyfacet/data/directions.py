@@ -1,0 +1,101 @@
+"""Moving the phase centre of visibilities, so that an image can be made in any direction."""
+
+import math
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, Direction
+
+_SAMPLES_IN_CACHE = 2**14
+
+
+def direction_cosines(
+    right_ascension: NDArray[np.float64] | float,
+    declination: NDArray[np.float64] | float,
+    centre: Direction,
+) -> NDArray[np.float64]:
+    """Return (l, m, n - 1) of directions about a phase centre, as [3, ...]. Angles are radians.
+
+    The formulae use differences of angles, so that small offsets keep all their digits.
+    """
+    east, north = np.subtract(right_ascension, centre[0]), np.subtract(declination, centre[1])
+    curve = 2 * np.cos(declination) * np.sin(east / 2) ** 2
+    l = np.cos(declination) * np.sin(east)
+    m = np.sin(north) + curve * math.sin(centre[1])
+    return np.array([l, m, -2 * np.sin(north / 2) ** 2 - curve * math.cos(centre[1])])
+
+
+@dataclass(frozen=True)
+class PhaseShift:
+    """A move of the phase centre, as DP3's phaseshift step and WSClean's chgcentre make it.
+
+    The baselines are expressed on the axes east, north and towards the new centre, and
+
+        V' = V exp(-2 pi i (u l + v m + w (n - 1)))
+
+    with the old (u, v, w), and the (l, m, n) that the new centre had.
+    """
+
+    old: Direction
+    new: Direction
+
+    def uvw(self, uvw: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Rotate [row, 3] baselines to the new centre.
+
+        Not by a matrix product, whose last digit may differ between machines and between rows.
+        """
+        u, v, w = (uvw[:, axis, None] * self._rotation[:, axis] for axis in range(3))
+        return u + v + w
+
+    def sampling(self, sampling: Sampling) -> Sampling:
+        return replace(sampling, uvw=self.uvw(sampling.uvw))
+
+    def chunk(self, chunk: Chunk) -> Chunk:
+        """Return a chunk as it would have been observed with the new phase centre."""
+        turned = self._turn(chunk.visibilities, chunk.sampling, -1)
+        return replace(chunk, sampling=self.sampling(chunk.sampling), visibilities=turned)
+
+    def undo(self, visibilities: NDArray[np.complex64], old: Sampling) -> NDArray[np.complex64]:
+        """Refer [row, channel] visibilities back to the old centre, given their old coordinates."""
+        return self._turn(visibilities, old, +1)
+
+    def _turn(
+        self, visibilities: NDArray[np.complex64], old: Sampling, sign: int
+    ) -> NDArray[np.complex64]:
+        """Multiply by the phase of a source at the new centre, or with `sign` -1 divide by it.
+
+        Whole turns are removed in double precision. Single precision then errs by 1e-7, and its
+        sines are ten times as fast.
+        """
+        delays = old.uvw @ direction_cosines(*self.new, self.old) * (sign / SPEED_OF_LIGHT)
+        out = np.empty(old.shape, np.complex64)
+        step = max(1, _SAMPLES_IN_CACHE // old.shape[1])
+        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
+            for rows in (slice(first, first + step) for first in range(0, len(out), step)):
+                turns = delays[rows, None] * old.frequencies
+                turns -= np.rint(turns)
+                turns *= 2 * math.pi
+                angles, own = turns.astype(np.float32), out[rows]
+                own.real, own.imag = np.cos(angles), np.sin(angles)
+                own *= visibilities[rows]
+        return out
+
+    @cached_property
+    def _rotation(self) -> NDArray[np.float64]:
+        return _uvw_axes(self.new) @ _uvw_axes(self.old).T
+
+
+def _uvw_axes(centre: Direction) -> NDArray[np.float64]:
+    """Return the unit vectors east, north and towards a direction, as the rows of a matrix."""
+    (sin_ra, sin_dec), (cos_ra, cos_dec) = np.sin(centre), np.cos(centre)
+    return np.array(
+        [
+            [-sin_ra, cos_ra, 0],
+            [-sin_dec * cos_ra, -sin_dec * sin_ra, cos_dec],
+            [cos_dec * cos_ra, cos_dec * sin_ra, sin_dec],
+        ]
+    )

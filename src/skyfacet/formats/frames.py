@@ -1,0 +1,51 @@
+"""Phase centres and baselines in B1950 coordinates, converted to J2000."""
+
+import math
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.directions import direction_cosines
+from skyfacet.data.sky import Direction
+
+_EPOCHS = {"B1950": "B1950", "FK4": "B1950", "B1950_VLA": "B1979.9"}
+"""The date at which each of these frames' positions hold, since the frame itself slowly turns."""
+
+_STEP = 1e-3  # radians
+
+
+class J2000(NamedTuple):
+    """A phase centre in J2000, and how far the north of its original frame is from J2000's."""
+
+    direction: Direction
+    north: float = 0.0  # radians, from J2000's north through its east
+
+    def uvw(self, uvw: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Turn [row, 3] baselines about the w axis, from the original frame's axes to J2000's."""
+        if not self.north:
+            return uvw
+        (u, v, w), cos, sin = uvw.T, math.cos(self.north), math.sin(self.north)
+        return np.column_stack([u * cos + v * sin, v * cos - u * sin, w])
+
+
+def is_supported(frame: str) -> bool:
+    return frame.upper() in ("J2000", "FK5", "ICRS", *_EPOCHS)
+
+
+@lru_cache(maxsize=64)
+def to_j2000(direction: Direction, frame: str) -> J2000:
+    """Convert a phase centre from B1950. One in any other frame is returned as it is."""
+    if (epoch := _EPOCHS.get(frame.upper())) is None:
+        return J2000(direction)
+    from astropy import units
+    from astropy.coordinates import FK4, FK5, SkyCoord  # which is slow to import
+
+    centre = SkyCoord(*direction, unit="rad", frame=FK4(equinox="B1950", obstime=epoch))
+    places = centre.directional_offset_by(0 * units.rad, [0, _STEP, -_STEP] * units.rad)
+    moved = places.transform_to(FK5(equinox="J2000"))
+    new = float(moved.ra.rad[0]), float(moved.dec.rad[0])
+    l, m, _ = direction_cosines(moved.ra.rad, moved.dec.rad, new)
+    # Rounded, so that machines whose sines differ in the last digit still agree on every uvw.
+    return J2000(new, round(math.atan2(l[1] - l[2], m[1] - m[2]), 9))

@@ -1,0 +1,208 @@
+"""Corrected data, weights and flags, checked one sample at a time."""
+
+import multiprocessing
+import os
+import signal
+
+import numpy as np
+import pytest
+from casacore.tables import table, taql
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import Correction, MeasurementSet, model, write_corrected_column
+from skyfacet.formats.ms import corrected as module
+from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
+
+MIXED = [
+    Setup(np.geomspace(1.7e9, 0.9e9, 70), "YY XY XX YX", spectrum=0.5),
+    Setup(np.array([1e9, 2e9]), "LL RR"),
+]
+WIDE = Setup(np.linspace(1e9, 2e9, 130), spectrum=1)
+
+
+def factor(level, time, frequency, second_antenna):
+    """1 / (g_p conj(g_q)), which is 0 for antenna `level`."""
+    return (second_antenna != level) * level * frequency / 1e9 * np.exp(1j * (time - 5e9))
+
+
+def correction(path, level, field=None, column="CORRECTED_DATA", source="DATA", **others):
+    def gains(where):
+        rows = where.times[:, None], where.frequencies, where.antennas[:, 1:]
+        return factor(level, *rows).astype(np.complex64)
+
+    chunks = all_chunks(MeasurementSet(path, source, field))
+    ingested = max(chunks, key=lambda chunk: chunk.weight_sum)
+    return Correction(column, ingested, gains=gains if level else None, **others)
+
+
+def cells(path, column="DATA"):
+    """For each row, what another program would take as its data, weights and flags."""
+    with table(str(path), ack=False) as main:
+        found = []
+        for row in range(main.nrows()):
+            data, weights = main.getcell(column, row), main.getcell("WEIGHT", row)
+            if "WEIGHT_SPECTRUM" in main.colnames() and main.iscelldefined("WEIGHT_SPECTRUM", row):
+                weights = main.getcell("WEIGHT_SPECTRUM", row)
+            found.append((data, np.broadcast_to(weights, data.shape), main.getcell("FLAG", row)))
+        return found
+
+
+def assert_corrected(path, setups, originals, levels):
+    """`levels` gives the gains of each field, or 0 if it has none."""
+    with table(str(path), ack=False) as main:
+        names = "FIELD_ID", "DATA_DESC_ID", "TIME", "ANTENNA2"
+        labels = zip(*map(main.getcol, names), strict=True)
+    found = cells(path, "CORRECTED_DATA")
+    for (field, key, time, antenna), old, new in zip(labels, originals, found, strict=True):
+        frequencies, lacking = setups[key].frequencies[:, None], 0 < levels[field] == antenna
+        scale = factor(levels[field], time, frequencies, antenna)
+        scale = 1 if lacking or not levels[field] else scale
+        finite = np.isfinite(old[0])
+        with np.errstate(invalid="ignore"):
+            np.testing.assert_allclose(new[0][finite], (old[0] * scale)[finite], rtol=1e-6)
+        assert not np.isfinite(new[0][~finite]).any()
+        np.testing.assert_allclose(new[1], old[1] / np.abs(scale) ** 2, rtol=1e-6)
+        np.testing.assert_array_equal(new[2], old[2] | lacking)
+
+
+@pytest.mark.parametrize(
+    ("setups", "manager"),
+    [([PLAIN], "StandardStMan"), (MIXED, "TiledShapeStMan"), ([WIDE], "TiledColumnStMan")],
+)
+def test_every_export_starts_from_the_originals(tmp_path, monkeypatch, setups, manager):
+    monkeypatch.setattr(model, "SLAB_SAMPLES", 4000)
+    path = build(tmp_path / "a.ms", setups, fields=2, manager=manager)
+    originals, fingerprint = cells(path), MeasurementSet(path, field=0).fingerprint
+    for field, level, levels in [(0, 2, [2, 0]), (0, 2, [2, 0]), (1, 3, [2, 3]), (0, 5, [5, 3])]:
+        report = write_corrected_column(path, correction(path, level, field))
+        assert report.source == "DATA" and 0 < report.flagged < report.usable / 4
+        assert_corrected(path, setups, originals, levels)
+        assert MeasurementSet(path, field=0).fingerprint == fingerprint
+
+
+def test_a_set_with_no_spectrum_of_weights_is_given_one_and_can_be_put_back(tmp_path):
+    path = build(tmp_path / "a.ms")
+    with edit(path) as main:
+        main.removecols("WEIGHT_SPECTRUM")
+    originals, fingerprint = cells(path), MeasurementSet(path).fingerprint
+    for level in (2, 3):
+        write_corrected_column(path, correction(path, level))
+        assert_corrected(path, [PLAIN], originals, [level])
+        assert MeasurementSet(path).fingerprint == fingerprint
+    with table(str(path), ack=False) as main:
+        kept = main.getcol("SKYFACET_ORIGINAL_FLAG")
+    np.testing.assert_array_equal(kept, [flags for *_, flags in originals])
+
+
+def test_flags_that_another_program_adds_later_are_kept(tmp_path):
+    path = build(tmp_path / "a.ms")
+    originals = cells(path)
+    write_corrected_column(path, correction(path, 2))
+    taql(f"update {path} set FLAG = True where ANTENNA2 == 7").close()
+    with table(str(path), ack=False) as main:
+        for row in np.flatnonzero(main.getcol("ANTENNA2") == 7):
+            originals[row][2][:] = True
+    write_corrected_column(path, correction(path, 3))
+    assert_corrected(path, [PLAIN], originals, [3])
+
+
+def test_a_residual_loses_the_model_in_the_parallel_hands_alone(tmp_path):
+    path = build(tmp_path / "a.ms", MIXED, blemished=False)
+    predicted = [
+        (chunk.sampling, (chunk.sampling.rows[:, None] + 1j * chunk.sampling.frequencies / 1e9))
+        for chunk in all_chunks(MeasurementSet(path))
+    ]
+    write_corrected_column(path, correction(path, 2))
+    write_corrected_column(path, correction(path, 2, column="RESIDUAL_DATA"), predicted)
+    with table(str(path), ack=False) as main:
+        for row, key in enumerate(main.getcol("DATA_DESC_ID")):
+            wanted = main.getcell("CORRECTED_DATA", row).astype(complex)
+            wanted[:, MIXED[key].hands] -= row + 1j * MIXED[key].frequencies[:, None] / 1e9
+            np.testing.assert_allclose(main.getcell("RESIDUAL_DATA", row), wanted, atol=3e-5)
+    with pytest.raises(BadInputError, match="more samples"):
+        write_corrected_column(path, correction(path, 3), predicted[1:])
+
+
+def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
+    path = build(tmp_path / "a.ms")
+    originals, stale = cells(path), correction(path, 2)
+    write_corrected_column(path, stale)
+    for column in ("DATA", "FLAG", "WEIGHT_SPECTRUM", "SKYFACET_ORIGINAL_FLAG", "a b"):
+        with pytest.raises(BadInputError, match="never written"):
+            write_corrected_column(path, correction(path, 3, column=column))
+    with pytest.raises(BadInputError, match="would be lost"):
+        write_corrected_column(path, correction(path, 3, source="CORRECTED_DATA"))
+    with pytest.raises(BadInputError, match="scaled twice: calibrate DATA"):
+        write_corrected_column(path, correction(path, 3, column="AGAIN", source="CORRECTED_DATA"))
+    assert_corrected(path, [PLAIN], originals, [2])
+    taql(f"update {path} set DATA = 2 * DATA").close()
+    with pytest.raises(BadInputError, match="No column"):
+        write_corrected_column(path, stale)
+
+
+def export_and_die(path, owner, method, calls):
+    """Export with the gains of level 3, and be killed just after so many calls of a method."""
+    owner, wanted = {"writer": module._Writer, "table": table}[owner], correction(path, 3)
+    original, countdown = getattr(owner, method), iter(range(calls - 1, -1, -1))
+
+    def fatal(*arguments, **options):
+        result = original(*arguments, **options)
+        if next(countdown) == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return result
+
+    model.SLAB_SAMPLES = 1000
+    setattr(owner, method, fatal)
+    write_corrected_column(path, wanted)
+
+
+@pytest.mark.parametrize("earlier", [False, True])
+@pytest.mark.parametrize(
+    ("moment", "finished"),
+    [
+        (("writer", "fill", 3), False),
+        (("table", "flush", 1), False),
+        (("table", "renamecol", 2), False),
+        (("table", "renamecol", 5), False),
+        (("table", "flush", 2), True),
+    ],
+)
+def test_a_killed_export_changes_data_weights_and_flags_together_or_not_at_all(
+    tmp_path, earlier, moment, finished
+):
+    path = build(tmp_path / "a.ms", MIXED)
+    originals, fingerprint = cells(path), MeasurementSet(path).fingerprint
+    if earlier:
+        write_corrected_column(path, correction(path, 2))
+    child = multiprocessing.get_context("spawn").Process(
+        target=export_and_die, args=(path, *moment)
+    )
+    child.start()
+    child.join()
+    assert child.exitcode == -signal.SIGKILL
+
+    if finished or earlier:
+        assert_corrected(path, MIXED, originals, [3 if finished else 2])
+    else:
+        np.testing.assert_equal(cells(path), originals)
+    assert MeasurementSet(path).fingerprint == fingerprint
+    write_corrected_column(path, correction(path, 5))
+    assert_corrected(path, MIXED, originals, [5])
+
+
+@pytest.mark.parametrize("calls", range(1, 7))
+def test_ctrl_c_among_the_renames_changes_nothing(tmp_path, monkeypatch, calls):
+    path = build(tmp_path / "a.ms")
+    originals, rename, countdown = cells(path), table.renamecol, iter(range(calls - 1, -99, -1))
+
+    def interrupted(main, old, new):
+        rename(main, old, new)
+        if next(countdown) == 0:
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(table, "renamecol", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        write_corrected_column(path, correction(path, 2))
+    np.testing.assert_equal(cells(path), originals)
+    with table(str(path), ack=False) as main:
+        assert not [name for name in main.colnames() if name.startswith(("SKY", "CORR"))]
