@@ -21,7 +21,7 @@ def test_the_extent_is_that_of_the_unflagged_rows(service, tmp_path):
     assert extent.reach == pytest.approx(reach, rel=0.01)
     assert extent.wavelength == pytest.approx(SPEED_OF_LIGHT / frequencies.min())
     assert extent.channel_width == pytest.approx(frequencies[1] / frequencies[0] - 1)
-    assert extent.dish == 13.5
+    assert (extent.dish, extent.visibilities) == (13.5, SIMULATION.visibilities)
 
 
 @pytest.mark.parametrize(
@@ -44,7 +44,12 @@ def test_the_extent_is_that_of_the_unflagged_rows(service, tmp_path):
             "2048 pixels",
         ),
         (ImagingLimits(1e8, 0.2, 0, 25), {}, 65_536, "0.00051asec", "65536 pixels"),
-        (ImagingLimits(300, 2.0, 0, 0), {}, 1024, "170asec", "not known"),
+        (ImagingLimits(300, 2.0, 0, 0), {}, 1024, "170asec", "Only the horizon"),
+        (ImagingLimits(1e8, 0.2, 0, 25, 439), {}, 256, "0.00051asec", "439 visibilities"),
+        (ImagingLimits(1e8, 0.2, 0, 25), {"memory": 8e9}, 3072, "0.00051asec", "memory"),
+        (ImagingLimits(16, 11.0, 1e-3, 2), {}, 256, "800asec", "horizon"),
+        (ImagingLimits(16, 11.0, 1e-3, 2), {"size": 1024}, 1024, "200asec", "put 64 across"),
+        (ImagingLimits(16, 11.0, 0, 2), {"pixel": angle("3000asec")}, 64, "3000asec", "64 pixels"),
     ],
 )
 def test_suggestions(extent, given, size, scale, reason):

@@ -192,7 +192,7 @@ class FakeMonitor:
         self.keys: dict[str, str] = {}
         self.writes = 0
 
-    def monitor(self, command: str, key: str = "", val: str = ""):
+    def monitor_command(self, command: str, key: str = "", val: str = ""):
         self.writes += command == "config-key set"
         self.keys |= {key: val} if command == "config-key set" else {}
         hosts = [{"type": "host", "name": bucket_name(f"m{i}"), "children": [i]} for i in range(4)]

@@ -1,13 +1,14 @@
 """Commands that plan and queue runs. Whatever can be checked is checked before a submit."""
 
 import json as jsonlib
+import sys
 from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, gains, outputs, selecting, settings, sizing
+from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import display
@@ -19,6 +20,9 @@ if TYPE_CHECKING:
     from skyfacet.formats.fits import Role
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
+NameOrFile = Annotated[
+    str, typer.Argument(metavar="NAME", help="The observation, or a file to ingest, once.")
+]
 Sky = Annotated[str, typer.Option(help="MODEL.fits in Jy/pixel, or a complete invert run's id.")]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
 
@@ -52,6 +56,8 @@ def invert(
     size: sizing.Size = None,
     height: sizing.Height = None,
     scale: sizing.Scale = None,
+    column: files.Column = None,
+    field: files.Field = None,
     selection: Selecting,
     channels_out: selecting.ChannelsOut = 1,
     stokes: selecting.StokesOption = None,
@@ -72,8 +78,8 @@ def invert(
     _file: settings.File = None,
 ) -> None:
     """Make the dirty image of one or more observations, or with --niter the cleaned one."""
-    files = {product: path for product, path in (("image", output), ("psf", psf)) if path}
-    for product, path in files.items():
+    places = {product: path for product, path in (("image", output), ("psf", psf)) if path}
+    for product, path in places.items():
         require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
     taken = [output] if output else []
@@ -84,6 +90,8 @@ def invert(
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
     sky = None if subtract is None else model_named(subtract)
     window = None if mask is None else model_named(mask, "mask")
+    sizing.check(size, scale)
+    names = files.observation_names(names, column, field, stokes)
     with connect_with_workers() as (client, ensure_workers):
         client.find(names, stokes)
         image = sizing.geometry(client, names, size, scale, stokes, height)
@@ -107,20 +115,24 @@ def invert(
         if detach:
             leave(run)
             return
-        if files:
+        if places:
             import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
         follow(client, run, ensure_workers)
+        if not output:
+            say_how_to_export(run, "its image", "-o IMAGE.fits")
         if clean and output:
-            cleaning.write_outputs(client, run, files.pop("image"))
-        for product, path in files.items():
+            cleaning.write_outputs(client, run, places.pop("image"))
+        for product, path in places.items():
             outputs.write_image(client, run, path, product)
 
 
 def predict(
-    name: Name,
+    name: NameOrFile,
     model: Sky,
     *,
     centre: Centred,
+    column: files.Column = None,
+    field: files.Field = None,
     to_ms: outputs.ToMs = None,
     detach: Detach = False,
     options: Running,
@@ -130,6 +142,7 @@ def predict(
     if to_ms:
         require_waiting(detach, "--to-ms")
     sky = model_named(model)
+    [name] = files.observation_names([name], column, field)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         if to_ms:
@@ -143,12 +156,16 @@ def predict(
         follow(client, run, ensure_workers)
         if to_ms:
             outputs.write_ms(client, run, to_ms)
+        else:
+            say_how_to_export(run, "MODEL_DATA", "--to-ms OBS.ms")
 
 
 def solve(
-    name: Name,
+    name: NameOrFile,
     model: Sky,
     *,
+    column: files.Column = None,
+    field: files.Field = None,
     selection: Selecting,
     calibration: Solving,
     table: Annotated[
@@ -164,6 +181,7 @@ def solve(
         require_waiting(detach, "the gains")
     gains.check_outputs(table, plot)
     sky = model_named(model)
+    [name] = files.observation_names([name], column, field)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         ensure_workers()
@@ -177,6 +195,8 @@ def solve(
         follow(client, run, ensure_workers)
         gains.report(client, run)
         gains.write_outputs(client, run, table, plot)
+        if not table:
+            say_how_to_export(run, "its gains", "--gains GAINS.h5")
 
 
 def regroup(
@@ -210,6 +230,10 @@ def require_waiting(detach: bool, option: str) -> None:
         raise BadInputError(
             f"A detached run cannot write {option}: leave it out, and give it to `skyfacet export`."
         )
+
+
+def say_how_to_export(run: str, result: str, option: str) -> None:
+    print(f"To write {result}: skyfacet export {run} {option}", file=sys.stderr)
 
 
 def leave(run: str) -> None:

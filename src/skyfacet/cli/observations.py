@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.cli import parsing
+from skyfacet.cli import files, parsing
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
 from skyfacet.client import display
@@ -37,8 +37,8 @@ def ingest(
         ),
     ],
     name: NewName,
-    column: Annotated[str, typer.Option(help="That holds the visibilities.")] = "DATA",
-    field: Annotated[str | None, typer.Option(help="Its number or name, if several.")] = None,
+    column: files.Column = None,
+    field: files.Field = None,
     stokes: Annotated[
         str, typer.Option(help="Such as IQUV. Q, U and V are stored as NAME.Q, NAME.U and NAME.V.")
     ] = "I",
@@ -56,20 +56,17 @@ def ingest(
     processes: Processes = None,
 ) -> None:
     """Send Measurement Sets to the service. If this is interrupted, run it again to resume."""
-    from skyfacet.client.ingest import open_files
-    from skyfacet.client.parallel import allow_forking
-
     own, share = parsing.shard(sender, "--sender"), parsing.shard(shard)
-    allow_forking()
     began = time.monotonic()
-    files = open_files(paths, column, field, stokes, processes)
+    recordings = files.open_recordings(paths, column, field, stokes, processes)
     with connect() as client, display.progress_bar("Ingesting") as update:
         first = client.ingest(
-            files, name, sender=own, shard=share, processes=processes, progress=update
+            recordings, name, sender=own, shard=share, processes=processes, progress=update
         )
-        others = [client.observation(stokes_name(name, each)) for each in files[0].stokes[1:]]
+        others = [client.observation(stokes_name(name, each)) for each in recordings[0].stokes[1:]]
     for observation in (first, *others):
         _print_ingest_summary(observation, time.monotonic() - began)
+    files.say_which_column(recordings, column)
 
 
 def simulate(

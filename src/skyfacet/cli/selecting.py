@@ -11,7 +11,11 @@ from skyfacet.client import display, wording
 from skyfacet.data.contents import Contents
 
 Names = Annotated[
-    list[str], typer.Argument(metavar="NAME...", help="One observation, or several to combine.")
+    list[str],
+    typer.Argument(
+        metavar="NAME...",
+        help="One observation, or several to combine. Files such as OBS.ms are ingested, once.",
+    ),
 ]
 ChannelsOut = Annotated[int, typer.Option(min=1, help="Image this many sub-bands, and their mean.")]
 StokesOption = Annotated[

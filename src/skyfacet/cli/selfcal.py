@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, jobs, outputs, selecting, settings, sizing
+from skyfacet.cli import cleaning, files, jobs, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import cycles, wording
@@ -31,6 +31,8 @@ def selfcal(
     count: Count = None,
     cycle: Each = None,
     origin: Origin = None,
+    column: files.Column = None,
+    field: files.Field = None,
     selection: Selecting,
     weighting: Weights,
     solving: SolvingInCycles,
@@ -49,6 +51,8 @@ def selfcal(
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
     window = None if mask is None else jobs.model_named(mask, "mask")
+    sizing.check(size, scale)
+    names = files.observation_names(names, column, field)
     with connect_with_workers() as (client, ensure_workers):
         client.find(names)
         parent = cycles.parent_named(client, origin) if origin else None
@@ -75,3 +79,5 @@ def selfcal(
         follow(client, run, ensure_workers)
         if output:
             cleaning.write_outputs(client, run, output)
+        else:
+            jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")

@@ -6,10 +6,11 @@ from typing import Annotated
 
 import typer
 
+from skyfacet.cli import files
 from skyfacet.cli.selecting import Names
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, wording
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import SMALLEST_IMAGE, SMALLEST_PIXEL, ImageGeometry
 
 Size = Annotated[
     int | None, typer.Option(help="Pixels along each side of the image. Default: suggested.")
@@ -23,10 +24,25 @@ Scale = Annotated[
 ]
 
 
-def suggest(names: Names, size: Size = None, scale: Scale = None) -> None:
+def suggest(
+    names: Names,
+    size: Size = None,
+    scale: Scale = None,
+    column: files.Column = None,
+    field: files.Field = None,
+) -> None:
     """Show the size and scale that suit the data, and why. Give one to have the other fit it."""
+    names = files.observation_names(names, column, field)
     with connect() as client:
         print(client.suggest(names, size, wording.pixel(scale)))
+
+
+def check(size: int | None, scale: str | None) -> None:
+    """Refuse a size or a scale that no data could make good, before any file is ingested."""
+    pixel = wording.pixel(scale)
+    ImageGeometry(
+        SMALLEST_IMAGE if size is None else size, SMALLEST_PIXEL if pixel is None else pixel
+    )
 
 
 def geometry(

@@ -31,6 +31,7 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
+from skyfacet.machine import usable_memory
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
@@ -70,7 +71,12 @@ class Jobs(Api):
             return ImageSuggestion(image, square.reasons)
         if size is not None and pixel is not None:
             return ImageSuggestion(ImageGeometry(size, pixel), ())
-        return suggest([self.extent(each.name) for each in self.find(names, stokes)], size, pixel)
+        extents = [self.extent(each.name) for each in self.find(names, stokes)]
+        # With no nodes, the command is about to start its own on this machine.
+        memory = (
+            sum(each.facet_memory for each in self.nodes() if each.cores) or usable_memory() / 3
+        )
+        return suggest(extents, size, pixel, memory)
 
     def plan(
         self,

@@ -108,7 +108,7 @@ def field_too_wide(size: int) -> BadInputError:
 
 @dataclass(frozen=True)
 class Pointing:
-    """The phase centre, band, start time, telescope and Stokes parameter of an observation.
+    """The phase centre, band, start time, telescope, Stokes parameter and field of some data.
 
     These are what an image's header needs.
     """
@@ -120,6 +120,7 @@ class Pointing:
     start: float = 0.0  # seconds since MJD 0, as in a Measurement Set
     telescope: str = ""
     stokes: Stokes = "I"
+    field: str = ""  # its name
 
     def __post_init__(self) -> None:
         figures = self.right_ascension, self.declination, self.frequency, self.bandwidth

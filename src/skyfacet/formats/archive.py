@@ -52,6 +52,8 @@ class VisibilityReader(ABC):
     setups: dict[int, SpectralSetup]
     row_counts: dict[int, int]  # by setup
 
+    has_corrected_data: bool = False
+
     probe_runs: int
     """How many scattered places in the file are cheap enough to read for its fingerprint."""
 
@@ -102,6 +104,11 @@ class VisibilityReader(ABC):
     def identity(self) -> str | None:
         """Return a digest that identifies the file when a prediction is later written to it."""
         return None
+
+    def stamps(self) -> list[tuple[int, int]]:
+        """Return the sizes and modification times of the files that hold what is read."""
+        files = sorted(self.path.rglob("*")) if self.path.is_dir() else [self.path]
+        return [(each.stat().st_size, each.stat().st_mtime_ns) for each in files]
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
         """Return the cost of reading rows that lie far apart, or None if that is too slow."""

@@ -52,7 +52,8 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
     keywords: dict[str, str | float] = {
         "BTYPE": "Intensity",
         "ORIGIN": "Skyfacet",
-        "TELESCOP": pointing.telescope.encode("ascii", "replace").decode(),
+        "TELESCOP": _printable(pointing.telescope),
+        "OBJECT": _printable(pointing.field),
         "DATE-OBS": start.isoformat(timespec="milliseconds"),
         "MJD-OBS": pointing.start / 86400,
         "RADESYS": "FK5",
@@ -64,6 +65,11 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         for name, value in zip(("CTYPE", "CRPIX", "CRVAL", "CDELT", "CUNIT"), axis, strict=True):
             keywords[f"{name}{number}"] = value  # type: ignore[assignment]
     return keywords
+
+
+def _printable(text: str) -> str:
+    """Replace the characters that a FITS header cannot hold."""
+    return re.sub("[^ -~]", "?", text)
 
 
 def label_keywords(label: ImageMetadata) -> dict[str, str | float]:

@@ -86,6 +86,7 @@ class ChunkedFile:
 
     def __init__(self, archive: VisibilityReader, stokes: str = "I") -> None:
         self.path, self.stokes = archive.path, stokes_in(stokes)
+        self.has_corrected_data = archive.has_corrected_data
         self._archive = archive
         self._blocks: list[Block] = []
         self._first_heads: NDArray[np.void] | None = None
@@ -119,6 +120,13 @@ class ChunkedFile:
         identity = self._archive.identity() or self.fingerprint
         file = SourceFile(self.path.name, identity, self.chunk_count)
         return FileSetDescription(self.pointing, self.contents, (file,))
+
+    def version(self) -> str:
+        """Return text that changes whenever the data, flags or weights that are read may have.
+
+        The fingerprint alone would not do, since it covers only some of a large file's samples.
+        """
+        return repr((self.fingerprint, self._archive.column, self._archive.stamps()))
 
     def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
         """Prepare the file's chunks for reading, and yield them a batch at a time.

@@ -85,7 +85,9 @@ class FileSurvey:
             channel for window in contents.windows for channel in window.channels
         )
         centre = frames.to_j2000(field.direction, field.frame).direction
-        pointing = Pointing(*centre, *spectrum, dumps[0], field.telescope, self._stokes[0])
+        pointing = Pointing(
+            *centre, *spectrum, dumps[0], field.telescope, self._stokes[0], field.name
+        )
         return pointing, contents
 
     def _has_weight(self, setup: int, rows: Rows, stokes: Stokes) -> bool:

@@ -77,6 +77,7 @@ class Simulation:
             bandwidth=bandwidth,
             start=float(self._times[0]),
             telescope="Karoo Ridge",
+            field="simulated",
         )
         self.tracks, self.image = arrays.design_array_and_image(
             figures, np.sort(self.frequencies), seconds, array_rng

@@ -23,6 +23,7 @@ from skyfacet.formats.ms.originals import weight_columns
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
+    column_stamps,
     data_columns,
     file_stamps,
     filled,
@@ -65,6 +66,7 @@ class _MainTable(VisibilityReader):
         with open_main(path) as main:
             self._stamps, self._segments = file_stamps(main), segments(main)
             _check_columns(main, column)
+            self.has_corrected_data = "CORRECTED_DATA" in main.colnames()
             counts = _count_rows(main)
             names = field_names(main, {field for field, _ in counts})
             self._field = field = choose_field(path, names, wanted_field)
@@ -80,6 +82,10 @@ class _MainTable(VisibilityReader):
 
     def identity(self) -> str:
         return self._identity
+
+    def stamps(self) -> list[tuple[int, int]]:
+        with self._open() as main:
+            return column_stamps(main, [*self._needed, *_REQUIRED_COLUMNS])
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
         columns = self._quick_columns(setup)

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -92,6 +92,19 @@ def file_stamps(table: Table) -> list[tuple[int, int]]:
 def data_columns(main: Table) -> list[str]:
     """List the columns that can hold visibilities."""
     return [name for name in main.colnames() if main.coldatatype(name).endswith("complex")]
+
+
+def column_stamps(table: Table, columns: Collection[str]) -> list[tuple[int, int]]:
+    """Return the sizes and modification times of only those files that hold these columns."""
+    files: list[Path] = []
+    for part in table.partnames():
+        with closing(Table(part, lockoptions="autonoread", ack=False)) as stored:
+            managers = stored.getdminfo().values()
+        numbers = [each["SEQNR"] for each in managers if set(each["COLUMNS"]) & set(columns)]
+        for number in numbers:
+            for ending in ("", "[!0-9]*"):
+                files += Path(part).glob(f"table.f{number}{ending}")
+    return [(file.stat().st_size, file.stat().st_mtime_ns) for file in sorted(files)]
 
 
 def read_column(table: Table, name: str, rows: range) -> NDArray:

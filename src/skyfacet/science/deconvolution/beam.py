@@ -26,11 +26,20 @@ def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
     """
     middle = len(psf) // 2
     islands, _ = ndimage.label(psf >= psf[middle, middle] / 2)
-    lobe = np.argwhere(islands == islands[middle, middle]) - middle
-    reach = min(middle, WIDTHS * (2 * int(np.abs(lobe).max()) + 1))
-    box = slice(middle - reach, middle + reach)
-    wanted = psf[box, box].astype(np.float64)
-    north, west = np.mgrid[-reach:reach, -reach:reach]
+    island = islands == islands[middle, middle]
+    lobe = np.argwhere(island) - middle
+    peaks = np.count_nonzero(island & (psf == ndimage.maximum_filter(psf, 3)))
+    if peaks > 1 or np.abs(lobe).max() >= middle - 1:
+        # With few baselines, sidelobes or a pedestal stay above half power, and hide the lobe's
+        # edge. The curvature of the peak above the pedestal still shows the resolution.
+        pedestal = float(np.clip(np.median(psf), 0, 0.999))
+        box = slice(middle - 1, middle + 2)
+        wanted = (psf[box, box].astype(np.float64) - pedestal) / (1 - pedestal)
+    else:
+        reach = min(middle, WIDTHS * (2 * int(np.abs(lobe).max()) + 1))
+        box = slice(middle - reach, middle + reach)
+        wanted = psf[box, box].astype(np.float64)
+    north, west = np.mgrid[box, box] - middle
 
     def misfit(guess: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return the Gaussian minus the PSF at each pixel.

@@ -32,15 +32,14 @@ async def get_extent(context: Shared, name: str) -> ImagingLimits:
 def _measure(context: Context, name: str) -> ImagingLimits:
     observation = context.observations.get(name)
     source = context.source(observation)
+    reach, count = _longest_baseline(source), observation.accepted.visibilities
     try:
         contents = source.contents
     except ConflictError:  # it was stored without them
-        return ImagingLimits(_longest_baseline(source), 0.0, 0.0, 0.0)
+        return ImagingLimits(reach, 0.0, 0.0, 0.0, count)
     channels = [channel for window in contents.windows for channel in window.channels]
     widest = max(width / frequency for frequency, width in channels)
-    return ImagingLimits(
-        _longest_baseline(source), SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish
-    )
+    return ImagingLimits(reach, SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish, count)
 
 
 def _longest_baseline(source: WholeSource) -> float:

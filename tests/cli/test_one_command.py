@@ -1,0 +1,71 @@
+"""Jobs that are given a Measurement Set in place of an observation's name."""
+
+import json
+import re
+
+import numpy as np
+from astropy.io import fits
+from casacore.tables import makecoldesc
+
+from skyfacet import reference
+from skyfacet.formats.ms import write_simulation
+from tests.cli.test_main_job import IMAGE, SIMULATION, expected_image
+from tests.support.clusters import local_cluster
+from tests.support.commands import Shell
+from tests.support.measurement_sets import edit
+
+OWN_FILE = {"TYPE": "StandardStMan", "NAME": "Corrected", "SPEC": {}}
+
+
+def test_a_file_is_ingested_once_and_again_only_when_its_data_change(tmp_path):
+    write_simulation(SIMULATION, tmp_path / "obs.ms")
+    shell = Shell(tmp_path / "home", tmp_path)
+
+    def observations() -> int:
+        return len(json.loads(shell.run("observations --json")))
+
+    def remarks(line: str) -> str:
+        command = shell.start(line)
+        _, errors = command.communicate()
+        assert command.returncode == 0, errors
+        return errors
+
+    with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+        assert "must be even" in shell.refusal("invert obs.ms --size 65")
+        assert "no Measurement Set at" in shell.refusal("invert other.ms")
+        assert observations() == 0
+
+        advice = re.search(
+            "skyfacet (export (.*) -o IMAGE.fits)", remarks(f"invert obs.ms {IMAGE}")
+        )
+        shell.run(advice[1])
+        image, header = fits.getdata(tmp_path / "IMAGE.fits", header=True)
+        assert reference.error(image[0, 0], expected_image()) <= 1e-6
+        assert header["OBJECT"] == "simulated"
+
+        shell.run(f"predict ./obs.ms --model {advice[2]} --to-ms obs.ms")
+        assert "ingested earlier" in remarks("suggest obs.ms")
+        assert observations() == 1
+
+        with edit(tmp_path / "obs.ms") as main:
+            main.putcol("DATA", 2 * main.getcol("DATA"))
+            main.addcols(makecoldesc("CORRECTED_DATA", main.getcoldesc("DATA")), OWN_FILE)
+        assert "also CORRECTED_DATA" in remarks(f"invert obs.ms {IMAGE} -o twice.fits")
+        twice = fits.getdata(tmp_path / "twice.fits")[0, 0]
+        assert reference.error(twice, 2 * np.asarray(expected_image())) <= 1e-6
+        assert observations() == 2
+
+
+def test_one_new_flag_in_a_large_file_makes_it_another_version(tmp_path, monkeypatch):
+    from skyfacet.formats import survey
+    from skyfacet.formats.ms import MeasurementSet
+
+    monkeypatch.setattr(survey, "PROBE_SAMPLES", 1)
+    write_simulation(SIMULATION, tmp_path / "obs.ms")
+    before = MeasurementSet(tmp_path / "obs.ms")
+    version = before.version()
+    with edit(tmp_path / "obs.ms") as main:
+        main.putcell("FLAG", 1, ~main.getcell("FLAG", 1))
+    after = MeasurementSet(tmp_path / "obs.ms")
+    assert after.fingerprint == before.fingerprint
+    assert after.version() != version
