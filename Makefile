@@ -5,6 +5,8 @@ PIP := $(BIN)/python -m pip install --disable-pip-version-check --quiet --constr
 # Every node starts several interpreters, which may be forbidden to cache bytecode themselves.
 COMPILE := @$(BIN)/python -m compileall -q src
 NATIVE := $(wildcard src/skyfacet/transform/native/*)
+PEERS := $(patsubst tests/support/%-requirements.txt,.venv/%/stamp,\
+	$(wildcard tests/support/*-requirements.txt))
 
 export OPENBLAS_NUM_THREADS := 1
 export OMP_NUM_THREADS := 1
@@ -37,7 +39,7 @@ lint: build-tools .venv/dev.stamp
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: test-tools lint docs .venv/xradio/stamp
+test: test-tools lint docs $(PEERS)
 	$(COMPILE)
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10
 
@@ -67,10 +69,10 @@ build-tools test-tools:
 $(BIN)/pip:
 	@python=$$(scripts/find-python.sh) && echo "Making .venv with $$python" && "$$python" -m venv .venv
 
-.venv/xradio/stamp: tests/support/xradio-requirements.txt constraints.txt | $(BIN)/pip
+# A program whose dependencies would clash with Skyfacet's gets an environment of its own.
+.venv/%/stamp: tests/support/%-requirements.txt constraints.txt | $(BIN)/pip
 	$(BIN)/python -m venv --without-pip $(@D)
-	$(BIN)/python -m pip --python $(@D) install --disable-pip-version-check --quiet \
-		--constraint constraints.txt --requirement $<
+	$(BIN)/python -m pip --python $(@D) install --disable-pip-version-check --quiet --requirement $<
 	@touch $@
 
 # A stamp records that the package is installed with an extra, and its native module built.

@@ -27,6 +27,7 @@ from skyfacet.cli import (
     settings,
     site,
     sizing,
+    stimela,
     users,
 )
 from skyfacet.client.options import with_options
@@ -105,7 +106,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         observations.abandon,
         jobs.regroup,
     ],
-    "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal],
+    "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal, stimela.cabs],
     "Runs": [
         runs.runs,
         runs.status,

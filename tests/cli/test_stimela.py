@@ -1,0 +1,43 @@
+"""The example recipe, run by Stimela itself with the cabs that `skyfacet cabs` prints."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+from astropy.io import fits
+from casacore.tables import table
+
+from skyfacet.formats.ms import write_simulation
+from tests.cli.test_main_job import IMAGE, SIMULATION
+from tests.support.clusters import local_cluster
+from tests.support.commands import Shell
+
+STIMELA = Path(sys.prefix, "stimela/bin/stimela")
+RECIPE = Path(__file__).parents[2] / "examples/stimela-recipe.yml"
+
+
+def test_a_recipe_cleans_and_predicts(tmp_path):
+    assert STIMELA.exists(), "Stimela has an environment of its own: `make test` sets it up"
+    write_simulation(SIMULATION, tmp_path / "obs.ms")
+    home = tmp_path / "home"
+    (tmp_path / "cabs.yml").write_text(Shell(home, tmp_path).run("cabs"))
+    _, size, _, scale = IMAGE.split()
+    command = [STIMELA, "run", "cabs.yml", RECIPE, "ms=obs.ms"]
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    variables = {"PATH": path, "SKYFACET_HOME": str(home), "HOME": str(tmp_path)}
+    with local_cluster(home, nodes=1, cores_per_node=1):
+        done = subprocess.run(
+            [*command, f"size={size}", f"scale={scale}"],
+            cwd=tmp_path,
+            env=os.environ | variables,
+            capture_output=True,
+            text=True,
+        )
+    assert done.returncode == 0, done.stdout + done.stderr
+    history = "".join(fits.getheader(tmp_path / "sky.fits")["HISTORY"])
+    assert "negative = false" in history and "briggs" in history
+    with table(str(tmp_path / "obs.ms"), ack=False) as main:
+        data, model = (main.getcol(name)[..., 0] for name in ("DATA", "MODEL_DATA"))
+    assert np.linalg.norm(data - model) < np.linalg.norm(data)
