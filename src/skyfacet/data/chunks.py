@@ -147,7 +147,7 @@ class Chunk:
             raise BadInputError(
                 "Give visibilities as [row, channel] and weights as [row, channel] or [row, 1]."
             )
-        if not (np.isfinite(self.weights).all() and self.weights.min() >= 0):
+        if not 0 <= self.weights.min() <= self.weights.max() < np.inf:  # which NaN fails too
             raise BadInputError("Every weight must be finite and not negative: flag with weight 0.")
         parts = np.ascontiguousarray(self.visibilities).view(self.visibilities.real.dtype)
         all_finite = np.isfinite(parts).all()  # several times as fast as for complex numbers

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from skyfacet.data.contents import Window
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
+from skyfacet.transform import _native
 
 Samples = tuple[NDArray[np.complex64], NDArray[np.float32]]
 """Visibilities and weights, as [row, channel]. Both are 0 wherever a sample is unusable."""
@@ -25,7 +26,8 @@ _SUMS: dict[Stokes, list[tuple[str, str, int, complex]]] = {
 class CorrelationPair(NamedTuple):
     """The two correlations that form a Stokes parameter, as factor * (first + sign * second) / 2.
 
-    The result takes the lesser of their weights.
+    The factor is 1 or -i. The result takes the lesser of their weights. It is unusable where either
+    is flagged, or has a value or a weight that is not finite.
     """
 
     first: int
@@ -46,23 +48,9 @@ class CorrelationPair(NamedTuple):
         `data`, `weights` and `flags` are [row, channel, correlation], where the weights may have
         one channel. `excluded` is [row].
         """
-        first, second, (stokes, weight) = self.first, self.second, out
-        parts = stokes.view(np.float32)
-        with np.errstate(invalid="ignore", over="ignore"):
-            (np.add if self.sign > 0 else np.subtract)(data[..., first], data[..., second], stokes)
-            parts *= 0.5
-            if self.factor != 1:
-                stokes *= self.factor
-        if not weights.max() < np.inf:
-            weights = np.where(np.isfinite(weights), weights, 0)
-        weight[:] = np.minimum(weights[..., first], weights[..., second])
-        unusable = weight <= 0
-        unusable[excluded] = True
-        if flags.any():
-            unusable |= flags[..., first] | flags[..., second]
-        if not np.isfinite(parts).all():
-            unusable |= ~np.isfinite(stokes)
-        stokes[unusable] = weight[unusable] = 0
+        with np.errstate(over="ignore"):  # what single precision cannot hold is unusable
+            cells = np.asarray(data, np.complex64), np.asarray(weights, np.float32), flags, excluded
+        _native.form_stokes(*cells, self.first, self.second, self.sign, self.factor != 1, *out)
 
 
 @dataclass(frozen=True)

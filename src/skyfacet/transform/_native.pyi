@@ -23,6 +23,31 @@ def use_instruction_set(name: str) -> None: ...
 def phasors(turns: NDArray[np.floating], scale: float = 1.0) -> NDArray[np.complex128]:
     """exp(2 pi i scale turns)."""
 
+def read_stretches(
+    file: int, offsets: NDArray[np.int64], sizes: NDArray[np.int64], out: NDArray[np.uint8]
+) -> int:
+    """Fill the start of each row of `out` with `sizes[row]` bytes from `offsets[row]` in a file.
+
+    Returns 0, or an `errno`, or -1 if the file ends too soon.
+    """
+
+def form_stokes(
+    data: NDArray[np.complex64],
+    weights: NDArray[np.float32],
+    flags: NDArray[np.bool_],
+    excluded: NDArray[np.bool_],
+    first: int,
+    second: int,
+    sign: float,
+    turned: bool,
+    stokes: NDArray[np.complex64],
+    weight: NDArray[np.float32],
+) -> None:
+    """Do the work of `formats.correlations.CorrelationPair.reduce`, in one sweep.
+
+    `turned` says that the factor is -i, and not 1.
+    """
+
 def all_finite(values: NDArray[np.float32]) -> bool: ...
 def sum_rows(values: NDArray[np.float32], counts: NDArray[np.int64]) -> float:
     """Sum the first counts[row] values of each row, to the same bits on every processor."""

@@ -13,6 +13,7 @@ and layers of w, adds to the image in proportion to
 
 import math
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -48,6 +49,15 @@ _FAST_SIZES = np.unique(
 def fast_size(least: ArrayLike) -> NDArray[np.int64]:
     """Return the smallest length, no less than `least`, for which an FFT is efficient."""
     return _FAST_SIZES[np.searchsorted(_FAST_SIZES, least)]
+
+
+@lru_cache(maxsize=128)  # every facet and most subgrids ask for one of a few
+def _kaiser_bessel_window(bins: int, points: int) -> NDArray[np.float64]:
+    beta = np.pi * bins / 2
+    across = np.arange(points) * (2 / points) - 1
+    window: NDArray[np.float64] = np.i0(beta * np.sqrt(1 - across**2)) / np.i0(beta)
+    window.flags.writeable = False
+    return window
 
 
 @dataclass(frozen=True)
@@ -181,9 +191,7 @@ class Faceting:
 
     def facet_window(self, points: int) -> NDArray[np.float64]:
         """Return the facets' Kaiser-Bessel window at evenly spaced points across a padded facet."""
-        beta = np.pi * self.window_bins / 2
-        across = np.arange(points) * (2 / points) - 1
-        return np.i0(beta * np.sqrt(1 - across**2)) / np.i0(beta)
+        return _kaiser_bessel_window(self.window_bins, points)
 
     def contribution_spread_cells(self, slabs: ArrayLike) -> NDArray[np.float64]:
         """Return the cells by which samples spread in a contribution, `slabs` away from their

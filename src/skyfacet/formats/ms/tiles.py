@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms.tables import Table
+from skyfacet.transform import _native
 
 MIN_CHANNELS = 128
 """The fewest contiguous channels for which reading a file directly is quicker than casacore."""
@@ -100,9 +101,8 @@ class TiledColumn:
         length = channels * self._channel_bits
         raw = np.empty((len(bits), math.ceil((length + shifts.max()) / 8)), np.uint8)
         sizes = (length + shifts + 7) // 8
-        for stretch, offset, size in zip(raw, offsets.tolist(), sizes.tolist(), strict=True):
-            if os.preadv(file, (stretch,), offset) < size:
-                raise OSError("a file is cut short")
+        if error := _native.read_stretches(file, offsets, sizes, raw):
+            raise OSError(os.strerror(error) if error > 0 else "a file is cut short")
         shape = len(bits), channels, self.cell_shape[1]
         if self.dtype != bool:
             return raw.view(self.dtype).reshape(shape)

@@ -4,8 +4,10 @@
 #include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <cstring>
 #include <map>
@@ -403,6 +405,7 @@ void trade_bins(Strided<Complex> spectrum, int period, std::vector<Packed<Comple
 }
 
 #include "cells.hpp"
+#include "ingest.hpp"
 
 double sum_rows(Strided<float> values, Packed<int64_t> counts) {
   const Samples rows = Rows(values).plain();
@@ -519,6 +522,9 @@ PYBIND11_MODULE(_native, module) {
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
+  module.def("read_stretches", read_stretches, "file"_a, "offsets"_a, "sizes"_a, "out"_a.noconvert());
+  module.def("form_stokes", form_stokes, "data"_a, "weights"_a, "flags"_a, "excluded"_a, "first"_a, "second"_a,
+             "sign"_a, "turned"_a, "stokes"_a.noconvert(), "weight"_a.noconvert());
   py::class_<PagedGrid>(module, "PagedGrid")
       .def(py::init<Packed<int64_t>, Packed<int64_t>, int, int>())
       .def("pages", &PagedGrid::pages)
