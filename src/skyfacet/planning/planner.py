@@ -32,6 +32,7 @@ _MAX_CUTS = 3
 _MAX_REFOLDING = 10  # times the rest of the pass
 _LONG_REFOLDING = 600  # seconds
 _WORTH_RECUTTING = 0.98
+_SHORT_PASS_SECONDS = 10  # in which trying every layout would take longer than it could save
 
 # Shares of what a gridder has to work in.
 _TOWER_SHARE = 0.3
@@ -208,6 +209,7 @@ class _LayoutSearch:
         self._min_samples = max(_MIN_SAMPLE_BYTES, memory.chunk_sample_bytes(chunks).max())
         self._min_rows = memory.row_bytes(chunks).max()
         seconds = costs.least_seconds(chunks) / resources.gridders
+        self._is_short = seconds < _SHORT_PASS_SECONDS
         self._max_samples = max(
             _SHORT_PASS_SAMPLE_BYTES,
             self._min_samples,
@@ -336,7 +338,11 @@ class _LayoutSearch:
             excess = scratch / min(_TOWER_SHARE * self._room, memory.MAX_SCRATCH)
             return max(1, budget.excess), max(1, excess), seconds
 
-        return min(((rank(layout), layout) for layout in self._layouts()), key=itemgetter(0))
+        rank_once, layouts = cache(rank), list(self._layouts())
+        best = _descend(layouts, rank_once) if self._is_short else None
+        if best is None or max(rank_once(best)[:2]) > 1:
+            best = min(layouts, key=rank_once)
+        return rank_once(best), best
 
     def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
@@ -392,6 +398,22 @@ class _LayoutSearch:
         visits = float((last - first + 1).sum())
         missed = np.maximum(0, 1 - slots / live).mean()
         return slots, min(visits, layout.plane_count + float(missed) * visits)
+
+
+def _descend(layouts: list[Layout], rank: Callable[[Layout], tuple[float, ...]]) -> Layout:
+    """Find a layout that no neighbouring width of subgrid or thickness of plane improves on.
+
+    `layouts` has every pair of the two, with the thickest planes first.
+    """
+    widths = len({layout.subgrid_tiles for layout in layouts})
+    here = 2 * widths // 3
+    while True:
+        across = (here + step for step in (-1, 1) if 0 <= here % widths + step < widths)
+        up = (here + step for step in (-widths, widths) if 0 <= here + step < len(layouts))
+        best = min((here, *across, *up), key=lambda place: rank(layouts[place]))
+        if best == here:
+            return layouts[here]
+        here = best
 
 
 def _side_of(subgrids: int) -> int:
