@@ -14,7 +14,7 @@ import numpy as np
 from numpy.polynomial import chebyshev, polynomial
 from numpy.typing import NDArray
 
-from skyfacet.transform._native import TERMS
+from skyfacet.transform._native import PIECES, TERMS
 
 
 @dataclass(frozen=True)
@@ -55,6 +55,14 @@ class Kernel:
             np.vstack([taps.real, taps.imag]), np.vstack([wanted.real, wanted.imag])
         )
         return np.ascontiguousarray(polynomial.polyfit(offsets, weights.T, TERMS - 1)[::-1])
+
+    @property
+    def cubic_pieces(self) -> NDArray[np.float64]:
+        """The taps as cubics on equal pieces of a cell, as [piece, power, tap], highest first."""
+        within = (chebyshev.chebpts1(4) + 1) / 2
+        offsets = 2 * np.add.outer(np.arange(PIECES), within) / PIECES - 1
+        taps = polynomial.polyval(offsets, self.polynomial_coefficients[::-1])
+        return np.linalg.solve(np.vander(within), np.moveaxis(taps, 0, -1))
 
     @property
     def worst_relative_error(self) -> float:

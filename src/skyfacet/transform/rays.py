@@ -14,11 +14,10 @@ towers in which the two axes are exchanged.
 from functools import cache
 
 import numpy as np
-from numpy.polynomial import chebyshev, polynomial
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import BLOCK, GROUP, MAX_DENSITY, PHASE_TAPS, PIECES, TILE
+from skyfacet.transform._native import BLOCK, GROUP, MAX_DENSITY, PHASE_TAPS, TILE
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import Layout
 
@@ -124,14 +123,9 @@ def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         even and for odd half steps, [2, tap].
     """
     kernel = Kernel(GROUP, 2 * OVERSAMPLING)
-    within = (chebyshev.chebpts1(4) + 1) / 2
-    offsets = 2 * np.add.outer(within, np.arange(PIECES)) / PIECES - 1
-    taps = np.moveaxis(polynomial.polyval(offsets, kernel.polynomial_coefficients[::-1]), 0, -1)
-    cubics = np.linalg.solve(np.vander(within), taps.reshape(4, -1)).reshape(4, PIECES, GROUP)
-
     kept = np.cos(np.linspace(0, np.pi / 2, 200)) / (4 * OVERSAMPLING)  # turns for each half step
     rates = np.r_[kept, 0.5 - kept]
     wanted = np.r_[np.full(len(kept), 2.0), np.zeros(len(kept))]
     half = kernel.fit_filter(PHASE_TAPS - 1, rates, wanted)
     whole = np.r_[0, half[:0:-1], half]
-    return np.ascontiguousarray(cubics.swapaxes(0, 1)), np.stack([whole[::2], whole[1::2]])
+    return kernel.cubic_pieces, np.stack([whole[::2], whole[1::2]])

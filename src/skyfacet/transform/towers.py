@@ -164,7 +164,7 @@ class SortedBatch:
         self._towers, self._store = towers, store
         self._scratch = workspace.scratch(towers.scratch_bytes)
         layout, rays = towers.layout, contents.rays
-        kernels = _kernel_terms(layout.kernel), _kernel_terms(layout.w_kernel)
+        kernels = _kernel_terms(layout.kernel, layout.w_kernel)
         track_count = sum(rows.track_count for rows in contents.points)
         self._tracks = _native.Tracks(*kernels, layout.turns_per_cell, track_count)
         for rows in contents.points:
@@ -255,8 +255,8 @@ def _image_points(layout: Layout, band: FourierBinRange) -> NDArray[np.float64]:
 
 
 @lru_cache(maxsize=16)
-def _kernel_terms(kernel: Kernel) -> NDArray[np.float64]:
-    return kernel.polynomial_coefficients
+def _kernel_terms(across: Kernel, up: Kernel) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    return across.polynomial_coefficients, up.cubic_pieces
 
 
 def _aligned_bytes(size: int) -> NDArray[np.uint8]:

@@ -15,6 +15,7 @@
 constexpr int GROUP = 8;    // w-layers that are finished together, and taps of the kernel along w
 constexpr int WIDEST = 10;  // taps along u and v are 8 or 10
 constexpr int TERMS = 10;   // of the polynomial that gives a tap's weight
+constexpr int PIECES = 32;  // of a cell, in each of which a tap is near enough a cubic
 constexpr int TILE_SHIFT = 4;
 constexpr int TILE = 1 << TILE_SHIFT;  // cells across a tile
 constexpr int SPAN = TILE + WIDEST - 1;  // the most cells that a tile's samples can reach
@@ -24,7 +25,7 @@ constexpr auto OUTSIDE = "a sample lies outside its subgrid";
 using Complex = std::complex<double>;
 
 struct Kernel {
-  alignas(64) double up[TERMS][GROUP], across[TERMS][WIDEST];  // [power, highest first][tap]
+  alignas(64) double up[PIECES][4][GROUP], across[TERMS][WIDEST];  // ...[power, highest first][tap]
   int support;      // along u and v
   double turns[3];  // a sample's phase is these times its position
 };
@@ -68,7 +69,6 @@ inline Place place_of(const Track& track, int k) {
 
 constexpr int BLOCK = 8;            // steps of a ray that are stored and spread together
 constexpr int MAX_DENSITY = 64;     // steps of a ray in one tile
-constexpr int PIECES = 32;          // of a cell, in each of which a tap of the row's kernel is a cubic
 constexpr int PHASE_TAPS = 32;      // of the filter along a ray, for its even and its odd inputs each
 constexpr int END_STEPS = PHASE_TAPS / 2 + 2;  // by which a ray extends beyond its channels
 constexpr int LATTICE_REACH = 10;   // of the filter across a lattice, to either side
@@ -260,7 +260,7 @@ struct Room {
   int groups() const { return (slabs + 2 * (GROUP - 1)) / GROUP; }
   size_t columns() const { return cells_u + (groups() + 1) * SPAN; }
   // A sample's columns then fall in different sets of the first-level cache.
-  size_t length() const { return (cells_v + 18) / 32 * 32 + 13; }
+  size_t length() const { return (cells_v + 18) / 32 * 32 + 14; }
 
   size_t sheets() const { return GROUP * sizeof(Complex) * columns() * length(); }
   size_t half() const { return GROUP * sizeof(Complex) * cells_u * points_v; }

@@ -16,6 +16,9 @@ inline Vector widened(const float* values) {
   return out;
 }
 
+// Adding a number this large pushes the fraction out of a double.
+inline Vector nearest(const Vector& value) { return (value + 0x1.8p52) - 0x1.8p52; }
+
 // The first `count` values, and then zeros.
 inline Vector partly(const double* values, size_t count) {
   if (count == WIDTH) return *(const Unaligned*)values;
@@ -53,6 +56,20 @@ inline Vector repeated(const double* pair) {
   return out;
 }
 
+// WIDTH / 2 numbers, each twice.
+inline Vector each_twice(const double* values) {
+  if constexpr (WIDTH != 4) return doubled(*(const Unaligned*)values);
+  const Vector both = repeated(values);  // so that nothing crosses between the halves of the vector
+  return shuffled(both, both, [](int lane) { return lane < 2 ? 0 : WIDTH - 1; });
+}
+
+// WIDTH of a kernel's taps within one piece, from their [power][tap] terms.
+inline Vector cubic_at(const double* terms, double fraction) {
+  Vector taps = lanes(terms, 0);
+  for (int power = 1; power < 4; ++power) taps = taps * fraction + lanes(terms, power * GROUP);
+  return taps;
+}
+
 // The eight taps of a kernel at an offset from -1 to 1, from its [power][tap] terms.
 inline void taps_at(const double (&terms)[TERMS][GROUP], double offset, double* out) {
   for (int tap = 0; tap < GROUP; tap += WIDTH) {
@@ -67,13 +84,28 @@ inline void taps_at(const double (&terms)[TERMS][GROUP], double offset, double* 
 template <int Support>
 inline void taps_across(const Kernel& kernel, const Vector& offset, double* out, int apart) {
   const Vector square = offset * offset;
+#pragma GCC unroll 5
   for (int tap = 0; tap < Support / 2; ++tap) {
     Vector odd = kernel.across[0][tap] - Vector{}, even = kernel.across[1][tap] - Vector{};
     for (int term = 2; term < TERMS; term += 2)
       odd = odd * square + kernel.across[term][tap], even = even * square + kernel.across[term + 1][tap];
-    lanes(out, tap * apart) = even + odd * offset;
-    lanes(out, (Support - 1 - tap) * apart) = even - odd * offset;
+    odd = in_register(odd * offset);
+    lanes(out, tap * apart) = even + odd, lanes(out, (Support - 1 - tap) * apart) = even - odd;
   }
+}
+
+// The eight taps along w for each of WIDTH offsets from -1/2 to 1/2, `apart` doubles from one
+// offset's to the next's. A cubic on a short piece takes a third of one polynomial's multiplications.
+inline void taps_up(const Kernel& kernel, const Vector& offsets, double* out, int apart) {
+  const Vector position = offsets * (PIECES * (1 - 0x1p-50)) + PIECES / 2, piece = below(position);
+  alignas(64) double fractions[WIDTH];
+  alignas(64) int firsts[WIDTH];
+  lanes(fractions, 0) = position - piece, *(Integers*)firsts = __builtin_convertvector(piece, Integers) * (4 * GROUP);
+  asm("" : "+m"(fractions), "+m"(firsts));  // loads are cheaper than taking lanes out of registers
+#pragma GCC unroll 8
+  for (int i = 0; i < WIDTH; ++i)
+    for (int tap = 0; tap < GROUP; tap += WIDTH)
+      lanes(out, i * apart + tap) = cubic_at(kernel.up[0][0] + firsts[i] + tap, fractions[i]);
 }
 
 // Swaps the odd blocks of `Block` lanes in `a` with the even ones in `b`.
@@ -117,14 +149,6 @@ inline __attribute__((always_inline)) void transpose(Part (&rows)[WIDTH]) {
       trade<Block>(rows[r].imaginary, rows[r + Block].imaginary);
     }
   if constexpr (2 * Block < WIDTH) transpose<2 * Block>(rows);
-}
-
-// Adding a number this large pushes the fraction out of a double.
-inline Vector nearest(const Vector& value) { return (value + 0x1.8p52) - 0x1.8p52; }
-
-inline Vector below(const Vector& value) {
-  const Vector near = nearest(value);
-  return near > value ? near - 1 : near;
 }
 
 inline Vector within(Vector value, double low, double high) {

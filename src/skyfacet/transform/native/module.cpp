@@ -36,7 +36,19 @@ void repeat_pair(const double* pair, Vector& out) { std::memcpy(&out, pair, size
 template <typename Vector>
 void widen_floats(const float* from, Vector& out) { out = Vector{from[0], from[1]}; }
 template <typename Vector>
-Vector in_register(Vector value) { return value; }
+Vector in_register(Vector value) {
+#if defined(__aarch64__)
+  asm("" : "+w"(value));
+#elif defined(__x86_64__)
+  asm("" : "+x"(value));
+#endif
+  return value;
+}
+template <typename Vector>
+Vector below(Vector value) {
+  const Vector near = (value + 0x1.8p52) - 0x1.8p52;
+  return near > value ? near - 1 : near;
+}
 #include "loops.hpp"
 }  // namespace portable
 
@@ -49,6 +61,7 @@ constexpr int WIDTH = 4, REGISTERS = 16;
 inline void store_past_cache(double* to, __m256d value) { _mm256_stream_pd(to, value); }
 inline void repeat_pair(const double* pair, __m256d& out) { out = _mm256_broadcast_pd((const __m128d*)pair); }
 inline void widen_floats(const float* from, __m256d& out) { out = _mm256_cvtps_pd(_mm_loadu_ps(from)); }
+inline __m256d below(__m256d value) { return _mm256_floor_pd(value); }
 inline __m256d in_register(__m256d value) { asm("" : "+x"(value)); return value; }
 inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
@@ -58,8 +71,9 @@ namespace avx512 {
 constexpr auto NAME = "avx512";
 constexpr int WIDTH = 8, REGISTERS = 32;
 inline void store_past_cache(double* to, __m512d value) { _mm512_stream_pd(to, value); }
-inline void repeat_pair(const double* pair, __m512d& out) { out = _mm512_broadcast_f64x2(_mm_load_pd(pair)); }
+inline void repeat_pair(const double* pair, __m512d& out) { out = _mm512_broadcast_f64x2(_mm_loadu_pd(pair)); }
 inline void widen_floats(const float* from, __m512d& out) { out = _mm512_cvtps_pd(_mm256_loadu_ps(from)); }
+inline __m512d below(__m512d value) { return _mm512_floor_pd(value); }
 inline __m512d in_register(__m512d value) { asm("" : "+v"(value)); return value; }
 inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
@@ -152,10 +166,10 @@ class Tracks {
     require(rows <= UINT32_MAX, "too many rows");
     kernel.support = across.size() / TERMS;
     require(kernel.support == GROUP || kernel.support == WIDEST, "bad support");
-    for (int term = 0; term < TERMS; ++term) {
+    require(up.nbytes() == sizeof kernel.up, "bad kernel");
+    for (int term = 0; term < TERMS; ++term)
       for (int tap = 0; tap < kernel.support; ++tap) kernel.across[term][tap] = across.at(term, tap);
-      for (int tap = 0; tap < GROUP; ++tap) kernel.up[term][tap] = up.at(term, tap);
-    }
+    std::memcpy(kernel.up, up.data(), sizeof kernel.up);
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 

@@ -4,8 +4,8 @@
 // eight layers lie in a few neighbouring sheets, and the lanes that are left over get no weight.
 constexpr int SHEET_LAYERS = WIDTH / 2, GROUP_SHEETS = GROUP / SHEET_LAYERS;
 
-inline int first_sheet(int slab) { return slab / SHEET_LAYERS; }
-inline int last_sheet(int slab) { return (slab + GROUP - 1) / SHEET_LAYERS; }
+inline int first_sheet(unsigned slab) { return slab / SHEET_LAYERS; }
+inline int last_sheet(unsigned slab) { return (slab + GROUP - 1) / SHEET_LAYERS; }
 
 // The sheets of the two groups of layers that one group of slabs reaches, from one strip's start.
 struct Strip {
@@ -166,12 +166,11 @@ class Spreader {
       if (Grid) phase = phase.times(lanes(real, s), lanes(imaginary, s));
       lanes(real, s) = phase.real, lanes(imaginary, s) = phase.imaginary;
       weigh(u, s, cell[0], taps[0]), weigh(v, s, cell[1], taps[1]);
-      lanes(at[2], s) = 2 * (w - nearest(w));
+      taps_up(kernel, w - nearest(w), taps_w[s] + WIDTH, std::size(taps_w[0]));
     }
     for (int s = 0; s < count; ++s) {
       cell[0][s] &= TILE - 1, cell[1][s] -= strip.first_cell;
       if (unsigned(cell[1][s]) >= unsigned(strip.cells)) throw std::out_of_range(OUTSIDE);
-      taps_at(kernel.up, at[2][s], taps_w[s] + WIDTH);
     }
   }
 
@@ -185,7 +184,7 @@ class Spreader {
 
   // A sample's weights for one sheet's layers, each twice.
   Vector along_w(int s, int slab, int sheet) const {
-    return doubled(*(const Unaligned*)&taps_w[s][WIDTH + sheet * SHEET_LAYERS - slab]);
+    return each_twice(&taps_w[s][WIDTH + sheet * SHEET_LAYERS - slab]);
   }
 
   // Stores are what limits gridding, so two samples that nearly coincide share them.

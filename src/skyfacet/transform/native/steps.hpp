@@ -64,13 +64,16 @@ template <bool Grid, int Support>
 class StepSpreader {
   static constexpr int SHEETS = 2 * GROUP_SHEETS;
   static constexpr int RING = 32;  // cells of v that the planes hold, as the rays sweep along v
+  static constexpr int QUAD = 4;   // cells of v that enter and leave the ring together
+  static constexpr int LENGTH = RING + Support - 1 + (WIDTH < 8), PLANE = SHEETS * LENGTH;
   static constexpr int BAND_SEGMENTS = 256, BAND_CELLS = 128;
+  using Bits = std::conditional_t<RING / QUAD * SHEETS <= 64, uint64_t, unsigned __int128>;  // [quad][sheet]
 
  public:
   StepSpreader(const Kernel& kernel, const Tower& tower) : kernel(kernel), tower(tower) {}
 
   void over(const Strip& where, int strip_index, int group, const GroupSegments& all) {
-    strip = where, first_slab = group * GROUP;
+    strip = where, first_slab = tower.first_slab + group * GROUP;
     present.resize(std::max(present.size(), all.strips.size()));
     size_t found = 0;
     for (size_t i = 0; i < all.strips.size(); ++i)
@@ -88,7 +91,7 @@ class StepSpreader {
       // A block may lie partly in the strip before or after, which then takes those steps.
       const int start = tile * density, blocks[2] = {block_at(start), block_at(start + density - 1)};
       for (int block = blocks[0]; block <= blocks[1]; ++block) {
-        columns = &column_taps(density, block * BLOCK - start);
+        along_u = &matrix_for(density, block * BLOCK - start);
         first_step = std::max(start, block * BLOCK), stop_step = std::min(start + density, (block + 1) * BLOCK);
         sweep(&present[first], stop - first, found - first, blocks);
       }
@@ -103,28 +106,42 @@ class StepSpreader {
     alignas(32) int cells[BLOCK], slabs[BLOCK];
     double* values;
     int first, stop;  // of its steps
-    Reach reach;
   };
 
-  // The taps along u, from the planes of one block of a strip to the columns that they reach.
-  struct Columns {
-    double taps[BLOCK + Support - 1][BLOCK];
-    int first, count;
+  // Two neighbouring rows of a banded matrix, and the inputs for which either has a tap.
+  struct RowPair {
+    int output, first_input;
+    std::vector<std::array<double, 2>> taps;
   };
+
+  // The taps along u, from the planes of one block to the strip's columns, or in degridding back.
+  using Matrix = std::vector<RowPair>;
 
   // The block's first step is `offset` steps after the strip's.
-  const Columns& column_taps(int density, int offset) {
-    Columns& out = all_columns[{density, offset}];
-    if (out.count) return out;
+  const Matrix& matrix_for(int density, int offset) {
+    Matrix& out = matrices[{density, offset}];
+    if (!out.empty()) return out;
     alignas(64) double taps[Support][BLOCK], whole[BLOCK];
     for (int step = 0; step < BLOCK; step += WIDTH) {
       const Vector position = within(lane_numbers() + (offset + step), 0, density - 1) * TILE / density;
       lanes(whole, step) = below(position);
       taps_across<Support>(kernel, 2 * (position - lanes(whole, step)) - 1, &taps[0][step], BLOCK);
     }
-    out.first = whole[0], out.count = int(whole[BLOCK - 1]) - out.first + Support;
-    for (int step = 0; step < BLOCK; ++step)
-      for (int tap = 0; tap < Support; ++tap) out.taps[int(whole[step]) - out.first + tap][step] = taps[tap][step];
+    const auto tap_at = [&](int output, int input) {
+      const int step = Grid ? input : output, tap = (Grid ? output : input) - int(whole[step]);
+      return 0 <= tap && tap < Support && 0 <= offset + step && offset + step < density ? taps[tap][step] : 0;
+    };
+    const int outputs = Grid ? int(whole[BLOCK - 1]) + Support : BLOCK, inputs = Grid ? BLOCK : TILE + Support - 1;
+    for (int row = outputs - 2; row > -2; row -= 2) {
+      RowPair pair{std::max(row, 0)};
+      for (int input = 0; input < inputs; ++input) {
+        const std::array<double, 2> both{tap_at(pair.output, input), row < 0 ? 0 : tap_at(row + 1, input)};
+        if (!both[0] && !both[1]) continue;
+        if (pair.taps.empty()) pair.first_input = input;
+        pair.taps.resize(input - pair.first_input), pair.taps.push_back(both);
+      }
+      if (!pair.taps.empty()) out.push_back(pair);
+    }
     return out;
   }
 
@@ -152,36 +169,34 @@ class StepSpreader {
     taps.values = segment.values + block * segment.stride;
     __builtin_prefetch(taps.values, !Grid), __builtin_prefetch(taps.values + BLOCK, !Grid);
     taps.first = std::max(segment.first, first_step) - start, taps.stop = std::min(segment.stop, stop_step) - start;
-    Reach& reach = taps.reach = segment.reach(tower, first_step, stop_step);
-    // Rounding may differ between a scalar and a vector, so steps are held within their reach.
-    alignas(64) double offsets[BLOCK];
-    for (int step = 0; step < BLOCK; step += WIDTH) {
-      const Vector j = lane_numbers() + (start + step);
-      const Vector v = j * segment.across - strip.first_cell, w = j * segment.up - tower.first_slab;
-      const Vector cell = within(below(v), reach.cells[0], reach.cells[1]);
-      const Vector slab = within(nearest(w), reach.slabs[0], reach.slabs[1]);
-      *(Integers*)(taps.cells + step) = __builtin_convertvector(cell, Integers) & (RING - 1);
+    for (int step = taps.first & -WIDTH; step < taps.stop; step += WIDTH) {
+      // The products are rounded, as they were when the segment was found.
+      const Vector j = lane_numbers() + double(start + step);
+      const Vector v = in_register(j * segment.across), w = in_register(j * segment.up);
+      const Vector cell = below(v), slab = nearest(w);
+      *(Integers*)(taps.cells + step) = __builtin_convertvector(cell, Integers) - strip.first_cell;
       *(Integers*)(taps.slabs + step) = __builtin_convertvector(slab, Integers) - first_slab;
-      taps_across<Support>(kernel, 2 * (v - cell) - 1, &taps.across[0][step], BLOCK);
-      lanes(offsets, step) = 2 * (w - slab);
+      taps_across<Support>(kernel, (v - cell) + (v - cell - 1), &taps.across[0][step], BLOCK);
+      taps_up(kernel, w - slab, taps.up[step] + WIDTH, std::size(taps.up[0]));
     }
-#pragma GCC unroll 8
-    for (int step = 0; step < BLOCK; ++step) taps_at(kernel.up, offsets[step], taps.up[step] + WIDTH);
   }
 
   __attribute__((always_inline)) void visit(const Taps& taps) {
-    admit(taps.reach);
-    for (int step = taps.first; step < taps.stop; ++step) {
-      const unsigned slab = taps.slabs[step], first = slab / SHEET_LAYERS;
+    const int first_of_all = taps.first, stop = taps.stop;
+    admit({{std::min(taps.cells[first_of_all], taps.cells[stop - 1]), std::max(taps.cells[first_of_all], taps.cells[stop - 1])},
+           {std::min(taps.slabs[first_of_all], taps.slabs[stop - 1]), std::max(taps.slabs[first_of_all], taps.slabs[stop - 1])}});
+    double* const values = taps.values;
+    for (size_t step = first_of_all; step < size_t(stop); ++step) {
+      const unsigned slab = taps.slabs[step];
       const double* const up = taps.up[step] + WIDTH - slab % SHEET_LAYERS;
-      Vector* const corner = planes[step][first] + taps.cells[step];
-      Vector across[Support], total = {};
+      Vector* const corner = opaque(planes[step][slab / SHEET_LAYERS] + (taps.cells[step] & (RING - 1)));
+      Vector across[Support], total = -Vector{};
 #pragma GCC unroll 10
       for (int tap = 0; tap < Support; ++tap) across[tap] = taps.across[tap][step] - Vector{};
-      const Vector value = Grid ? repeated(taps.values + 2 * step) : Vector{};
+      const Vector value = Grid ? repeated(values + 2 * step) : Vector{};
       const auto visit_sheet = [&](int sheet) __attribute__((always_inline)) {
-        const Vector layers = doubled(*(const Unaligned*)(up + sheet * SHEET_LAYERS)), weighted = layers * value;
-        Vector *const cells = corner + sheet * (RING + Support - 1), sums[2] = {-Vector{}, -Vector{}};
+        const Vector layers = each_twice(up + sheet * SHEET_LAYERS), weighted = layers * value;
+        Vector *const cells = corner + sheet * LENGTH, sums[2] = {-Vector{}, -Vector{}};
 #pragma GCC unroll 10
         for (int tap = 0; tap < Support; ++tap)
           if (Grid) cells[tap] = in_register(cells[tap]) + weighted * across[tap];
@@ -191,65 +206,72 @@ class StepSpreader {
 #pragma GCC unroll 4
       for (int sheet = 0; sheet < GROUP_SHEETS; ++sheet) visit_sheet(sheet);
       if (slab % SHEET_LAYERS) visit_sheet(GROUP_SHEETS);
-      if (!Grid) *(Pair*)(taps.values + 2 * step) = sum_pairs(total);
+      if (!Grid) *(Pair*)(values + 2 * step) = sum_pairs(total);
     }
   }
 
   // Makes room in the ring for these cells, and in degridding fills those that it lacks.
   __attribute__((always_inline)) void admit(const Reach& reach) {
-    const int low = reach.cells[0], high = reach.cells[1] + Support;
+    constexpr int QUADS = RING / QUAD;
+    constexpr Bits FIRST_SHEETS = Bits(-1) / ((Bits(1) << SHEETS) - 1);
+    const int low = unsigned(reach.cells[0]) / QUAD, high = unsigned(reach.cells[1] + Support - 1) / QUAD + 1;
     // Blocks that are cut short can come a little out of order.
     if (low < base) retire_below(INT_MAX / 2);
-    if (low < base || high > base + RING) retire_below(std::max(low - BLOCK, high - RING));
-    const uint32_t wanted = uint32_t((uint64_t(1) << (high - low)) - 1) << (low - base);
-    const unsigned first = unsigned(reach.slabs[0] - first_slab) / SHEET_LAYERS;
-    const unsigned more = unsigned(reach.slabs[1] - first_slab + GROUP - 1) / SHEET_LAYERS - first;
-    uint32_t missing[SHEETS], any = 0;
-    for (unsigned sheet = 0; sheet < SHEETS; ++sheet) {  // all of them, since a branch would be unpredictable
-      missing[sheet] = wanted & -uint32_t(sheet - first <= more) & ~held[sheet];
-      held[sheet] |= missing[sheet], any |= missing[sheet];
-    }
-    for (int sheet = 0; !Grid && any && sheet < SHEETS; ++sheet) cross_planes(sheet, missing[sheet]);
+    if (low < base || high > base + QUADS) retire_below(std::max(low - 1, high - QUADS));
+    const unsigned sheets = (2 << last_sheet(reach.slabs[1])) - (1 << first_sheet(reach.slabs[0]));
+    const Bits wanted = (FIRST_SHEETS & ((Bits(1) << SHEETS * (high - low)) - 1)) * sheets << SHEETS * (low - base);
+    if (!Grid && wanted & ~held) cross_planes(wanted & ~held);
+    held |= wanted;
   }
 
-  void retire_below(int cell) {
-    const int count = std::clamp(cell - base, 0, RING);
-    for (int sheet = 0; sheet < SHEETS; ++sheet) {
-      const uint32_t leaving = held[sheet] & ((uint64_t(1) << count) - 1);
-      if (Grid && leaving) cross_planes(sheet, leaving);
-      held[sheet] = uint64_t(held[sheet]) >> count;
-    }
-    base = cell;
+  void retire_below(int quad) {
+    const int count = std::max(quad - base, 0);
+    const Bits staying = count < RING / QUAD ? held >> SHEETS * count : 0;
+    if (const Bits leaving = staying ? held ^ staying << SHEETS * count : held; Grid && leaving) cross_planes(leaving);
+    held = staying, base = quad;
   }
 
-  // Along u, between the planes and the strip's columns, at the cells from `base` on that are set.
+  // Along u, between the planes and the strip's columns, at the quads and sheets that are set.
   // Taps that pass the end of the ring go to a second copy of its first few places.
-  __attribute__((noinline)) void cross_planes(int sheet, uint32_t cells) {
-    const size_t length = strip.length;
-    const int count = columns->count;
-    const auto& along_u = columns->taps;
-    for (; cells; cells &= cells - 1) {
-      const int cell = base + __builtin_ctz(cells), place = cell & (RING - 1);
-      Vector *column = strip.sheets[sheet] + columns->first * length + cell, values[BLOCK];
+  __attribute__((noinline)) void cross_planes(Bits chosen) {
+    for (; chosen; chosen &= chosen - 1) {
+      const unsigned bit = uint64_t(chosen) ? __builtin_ctzll(chosen) : 64 + __builtin_ctzll(chosen >> 32 >> 32);
+      const int cell = (base + bit / SHEETS) * QUAD, place = cell & (RING - 1), copies = std::min(Support - 1 - place, QUAD);
+      Vector *const ring = planes[0][bit % SHEETS] + place, *const columns = strip.sheets[bit % SHEETS] + cell;
+      for (int i = 0; Grid && i < copies; ++i)
 #pragma GCC unroll 8
-      for (int step = 0; step < BLOCK; ++step) values[step] = Grid ? std::exchange(planes[step][sheet][place], Vector{}) : Vector{};
-      if (Grid && place < Support - 1)
+        for (int step = 0; step < BLOCK; ++step) ring[step * PLANE + i] += std::exchange(ring[step * PLANE + RING + i], Vector{});
+      Grid ? multiply(ring, PLANE, columns, strip.length) : multiply(columns, strip.length, ring, PLANE);
+      for (int i = 0; i < (Grid ? QUAD : copies); ++i)
 #pragma GCC unroll 8
-        for (int step = 0; step < BLOCK; ++step) values[step] += std::exchange(planes[step][sheet][place + RING], Vector{});
-      for (int c = 0; c < count; ++c, column += length) {
-        __builtin_prefetch(column + 4, Grid);
-        Vector sum = *column;
-#pragma GCC unroll 8
-        for (int step = 0; step < BLOCK; ++step)
-          if (Grid) sum += values[step] * along_u[c][step];
-          else values[step] += sum * along_u[c][step];
-        if (Grid) *column = sum;
-      }
-      if (Grid) continue;
-#pragma GCC unroll 8
-      for (int step = 0; step < BLOCK; ++step)
-        planes[step][sheet][place] = planes[step][sheet][place + (place < Support - 1) * RING] = values[step];
+        for (int step = 0; step < BLOCK; ++step) ring[step * PLANE + i + !Grid * RING] = Grid ? Vector{} : ring[step * PLANE + i];
     }
+  }
+
+  // Each input and tap is loaded once for several products, or loads would be the limit.
+  __attribute__((always_inline)) void multiply(const Vector* inputs, size_t input_stride, Vector* outputs, size_t output_stride) const {
+    constexpr int LINE = 8 / WIDTH;  // vectors in a line of the cache
+    for (const RowPair& pair : *along_u) {
+      const Vector* in = inputs + pair.first_input * input_stride;
+      Vector *const out[2] = {outputs + pair.output * output_stride, outputs + (pair.output + 1) * output_stride}, sums[2][QUAD];
+      for (int i = 0; i < 2 * QUAD; ++i) sums[i / QUAD][i % QUAD] = Vector{};
+      for (int i = 0; Grid && i < QUAD; i += LINE) __builtin_prefetch(out[0] + QUAD + i, 1, 2), __builtin_prefetch(out[1] + QUAD + i, 1, 2);
+      const std::array<double, 2>*taps = pair.taps.data(), *const stop = taps + pair.taps.size();
+      do {
+#pragma GCC unroll 4
+        for (int i = 0; i < QUAD; ++i) {
+          const Vector value = in_register(in[i]);
+          sums[0][i] += value * (*taps)[0], sums[1][i] += value * (*taps)[1];
+        }
+        in += input_stride;
+      } while (++taps < stop);
+#pragma GCC unroll 8
+      for (int i = 0; i < 2 * QUAD; ++i) out[i / QUAD][i % QUAD] = Grid ? out[i / QUAD][i % QUAD] + sums[i / QUAD][i % QUAD] : sums[i / QUAD][i % QUAD];
+    }
+    if (Grid) return;
+    const RowPair &last = along_u->front(), &first = along_u->back();
+    for (size_t c = first.first_input; c < last.first_input + last.taps.size(); ++c)
+      for (int i = 0; i < QUAD; i += LINE) __builtin_prefetch(inputs + c * input_stride + QUAD + i, 0, 2);
   }
 
   const Kernel kernel;
@@ -258,11 +280,11 @@ class StepSpreader {
   int first_slab = 0;
   std::vector<const Segment*> present;
 
-  int base = INT_MAX / 2;     // the first cell of v that the ring has room for
-  uint32_t held[SHEETS] = {};  // a bit for each cell from there on that is in the planes
+  int base = INT_MAX / 2;  // the first quad that the ring has room for
+  Bits held = 0;           // what is in the planes, from there on
   int first_step = 0, stop_step = 0;  // of the block that is being swept, within the strip
-  std::map<std::array<int, 2>, Columns> all_columns;  // by density and offset, found when first needed
-  const Columns* columns = nullptr;
+  std::map<std::array<int, 2>, Matrix> matrices;  // by density and offset, found when first needed
+  const Matrix* along_u = nullptr;
   Taps pending[2] = {};
-  Vector planes[BLOCK][SHEETS][RING + Support - 1] = {};
+  alignas(64) Vector planes[BLOCK][SHEETS][LENGTH] = {};
 };
