@@ -175,7 +175,7 @@ struct Fft {
       for (int j = 0; span == radix && j < span; ++j) add(j);
       for (int k = 0; span > radix && k < span / radix; ++k)
         for (int r = 1; r < radix; ++r) add(k * r);
-      span /= radix;
+      span /= radix, butterflies += size / radix;
     }
     for (int s = 0; s < size; ++s) {
       int digits = s;
@@ -202,6 +202,7 @@ struct Fft {
   int position(int s) const { return positions[wrap(s)]; }
 
   const int size;
+  int butterflies = 0;
   std::vector<Stage> stages;
   std::vector<int> positions;
 };

@@ -55,14 +55,16 @@ inline __attribute__((always_inline)) void butterfly(Part (&x)[Radix]) {
   }
 }
 
-// Memory that will be read after a transform, and is fetched while that keeps the processor busy.
+// Memory that will be needed after a transform, and is fetched while that keeps the processor busy.
+// It is a list of pieces, of which each butterfly fetches `pace`: a burst would stall the processor.
 struct Ahead {
-  const Part *next, *stop;
+  static constexpr int PIECE = 8;  // vectors
+  const void *const *next, *const *stop;
+  int pace;
 
-  void fetch(int count) {
-    if (next >= stop) return;
-    for (size_t at = 0; at < count * sizeof(Part); at += 64) __builtin_prefetch((const char*)next + at, 0, 2);
-    next += count;
+  __attribute__((always_inline)) void fetch() {
+    for (int piece = 0; piece < pace && next < stop; ++piece, ++next)
+      for (size_t at = 0; at < PIECE * sizeof(Vector); at += 64) __builtin_prefetch((const char*)*next + at, 0, 2);
   }
 };
 
@@ -100,7 +102,7 @@ __attribute__((noinline)) void pass(const Fft::Stage& stage, ptrdiff_t first, pt
         to.store(Last || !r ? x[r] : x[r].times(twiddles[r - 1].cosine, twiddles[r - 1].sine));
         to = to.moved(apart);
       });
-      ahead.fetch(Radix / 2 - (Radix > 7));
+      ahead.fetch();
     }
   }
   wanted = ahead;

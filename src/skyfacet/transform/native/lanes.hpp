@@ -123,6 +123,9 @@ struct Part {
   Part operator+(const Part& b) const { return {real + b.real, imaginary + b.imaginary}; }
   Part operator-(const Part& b) const { return {real - b.real, imaginary - b.imaginary}; }
   Part operator*(const Part& b) const { return times(b.real, b.imaginary); }
+  Part times_plus(const Part& b, const Part& c) const {
+    return {real * b.real + (c.real - imaginary * b.imaginary), real * b.imaginary + (c.imaginary + imaginary * b.real)};
+  }
   Part times_i() const { return {-imaginary, real}; }
   Part times(double factor) const { return {real * factor, imaginary * factor}; }
   template <typename Real>

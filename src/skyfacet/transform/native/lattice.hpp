@@ -9,44 +9,57 @@ struct Member {
   int first_block, stop_block, node;            // the last is where its first tap goes
 };
 
-// Adds one block of each of these rays, which share their nodes, to the same block of the lattice.
-inline void add_block(const Member* const* members, int count, size_t at, Vector* corner, size_t row) {
-  constexpr int HELD = REGISTERS / 16;  // vectors of each node
-  for (int q = 0; q < GROUP; ++q)
-    for (int first = 0; first < BLOCK_VECTORS; first += HELD) {
-      Vector *const nodes = corner + q * row + first, sums[GROUP][HELD];
-#pragma GCC unroll 16
-      for (int i = 0; i < GROUP * HELD; ++i) sums[i / HELD][i % HELD] = nodes[i / HELD * BLOCK_VECTORS + i % HELD];
-      int m = 0;
-      do {
-        const Member& member = *members[m];
-        Vector values[HELD];
-        for (int h = 0; h < HELD; ++h) values[h] = ((const Vector*)(member.values + at))[first + h] * member.up[q];
-#pragma GCC unroll 16
-        for (int i = 0; i < GROUP * HELD; ++i) sums[i / HELD][i % HELD] += values[i % HELD] * member.across[i / HELD];
-      } while (++m < count);
-#pragma GCC unroll 16
-      for (int i = 0; i < GROUP * HELD; ++i) nodes[i / HELD * BLOCK_VECTORS + i % HELD] = sums[i / HELD][i % HELD];
-    }
+// One block of a ray, and its weights for the nodes [up][across] that it reaches.
+struct Share {
+  Vector* values;
+  const double* weights;
+};
+
+// So many blocks of sums fill most of the registers. Each block that is loaded serves them all.
+constexpr int HELD_BLOCKS = std::max(1, REGISTERS / 2 / BLOCK_VECTORS);
+
+template <int Count>
+__attribute__((always_inline)) inline void add_scaled(const Vector* block, const double* const (&weights)[Count], int at,
+                                                      Vector (&sums)[Count][BLOCK_VECTORS]) {
+#pragma GCC unroll 8
+  for (int i = 0; i < BLOCK_VECTORS; ++i) {
+    const Vector value = in_register(block[i]);
+#pragma GCC unroll 8
+    for (int k = 0; k < Count; ++k) sums[k][i] += value * weights[k][at];
+  }
 }
 
-// The adjoint, for one ray.
-inline void take_block(const Member& member, size_t at, const Vector* corner, size_t row) {
-  constexpr int HELD = REGISTERS / 16;
-  for (int first = 0; first < BLOCK_VECTORS; first += HELD) {
-    Vector sums[GROUP][HELD] = {};
-#pragma GCC unroll 8
-    for (int q = 0; q < GROUP; ++q)
+// Adds one block of each of these rays, which share their nodes, to the same block of the lattice.
+inline void add_blocks(const Share* shares, int count, Vector* corner, size_t row) {
+  for (int node = 0; node < GROUP * GROUP; node += HELD_BLOCKS) {
+    Vector *const nodes = corner + node / GROUP * row + node % GROUP * BLOCK_VECTORS, sums[HELD_BLOCKS][BLOCK_VECTORS] = {};
+    const Share* share = shares;
+    do {
+      const double* weights[HELD_BLOCKS];
+      for (int k = 0; k < HELD_BLOCKS; ++k) weights[k] = share->weights + k;
+      add_scaled(share->values, weights, node, sums);
+    } while (++share < shares + count);
 #pragma GCC unroll 16
-      for (int i = 0; i < GROUP * HELD; ++i)
-        sums[i / HELD][i % HELD] += corner[q * row + i / HELD * BLOCK_VECTORS + first + i % HELD] * member.up[q];
-    for (int h = 0; h < HELD; ++h) {
-      Vector total = sums[0][h] * member.across[0];
-#pragma GCC unroll 8
-      for (int p = 1; p < GROUP; ++p) total += sums[p][h] * member.across[p];
-      store_past_cache(member.values + at + (first + h) * WIDTH, total);
-    }
+    for (int i = 0; i < HELD_BLOCKS * BLOCK_VECTORS; ++i) nodes[i] += sums[i / BLOCK_VECTORS][i % BLOCK_VECTORS];
   }
+}
+
+// The adjoint.
+template <int Count = std::min(4, 12 / BLOCK_VECTORS)>
+inline void take_blocks(const Share* shares, int count, const Vector* corner, size_t row) {
+  for (; count >= Count; count -= Count, shares += Count) {
+    Vector sums[Count][BLOCK_VECTORS] = {};
+    const double* weights[Count];
+    for (int k = 0; k < Count; ++k) weights[k] = shares[k].weights;
+#pragma GCC unroll 1
+    for (int q = 0; q < GROUP; ++q)
+#pragma GCC unroll 8
+      for (int p = 0; p < GROUP; ++p) add_scaled(corner + q * row + p * BLOCK_VECTORS, weights, q * GROUP + p, sums);
+#pragma GCC unroll 16
+    for (int i = 0; i < Count * BLOCK_VECTORS; ++i)
+      store_past_cache((double*)(shares[i / BLOCK_VECTORS].values + i % BLOCK_VECTORS), sums[i / BLOCK_VECTORS][i % BLOCK_VECTORS]);
+  }
+  if constexpr (Count > 1) take_blocks<Count - 1>(shares, count, corner, row);
 }
 
 // The rays' taps and nodes, in the order that nodes have in memory.
@@ -97,22 +110,26 @@ void merge(const RayLattice& lattice, const Ray* rays, size_t count, double* sto
     for (size_t first = 0, stop; first < found; first = stop) {
       const int node = present[first]->node;
       for (stop = first; stop < std::min(found, first + TOGETHER) && present[stop]->node == node;) ++stop;
+      alignas(64) double weights[TOGETHER][GROUP * GROUP];
+      for (size_t i = first; i < stop; ++i)
+        for (int k = 0; k < GROUP * GROUP; k += WIDTH)
+          lanes(weights[i - first], k) = lanes(present[i]->across, k % GROUP) * present[i]->up[k / GROUP];
       for (int block = start; block < end; ++block) {
         const size_t at = size_t(2 * BLOCK) * block;
         Vector* const corner = (Vector*)(lattice.values + block * lattice.block_doubles()) + node * BLOCK_VECTORS;
         for (int q = 0; q < GROUP; ++q)
           for (int line = 0; line < 2; ++line)
             __builtin_prefetch((double*)(corner + q * row + (GROUP + 2) * BLOCK_VECTORS) + 8 * line, Grid);
-        const Member* reaching[TOGETHER];
+        Share reaching[TOGETHER];
         int reached = 0;
         for (size_t i = first; i < stop; ++i) {
           const Member* const later = present[std::min(found, i + std::max<size_t>(AHEAD / 2, stop - first))];
           if (Grid) __builtin_prefetch(later->values + at), __builtin_prefetch(later->values + at + 8);
           __builtin_prefetch((const char*)present[std::min(found, i + 2 * TOGETHER)] + 64 * std::min(2, block - start));
-          reaching[reached] = present[i], reached += (present[i]->first_block <= block) & (block < present[i]->stop_block);
+          reaching[reached] = {(Vector*)(present[i]->values + at), weights[i - first]};
+          reached += (present[i]->first_block <= block) & (block < present[i]->stop_block);
         }
-        if (Grid && reached) add_block(reaching, reached, at, corner, row);
-        for (int i = 0; !Grid && i < reached; ++i) take_block(*reaching[i], at, corner, row);
+        if (reached) Grid ? add_blocks(reaching, reached, corner, row) : take_blocks(reaching, reached, corner, row);
       }
     }
   }

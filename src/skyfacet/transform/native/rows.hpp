@@ -7,26 +7,26 @@
 
 constexpr int PAIRS = WIDTH / 2;  // complex numbers in a vector
 
-// out[0][k] and out[1][k] are sum_t taps[t] in[k + t] for the two phases of the filter, for the
-// complex numbers k of `Count` vectors. Each input is loaded once for all the outputs that need it.
+// Adds sum_t taps[t] in[k + t] to the complex numbers k of `Count` vectors, which must be enough to
+// hide the latency of an addition. Each input is loaded once for all the outputs that need it.
 template <int Count>
-inline void filter_phases(const double* const (&in)[2], const double (&taps)[2][PHASE_TAPS],
-                          Vector (&out)[2][Count]) {
-  constexpr int SPAN = 8;  // vectors of taps that are held in registers
-  for (int k = 0; k < Count; ++k) out[0][k] = out[1][k] = Vector{};
+__attribute__((always_inline)) inline void add_filtered(const double* in, const double* taps, Vector (&out)[Count]) {
+  constexpr int SPAN = REGISTERS / 4;  // vectors of taps that are held in registers
 #pragma GCC unroll 1
   for (int start = 0; start < PHASE_TAPS; start += SPAN * PAIRS)
 #pragma GCC unroll 1
-    for (int t = start; t < start + PAIRS; ++t)
-#pragma GCC unroll 16
-      for (int i = 0; i < Count + SPAN - 1; ++i)
-#pragma GCC unroll 2
-        for (int phase = 0; phase < 2; ++phase) {
-          const Vector values = in_register(*(const Unaligned*)(in[phase] + 2 * t + i * WIDTH));
+    for (int t = start; t < start + PAIRS; ++t) {
+      Vector held[SPAN];
 #pragma GCC unroll 8
-          for (int k = 0; k < Count; ++k)
-            if (k <= i && i - k < SPAN) out[phase][k] += values * taps[phase][t + (i - k) * PAIRS];
-        }
+      for (int i = 0; i < SPAN; ++i) held[i] = in_register(taps[t + i * PAIRS] - Vector{});
+#pragma GCC unroll 16
+      for (int i = 0; i < Count + SPAN - 1; ++i) {
+        const Vector values = in_register(*(const Unaligned*)(in + 2 * t + i * WIDTH));
+#pragma GCC unroll 8
+        for (int k = 0; k < Count; ++k)
+          if (k <= i && i - k < SPAN) out[k] += values * held[i - k];
+      }
+    }
 }
 
 // exp(2 pi i turns j) for one vector of steps j after another.
@@ -52,7 +52,7 @@ class RowGridder {
   static constexpr int CHANNELS = 512;  // that are located at a time, and stay in the first-level cache
   static constexpr int WAYS = 8;        // stretches of channels that are gridded in turn
   static constexpr int CROWDED = 12;    // channels for each step, above which they are gridded in runs
-  static constexpr int COUNT = REGISTERS / 8;  // vectors that are filtered at a time
+  static constexpr int COUNT = 8;       // vectors that are filtered at a time
 
  public:
   RowGridder(const RowKernel& kernel, const double* waves) : kernel(kernel), waves(waves) {
@@ -83,10 +83,11 @@ class RowGridder {
     double* const out = store + ray.offset;
     for (int at = 0; at < doubles; at += COUNT * WIDTH) {
       const double* const from = halves + at + 2 * PAD - PHASE_TAPS;
-      Vector sums[2][COUNT];
-      filter_phases({from, from + length}, kernel.filter, sums);
-      for (int k = 0; k < COUNT && at + k * WIDTH < doubles; ++k)
-        store_past_cache(out + at + k * WIDTH, turning.next((sums[0][k] + sums[1][k]) * conjugation));
+      Vector sums[COUNT] = {};
+      for (int phase = 0; phase < 2; ++phase) add_filtered(from + phase * length, kernel.filter[phase], sums);
+#pragma GCC unroll 8
+      for (int k = 0; k < COUNT; ++k)
+        if (at + k * WIDTH < doubles) store_past_cache(out + at + k * WIDTH, turning.next(sums[k] * conjugation));
     }
   }
 
@@ -112,10 +113,12 @@ class RowGridder {
     const int start = 2 * (first_step - origin + PHASE_TAPS / 2 - 2) / WIDTH * WIDTH;
     for (int at = start; at < 2 * (stop_step - origin - PHASE_TAPS / 2 + 2); at += COUNT * WIDTH) {
       const double* const from = steps + at - (PHASE_TAPS - 2);
-      Vector sums[2][COUNT];
-      filter_phases({from, from}, reversed, sums);
-      for (int k = 0; k < COUNT; ++k)
-        for (int phase = 0; phase < 2; ++phase) lanes(halves + phase * length, at + k * WIDTH) = sums[phase][k];
+      for (int phase = 0; phase < 2; ++phase) {
+        Vector sums[COUNT] = {};
+        add_filtered(from, reversed[phase], sums);
+#pragma GCC unroll 8
+        for (int k = 0; k < COUNT; ++k) lanes(halves + phase * length, at + k * WIDTH) = sums[k];
+      }
     }
 
     for (int first = 0; first < channels; first += CHANNELS) {
@@ -152,7 +155,7 @@ class RowGridder {
   void begin(int first_step, int stop_step) {
     origin = BLOCK * block_at(first_step) - PAD;
     doubles = 2 * BLOCK * (block_at(stop_step - 1) - block_at(first_step) + 1);
-    length = doubles + 2 * (2 * PAD + BLOCK);
+    length = doubles + 4 * PAD + COUNT * WIDTH;
     halves = (double*)scratch.at_least(3 * length / WIDTH);
   }
 
@@ -226,10 +229,7 @@ class RowGridder {
 
   // WIDTH of a channel's taps, from `first` on.
   __attribute__((always_inline)) Vector taps_of(int k, int first) const {
-    const double* const terms = &kernel.cubics[0][0][first] + pieces[k];
-    Vector taps = lanes(terms, 0);
-    for (int power = 1; power < 4; ++power) taps = taps * fractions[k] + lanes(terms, power * GROUP);
-    return taps;
+    return cubic_at(&kernel.cubics[0][0][first] + pieces[k], fractions[k]);
   }
 
   // Calls `visit` with each vector of half steps that the channel reaches, and its taps for them.

@@ -142,7 +142,8 @@ class Builder {
         occupancy(tracks, segments, tower, Support), tower(tower), u(tower.u),
         v(tower.v), room(tower.room()), sheets((Vector*)scratch), half((Part*)(scratch + room.sheets())),
         sums(half + room.half() / sizeof(Part)), steps(sums + room.image() / sizeof(Part)),
-        line(steps + room.image() / sizeof(Part)), row_parts(padded(u.points) / WIDTH) {}
+        line(steps + room.image() / sizeof(Part)), row_parts(padded(u.points) / WIDTH),
+        wishes(2 * std::max(u.fft.size, v.fft.size) + 64) {}
 
   void run() {
     begin_image();
@@ -199,53 +200,79 @@ class Builder {
 
   // The transform along v, of the columns that no later strip reaches.
   __attribute__((noinline)) void cross_columns(int group, int strip) {
+    std::array<int, 2> reached[GROUP_PARTS * SPAN];
+    int count = 0;
     for (int part = group * GROUP_PARTS; part < (group + 1) * GROUP_PARTS; ++part)
       for (int c = strip * TILE; c < (strip + 1 < u.tiles ? (strip + 1) * TILE : u.cells); ++c)
-        if (occupancy.any(part, c)) Grid ? column_to_half(part, c) : column_from_half(part, c);
+        if (occupancy.any(part, c)) reached[count++] = {part, c};
+    for (int i = 0; i < count; ++i) {
+      const auto [part, c] = reached[i];
+      if (!Grid) wish_for_sheets(part, c);
+      if (i + 1 < count) {
+        const auto [next_part, next] = reached[i + 1];
+        Grid ? wish_for_sheets(next_part, next) : wish_for(&in_half(next_part, next, 0), 2 * v.points);
+      }
+      Part* const own = &in_half(part, c, 0);
+      if constexpr (Grid) transform(v.fft, line, in_sheets(part, c, v.cell_in), HalfLine{own, v.point_out.data(), size_t(u.cells)}, wished(v.fft));
+      else transform(v.fft, line, HalfLine{own, v.point_in.data(), 1}, in_sheets(part, c, v.cell_out), wished(v.fft));
+    }
   }
 
-  void column_to_half(int part, int c) {
-    const HalfLine to{&in_half(part, c, 0), v.point_out.data(), size_t(u.cells)};
-    transform(v.fft, line, in_sheets(part, c, v.cell_in), to, {});
+  // Asks the next transform to fetch these vectors into the cache.
+  void wish_for(const void* start, int vectors) {
+    const void** next = wishes.data() + wish_count;
+    for (int at = 0; at < vectors; at += Ahead::PIECE) *next++ = (const Vector*)start + at;
+    wish_count = next - wishes.data();
   }
 
-  void column_from_half(int part, int c) {
-    Part* const from = &in_half(part, c, 0);
-    const bool more = c + 1 < u.cells && occupancy.any(part, c + 1);
-    transform(v.fft, line, HalfLine{from, v.point_in.data(), 1}, in_sheets(part, c, v.cell_out),
-              {from + v.points, from + v.points * (1 + more)});
+  void wish_for_sheets(int part, int c) {
+    const Vector *const lower = column_at(2 * part, c), *const upper = column_at(2 * part + 1, c);
+    occupancy.stretches(part, c, [&](int first, int stop) { wish_for(lower + first, stop - first), wish_for(upper + first, stop - first); });
+  }
+
+  Ahead wished(const Fft& fft) {
+    const int count = std::exchange(wish_count, 0);
+    return {wishes.data(), wishes.data() + count, 1 + count / fft.butterflies};
   }
 
   SheetColumn in_sheets(int part, int c, const std::vector<int>& cells) const {
     return occupancy.column(part, c, column_at(2 * part, c), column_at(2 * part + 1, c), cells.data());
   }
 
-  // The columns that samples reach in one part: by their place in the line, the first and the stop.
+  // The columns that samples reach in one part: by their place in the line, and as stretches.
   struct Reached {
     std::vector<int> columns;
-    int first, stop;
+    std::vector<std::array<int, 2>> stretches;
   };
 
   // The transform along u, and one step of Horner's rule for each layer.
   __attribute__((noinline)) void cross_rows(int group) {
     Reached reached[GROUP_PARTS];
     for (int i = 0; i < GROUP_PARTS; ++i) {
-      Reached& own = reached[i] = {occupancy.only_reached(group * GROUP_PARTS + i, Grid ? u.cell_in : u.cell_out), u.cells, 0};
-      for (int c : own.columns)
-        if (c >= 0) own.first = std::min(own.first, c), own.stop = std::max(own.stop, c + 1);
+      const int part = group * GROUP_PARTS + i;
+      reached[i].columns = occupancy.only_reached(part, Grid ? u.cell_in : u.cell_out);
+      for (int c = 0; c < u.cells; ++c) {
+        const int first = c;
+        while (c < u.cells && occupancy.any(part, c)) ++c;
+        if (c > first) reached[i].stretches.push_back({first, c});
+      }
     }
     for (int y = 0; y < v.points; ++y)
       for (int count = 0; count < GROUP_PARTS; ++count) {
-        const int i = Grid ? GROUP_PARTS - 1 - count : count;
+        const int i = Grid ? GROUP_PARTS - 1 - count : count, next = i ? i - 1 : GROUP_PARTS - 1;
+        wish_count = 0;
+        if (Grid)
+          for (const auto [first, stop] : reached[next].stretches) wish_for(&in_half(next, first, y + !i), 2 * (stop - first));
+        const int share = row_parts / GROUP_PARTS + 1;  // of the next row of the image
+        for (const Part* image : {sums, steps}) wish_for(image + size_t(y + 1) * row_parts + count * share, 2 * share);
         Grid ? row_to_sums(i, reached[i], y) : row_from_sums(i, reached[i], y);
       }
   }
 
   void row_to_sums(int part, const Reached& reached, int y) {
-    Part *const line = this->line, *const from = &in_half(part, 0, y);
-    if (!reached.stop) clear(line, u.fft.size);
-    else transform(u.fft, line, HalfLine{from, reached.columns.data(), 1}, InLine{line},
-                   {from + u.cells + reached.first, from + u.cells + reached.stop});
+    Part* const line = this->line;
+    if (reached.stretches.empty()) clear(line, u.fft.size);
+    else transform(u.fft, line, HalfLine{&in_half(part, 0, y), reached.columns.data(), 1}, InLine{line}, wished(u.fft));
     const int* const out = u.place_out.data();
     Part *const sum = sums + size_t(y) * row_parts, *const step = steps + size_t(y) * row_parts;
     for (int x = 0, count = row_parts; x < count; ++x) {
@@ -254,7 +281,7 @@ class Builder {
       for (int i = 0; i < WIDTH; ++i) block[i] = line[out[x * WIDTH + i]];
       transpose(block);
 #pragma GCC unroll 8
-      for (int layer = WIDTH - 1; layer >= 0; --layer) total = total * step[x] + block[lane_of(layer)];
+      for (int layer = WIDTH - 1; layer >= 0; --layer) total = total.times_plus(step[x], block[lane_of(layer)]);
       sum[x] = total;
     }
   }
@@ -274,7 +301,7 @@ class Builder {
       for (int i = 0; i < WIDTH; ++i) line[in[x * WIDTH + i]] = block[i];
     }
     const HalfLine to{&in_half(part, 0, y), reached.columns.data(), size_t(v.points)};
-    if (reached.stop) transform(u.fft, line, InLine{line}, to, {sum + row_parts, sum + 2 * row_parts});
+    if (!reached.stretches.empty()) transform(u.fft, line, InLine{line}, to, wished(u.fft));
   }
 
   // Clears the places in the line that are not among these consecutive ones.
@@ -323,4 +350,6 @@ class Builder {
   Vector* const sheets;
   Part *const half, *const sums, *const steps, *const line;  // a step is one layer's w-screen
   const int row_parts;
+  std::vector<const void*> wishes;
+  int wish_count = 0;
 };
