@@ -27,16 +27,22 @@ MISHAPS = (
 
 
 class RepeatedPass:
-    """Its input is generated as it streams, so that it can be long without filling a disk."""
+    """Unless it is `stored`, its input is generated as it streams, so that it can be long without
+    filling a disk."""
 
     def __init__(
-        self, client: Client, recipe: SimulationRecipe, kind: str, against_first: bool = False
+        self,
+        client: Client,
+        recipe: SimulationRecipe,
+        kind: str,
+        against_first: bool = False,
+        stored: bool = False,
     ) -> None:
         """With `against_first`, each image is compared with the first, which is far quicker."""
         self._client, self._kind = client, kind
         self._cycle = cycle = Cycle(client, recipe, RunOptions())
         client.simulate(
-            recipe.preset, cycle.name, seed=recipe.seed, options=recipe.options, streamed=True
+            recipe.preset, cycle.name, seed=recipe.seed, options=recipe.options, streamed=not stored
         )
         self.plan = cycle.plan()
         self._error: Callable[[RunStatus], float]

@@ -8,8 +8,10 @@ By default the cluster is on this machine: each node, and each of three etcd mem
 namespace of its own, and this program applies the faults.
 
 With SKYFACET_URL set, it uses that cluster, and something else must apply the faults. Give
---timetable, whose entries are JOB:FAULT:SHARE:TIME. Each job is submitted so that the Unix time
-TIME falls at that share of it, and FAULT is only a label.
+--timetable, whose lines are JOB FAULT SHARE TIME, and are read after the undisturbed runs. Each job
+is submitted so that the Unix time TIME falls at that share of it, and FAULT is only a label. Or
+give --steady, which runs the jobs in turn without a pause, to look for false alarms or to see what
+repeated faults cost.
 """
 
 import argparse
@@ -20,7 +22,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
-from itertools import product
+from itertools import cycle, product
 from pathlib import Path
 from statistics import median
 
@@ -113,10 +115,11 @@ FAULTS = {
 
 def job_of(client: Client, kind: str, arguments: argparse.Namespace) -> Job:
     recipe = next(setting.recipes(arguments))
+    own = [each.partition(":")[2] for each in arguments.job_set if each.startswith(f"{kind}:")]
+    recipe = recipe.model_copy(update={"options": recipe.options | settings(own)})
     if kind == "ingest":
-        options = recipe.options | settings(arguments.ingest_set)
-        return partial(_ingest, client, recipe.model_copy(update={"options": options}))
-    passes = RepeatedPass(client, recipe, kind, against_first=True)
+        return partial(_ingest, client, recipe)
+    passes = RepeatedPass(client, recipe, kind, against_first=True, stored=arguments.stored)
 
     def check(run: RunStatus) -> str:
         verdict = passes.verdict(run)
@@ -234,13 +237,12 @@ def on_this_machine(arguments: argparse.Namespace) -> None:
 
 
 def by_timetable(arguments: argparse.Namespace) -> None:
-    entries = [entry.split(":") for entry in arguments.timetable]
     with Client() as client:
-        jobs = {kind: job_of(client, kind, arguments) for kind in {entry[0] for entry in entries}}
+        jobs = {kind: job_of(client, kind, arguments) for kind in arguments.jobs}
         baselines = {
             kind: undisturbed(kind, job, arguments.baseline_runs) for kind, job in jobs.items()
         }
-        for kind, fault, share, strike in entries:
+        for kind, fault, share, strike in map(str.split, arguments.timetable):
             wait = float(strike) - float(share) * baselines[kind] - time.time()
             if wait < 0:
                 print(f"  {kind}, {fault} at {share}: skipped, {-wait:.0f} s too late", flush=True)
@@ -253,21 +255,40 @@ def by_timetable(arguments: argparse.Namespace) -> None:
                 print(f"  {kind}, {fault} at {share}: FAILED: {error}", flush=True)
 
 
+def steadily(arguments: argparse.Namespace) -> None:
+    with Client() as client:
+        jobs = [(kind, job_of(client, kind, arguments)) for kind in arguments.jobs]
+        end = time.monotonic() + arguments.steady
+        for kind, job in cycle(jobs):
+            began = time.strftime("%H:%M:%S")
+            seconds, check = timed(job)
+            print(f"{began} {kind}: {seconds:.1f} s; {check()}", flush=True)
+            if time.monotonic() >= end:
+                return
+
+
 def main() -> None:
     parser = setting.parser(__doc__)
     add = parser.add_argument
     add("--jobs", nargs="+", choices=JOBS, default=JOBS)
     add("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     add("--shares", nargs="+", type=float, default=SHARES, help="of the job, at which to strike")
-    add("--ingest-set", action="append", default=[], metavar="NAME=NUMBER", help="as --set")
+    add("--job-set", action="append", default=[], metavar="JOB:NAME=NUMBER", help="as --set")
     add("--checkpoint-seconds", type=float, default=CHECKPOINT_SECONDS)
     add("--rest", type=float, default=3.0, metavar="SECONDS", help="after each fault has ended")
     add("--baseline-runs", type=int, default=3, help="undisturbed, after one to warm up")
-    add("--timetable", nargs="+", metavar="JOB:FAULT:SHARE:TIME")
+    add("--timetable", type=argparse.FileType(), metavar="FILE", help="or - for standard input")
+    add("--steady", type=float, metavar="SECONDS", help="for which to repeat the jobs")
+    add("--stored", action="store_true", help="ingest a pass's data, instead of generating them")
     parser.set_defaults(nodes=5, gridder_memory=Setup.gridder_memory)
     parser.set_defaults(facet_memory=Setup.facet_memory)
     arguments = parser.parse_args()
-    (by_timetable if arguments.timetable else on_this_machine)(arguments)
+    if arguments.steady:
+        steadily(arguments)
+    elif arguments.timetable:
+        by_timetable(arguments)
+    else:
+        on_this_machine(arguments)
 
 
 if __name__ == "__main__":
