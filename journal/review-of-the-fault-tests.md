@@ -40,11 +40,21 @@ Three of the reserve were then planted. For lack of time, none had the full 10,0
 |---|---|---|
 | Commits: after a failed compare-and-swap, the retry leaves out its receipts | **Missed** in 3,000 faults | Caught within 2,000, once commits were stalled and users amended their runs more often |
 | Submission: the retry loop does not notice that its own late commit has arrived | **Missed** in 4,000 faults | Left. The request spins and times out, and its repeat succeeds, so no promise is broken |
-| Scheduler: a delivery to a facet that has since been replaced counts for its successor | **Missed** in 3,000 faults | Left open. It is not known whether the simulation would catch it |
+| Scheduler: a delivery to a facet that has since been replaced counts for its successor | **Missed** in 3,000 faults | Still missed by the simulation, and caught by a test of the schedule: see below |
 
-The last two show what is still unchecked. Nothing requires that a request's handler ends, and messages between workers are not yet
-delayed by kind as requests to the store and the catalog are. The figures for a million faults in
+Nothing yet requires that a request's handler ends. The figures for a million faults in
 [the earlier campaigns](simulation-campaigns.md) come from before this strengthening.
+
+### The late delivery
+
+For that last bug the simulation gained a setting, `--by-kind replies`, which holds up single replies of workers while nodes are drained.
+We expected it to catch the bug. It did not, in 6,000 faults with one form of the bug and 10,000 with a stronger one.
+
+The reason seems to be that the system makes this mistake harmless nearly always. A facet that is moved is saved first, so its successor has the unit.
+If it does not, the gridder still holds the unit, and the successor is offered it as soon as it is loaded. The mistake matters only if a reply is late, the facet
+misses its checkpoint, and the gridder is lost, all at once. Even then the counts differ, and the run fails with no wrong image. So the bug is not a standing test of the simulation.
+A test of the schedule sets up the late delivery directly, and fails when the bug is planted. The new setting stays, and so does `--by-kind nothing`,
+under which about four times as many runs reach their later steps.
 
 ## Changes to the fault tests
 
@@ -59,6 +69,13 @@ delayed by kind as requests to the store and the catalog are. The figures for a 
 | The full pool of Ceph has disks of 2 GB and not 1 GB | The system was fixed in the same commit, but still accepted the size that had failed. It now refuses it |
 | The bound on a self-calibration's room leaves out two PSFs | The same bound, because the old test's run had no steps for PSFs |
 | The planted bug `non-atomic-chunk` | It had stopped working again, and raised a `TypeError`. It is mended |
+
+Two later changes were checked by a second independent review.
+
+| change | verdict |
+|---|---|
+| cdce2a2: the audit's witness counts only the present step's receipts | **Stricter, and the old test was wrong.** It counted a finished step's share, and then that step's receipts again, weighed by another step's plan. That could overstate what was saved, or stop the witness with an index out of range. The judge demands that what is saved covers what was reported, so a smaller sum can only make it fail sooner |
+| Late replies, drains, and restores with nothing to adopt | **Stricter only.** The ten earlier seeds keep their settings, and eight are added. Tests of kills now tell a facet that was read from the store from one that was adopted. A cache excuses a run on a damaged chunk in fewer cases. Planted bugs no longer raise an error of their own when a late put fails, so only a judge can catch them. All ten planted bugs are caught by the simulation, and five of them by campaigns of real processes too. No bug was found in the system |
 
 ## Assertions
 

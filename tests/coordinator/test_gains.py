@@ -22,7 +22,13 @@ from skyfacet.state.records import SimulationSpec, encode
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import Calibrate, new_submission
 from skyfacet.workflows.base import RunDocuments
-from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
+from tests.support.clusters import (
+    LocalCluster,
+    kill_coordinator_and_facet_workers,
+    local_cluster,
+    saved_in,
+    wait_for,
+)
 from tests.support.commands import Shell
 from tests.support.gains import (
     ERRORS,
@@ -261,15 +267,24 @@ def test_kills_change_no_gain(cluster, client, runs, kind, calibration) -> None:
     calibration, calm = replace(calibration, min_snr=0), f"{kind}-calm"
     submit_long(runs, calm, kind, calibration)
     client.wait(calm, timeout=400)
-    for roles, restored in ((("gridder", "facet_worker"), 2), (("coordinator",), 4)):
-        id = f"{kind}-{roles[0]}"
+
+    def kill(*roles: str) -> None:
+        for role in roles:
+            cluster.process(cluster.leader().node, role).kill()
+
+    for name, fault, restored, adopted in (
+        ("workers", lambda: kill("gridder", "facet_worker"), 2, 0),
+        ("coordinator", lambda: kill("coordinator"), 4, 4),
+        ("both", lambda: kill_coordinator_and_facet_workers(cluster), 4, 0),
+    ):
+        id = f"{kind}-{name}"
         cluster.holds.hold(id)
         submit_long(runs, id, kind, calibration)
         saved_in(runs, id, "image" if kind == "image" else "gains", [])
-        for role in roles:
-            cluster.process(cluster.leader().node, role).kill()
+        fault()
         cluster.holds.release(id)
-        assert client.wait(id, timeout=400).statistics["facets_restored"] == restored
+        counts = client.wait(id, timeout=400).statistics
+        assert (counts["facets_restored"], counts["facets_adopted"]) == (restored, adopted)
         wait_for(lambda: id not in runs.unswept(), "the sweep")  # noqa: B023
         assert client.verify(id) == []
         gains = client.gains(id)

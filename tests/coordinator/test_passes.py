@@ -229,6 +229,7 @@ def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Pa
         service = Service(cluster)
         invert, predict = map(service.checked, ids)
         assert invert.statistics["facets_restored"] == 3
+        assert invert.statistics["facets_adopted"] == 0  # so those three came from the store
         assert len(invert.warnings) == len(rotten)
         assert all(key in " ".join(invert.warnings) for key in rotten)
         assert predict.statistics["gridded_visibilities"] < simulation_of(LONG).visibilities

@@ -20,7 +20,13 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import SimulationSpec
 from skyfacet.state.runs import Runs
-from tests.support.clusters import LocalCluster, local_cluster, saved_in, wait_for
+from tests.support.clusters import (
+    LocalCluster,
+    kill_coordinator_and_facet_workers,
+    local_cluster,
+    saved_in,
+    wait_for,
+)
 from tests.support.plans import observe, one_pass, plan_of, simulation_of
 from tests.support.weighted import true_products
 
@@ -164,6 +170,21 @@ def test_kills_in_every_step_cost_only_time(cluster, client, runs, roles, restor
     wait_for(lambda: id not in runs.unswept(), "the sweep")
     assert runs.verify(run) == []
     assert not [key for key in runs.store.keys(f"runs/{id}/") if "checkpoints" in key]
+
+
+def test_a_new_coordinator_restores_every_step_from_its_checkpoints(cluster, client, runs) -> None:
+    id, seen = "restored", list[float]()
+    cluster.holds.hold(id)
+    submit_long(runs, id)
+    for step in ("density", "psf", "image"):
+        saved_in(runs, id, step, seen)
+        kill_coordinator_and_facet_workers(cluster)
+        cluster.holds.release_step(id)
+    cluster.holds.release(id)
+    assert_right(client, runs, id, true_long_products())
+    assert seen == sorted(seen)
+    for step in runs.get(id).steps:
+        assert (step.statistics["facets_restored"], step.statistics["facets_adopted"]) == (4, 0)
 
 
 def test_a_residual_survives_a_kill_while_its_tiles_are_written(cluster, client, runs) -> None:

@@ -307,8 +307,14 @@ def _read_from_cache(record: Record, run: str, damage: Damage) -> bool:
     """
     observation = record.runs[run]["observation"]
     readers = (each for each, sent in record.runs.items() if sent["observation"] == observation)
-    filled = any(record.attempts(f"PUT /runs/{each}")[0].start < damage.end for each in readers)
+    filled = any(_may_have_begun(record, each, damage.end) for each in readers)
     return filled and record.outcome(run)["statistics"].get("cache_read_bytes", 0) > 0
+
+
+def _may_have_begun(record: Record, run: str, moment: float) -> bool:
+    """Whether the run was submitted before that moment, and was not seen in the queue after it."""
+    queued = any(s.start > moment and s.answer["state"] == "queued" for s in record.statuses(run))
+    return record.attempts(f"PUT /runs/{run}")[0].start < moment and not queued
 
 
 def _active_after(record: Record, run: str, moment: float) -> bool:

@@ -7,10 +7,12 @@ import pytest
 
 from skyfacet import reference
 from tests.faults.campaign import Campaign
-from tests.faults.checker import TOLERANCE
+from tests.faults.checker import TOLERANCE, runs_end_as_they_should
 from tests.faults.clusters import Setup
 from tests.faults.data import Shape, observe
+from tests.faults.history import Damage, Exchange, History
 from tests.faults.load import Users
+from tests.faults.record import Record
 
 SEEDED = [
     ("no-ledger-check", "right image", "is wrong by"),
@@ -32,6 +34,38 @@ def test_a_seeded_bug_is_caught(tmp_path: Path, bug: str, promise: str, finding:
     kinds = ["crash-after-checkpoint-commit"]
     verdict = Campaign(1, setup, Users(1, shape), crashes, kinds, rest=0).run(tmp_path)
     assert any(finding in line for line in verdict.violations.get(promise, [])), verdict
+
+
+@pytest.mark.parametrize(
+    ("earlier_submitted", "earlier_state", "cached_bytes", "excused"),
+    [
+        (1, "running", 1, True),
+        (1, "running", 0, False),
+        (1, "queued", 1, False),
+        (3, "running", 1, False),
+    ],
+)
+def test_only_a_cache_that_was_filled_in_time_excuses_a_run_on_a_damaged_chunk(
+    tmp_path: Path, earlier_submitted: int, earlier_state: str, cached_bytes: int, excused: bool
+) -> None:
+    history = History(tmp_path)
+
+    def exchange(at: int, route: str, answer: object = None, status: int = 200) -> None:
+        method, path = route.split()
+        history.add(Exchange(at, at, "ann", "node", method, path, request, status, answer))
+
+    request = {"observation": "sky"}
+    ended = {"error": "", "warnings": [], "statistics": {"cache_read_bytes": cached_bytes}}
+    exchange(0, "PUT /observations/sky", {"id": "id"})
+    exchange(earlier_submitted, "PUT /runs/earlier", {"state": "queued"})
+    history.add(Damage(2, 2, "observations/id/chunks/0", "flipped"))
+    exchange(4, "GET /runs/earlier", {"state": earlier_state})
+    exchange(5, "PUT /runs/later", {"state": "queued"})
+    for run in ("earlier", "later"):
+        exchange(6, f"GET /runs/{run}", ended | {"state": "complete"})
+    exchange(7, "GET /observations/sky/chunks/0", status=500)
+    problems = runs_end_as_they_should(Record(history))
+    assert any(each.startswith("later completed") for each in problems) != excused
 
 
 def test_the_slightest_chunk_is_far_above_the_tolerance() -> None:

@@ -239,6 +239,19 @@ class TestInvert:
         schedule.on_facet_finished(zombie, REF, Tally())
         assert not schedule.tiles
 
+    def test_a_late_delivery_to_a_replaced_facet_does_not_count_for_its_successor(self) -> None:
+        schedule = inverting(units=1)
+        grid(schedule, G1)
+        (late,) = schedule.take_offers(B)
+        schedule.evict_facet(schedule.facets.current[2])
+        schedule.place({A: [2]})
+        successor = schedule.facets.current[2]
+        schedule.on_facet_loaded(successor, np.zeros(1, bool))
+        schedule.on_offer_delivered(B, DeliveryReport(late, list(late.facets)), 0.0)
+        assert taken(schedule, FinishFacetOrder) == [FinishFacetOrder(schedule.facets.current[3])]
+        deliver(schedule, A)
+        assert FinishFacetOrder(successor) in taken(schedule, FinishFacetOrder)
+
     def test_checkpoints_are_staggered_and_only_of_new_work(self) -> None:
         schedule = inverting(checkpoint_seconds=60)
         grid(schedule, G1)

@@ -18,6 +18,7 @@ SLOW_IMPORTS = "radler", "astropy.io.fits", "scipy.optimize", "scipy.signal", "s
 def main() -> int:
     from tests.faults.inside.bugs import BUGS
     from tests.simulation.episode import Episode, play
+    from tests.simulation.faults import BY_KIND
 
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
@@ -26,14 +27,18 @@ def main() -> int:
     parser.add_argument("--nodes", type=int, help="in each episode; by default from 2 to 5")
     parser.add_argument("--cores", type=int, help="gridders on each node; by default 1 or 2")
     parser.add_argument("--bug", choices=BUGS, help="plant this bug, which must be caught")
+    parser.add_argument(
+        "--by-kind", choices=BY_KIND, default="requests", help="what else goes wrong, by its kind"
+    )
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
     flags = parser.parse_args()
     starts = range(0, flags.faults, FAULTS_PER_EPISODE)
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
+    settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind
     episodes = [
-        Episode(flags.seed, number, size, flags.nodes, flags.cores, flags.bug, flags.trace)
+        Episode(flags.seed, number, size, *settings)
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)
     ]

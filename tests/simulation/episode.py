@@ -35,6 +35,7 @@ class Episode:
     cores: int | None = None  # of each node; by default 1 or 2
     bug: str | None = None  # one of `BUGS`, to show that the simulation catches it
     trace: bool = False
+    by_kind: str = "requests"  # one of `BY_KIND`
 
 
 @dataclass(frozen=True)
@@ -62,7 +63,7 @@ def play(episode: Episode) -> Outcome:
     cluster = Cluster(world, nodes, cores, random.choice([0.1, 0.5, 1.5]))
     with cluster.running():
         try:
-            _use(cluster, episode.faults, counts)
+            _use(cluster, episode, counts)
         except Exception:
             failure = f"At {world.now:.3f} s:\n{traceback.format_exc()}"
     counts["virtual seconds"] = round(world.now)
@@ -70,12 +71,12 @@ def play(episode: Episode) -> Outcome:
     return Outcome(world.digest, counts, failure)
 
 
-def _use(cluster: Cluster, wanted: int, counts: Counter[str]) -> None:
+def _use(cluster: Cluster, episode: Episode, counts: Counter[str]) -> None:
     world, judge = cluster.world, Judge(cluster, counts)
     users = [User(f"user{i}", cluster, judge, counts) for i in range(world.random.randint(1, 3))]
     for user in users:
         world.process(Machine("desk"), "user").spawn(user.work)
-    faults, last_fault = Faults(cluster, judge, counts, wanted), world.now
+    faults, last_fault = Faults(cluster, judge, counts, episode.faults, episode.by_kind), world.now
     while not all(user.gone for user in users):
         left = faults.left
         world.run(1.0)

@@ -11,12 +11,16 @@ from collections.abc import Callable, Collection
 from skyfacet.runtime.simulated.actors import Loss
 from skyfacet.runtime.simulated.backends import Fate, Write
 from skyfacet.runtime.simulated.world import Machine, Process
+from skyfacet.state.drains import end_drain, request_drain
 from tests.faults.inside.hooks import STEPS, describe_commit
 from tests.simulation.cluster import Cluster
 from tests.simulation.judge import Judge
 
 LONGEST_FAULT = 45.0
 """Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""
+
+BY_KIND = "requests", "replies", "nothing"
+"""What may go wrong by its kind, besides the faults that are counted."""
 
 RARE_REQUEST_ODDS = 3.0
 """The nth request of one kind fails with a chance of this over n + 8."""
@@ -28,10 +32,15 @@ class Faults:
     Random times seldom coincide with a request that is made once in a run, or between runs. So
     requests to the store and the catalog also fail by kind, and a rare kind fails nearly as many
     times as a common one. These failures are counted apart, because no run need be going.
+
+    They also slow the runs, so that few reach their later steps. `by_kind` therefore chooses
+    whether these requests fail, or workers' replies are late while nodes are drained, or neither.
     """
 
-    def __init__(self, cluster: Cluster, judge: Judge, counts: Counter[str], wanted: int) -> None:
-        self.left = wanted
+    def __init__(
+        self, cluster: Cluster, judge: Judge, counts: Counter[str], wanted: int, by_kind: str
+    ) -> None:
+        self.left, self._by_kind = wanted, by_kind
         self._cluster, self._judge, self._counts = cluster, judge, counts
         self._world, self._random = cluster.world, cluster.world.random
         self._traps: dict[str, list[str]] = {"before": [], "after": []}  # steps of commits
@@ -59,7 +68,10 @@ class Faults:
         for kinds, gap in ((disruptive + rare, self._random.uniform(2, 12)), (small, 1.0)):
             self._strike_now_and_then(self._random.sample(kinds, len(kinds) * 2 // 3), gap)
         self._strike_now_and_then([self.strike_at_commit_step], self._random.uniform(2, 20))
+        if by_kind == "replies":
+            self._strike_now_and_then([self.drain_node], self._random.uniform(2, 12))
         cluster.runtime.loss_of = self._loss_of
+        cluster.runtime.delay_of = self._delay_of
         for server in (cluster.store, cluster.catalog):
             server.fails_read = lambda sender, keys: self._request_fails(sender, "read", keys)
             server.on_send.append(self._before_write)
@@ -95,6 +107,13 @@ class Faults:
 
     def pause_node(self) -> None:
         self._pause_node(self._any_machine())
+
+    def drain_node(self) -> None:
+        """Move the work off a node that goes on answering, so that its replies may be obsolete."""
+        name, catalog = self._any_machine().name, self._cluster.catalog.contents
+        self._count("drain", name)
+        request_drain(catalog, name)
+        self._world.after(self._duration(LONGEST_FAULT / 2), end_drain, catalog, name)
 
     # The network
 
@@ -165,6 +184,18 @@ class Faults:
         self._count("lost message", f"the {loss} of {method}")
         return loss
 
+    def _delay_of(self, worker: Process, method: str) -> float:
+        """Hold up one reply, chosen by its method, while the worker goes on answering others."""
+        if self._by_kind != "replies" or not self._may_strike:
+            return 0.0
+        self._requests[method,] += 1
+        if self._random.random() >= RARE_REQUEST_ODDS / (self._requests[method,] + 8):
+            return 0.0
+        seconds = self._duration(LONGEST_FAULT)
+        self._counts["further replies delayed, chosen by kind"] += 1
+        self._world.record(f"FAULT in a reply: {worker.name}.{method} is {seconds:.1f} s late")
+        return seconds
+
     def _before_write(self, write: Write) -> None:
         routine = all(key.startswith(("nodes/", "live/", "lease")) for key in write.put)
         chance = 0.02 if write.put and routine else 0.5 if write.put else 0.1
@@ -186,7 +217,7 @@ class Faults:
             sender.pause(self._duration(3))
 
     def _request_fails(self, sender: Process, verb: str, keys: Collection[str]) -> bool:
-        if self.left <= 0:
+        if self.left <= 0 or self._by_kind != "requests":
             return False
         kind = re.sub(r"\d", "", sender.name), verb, *sorted(set(map(self._kind_of_key, keys)))
         self._requests[kind] += 1

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -28,9 +29,12 @@ def simulate(*options: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_a_thousand_faults_break_no_promise(seed: int) -> None:
-    outcome = simulate("--seed", seed, "--faults", 1000)
+@pytest.mark.parametrize(
+    ("by_kind", "seed"),
+    [*product(["requests"], range(10)), *product(["nothing", "replies"], range(4))],
+)
+def test_a_thousand_faults_break_no_promise(by_kind: str, seed: int) -> None:
+    outcome = simulate("--seed", seed, "--faults", 1000, "--by-kind", by_kind)
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     assert " 1,000 faults\n" in outcome.stdout
     assert "runs complete" in outcome.stdout

@@ -152,6 +152,13 @@ def signal_all(processes: Iterable[psutil.Process], number: int) -> None:
             process.send_signal(number)
 
 
+def kill_coordinator_and_facet_workers(cluster: LocalCluster) -> None:
+    """Leave the next coordinator no facet to adopt, so that it must read the checkpoints."""
+    victims = [cluster.process(cluster.leader().node, "coordinator")]
+    victims += [cluster.process(node, "facet_worker") for node in cluster.nodes()]
+    signal_all(victims, signal.SIGKILL)
+
+
 def kill_as_steps_begin(
     cluster: LocalCluster, client: Any, run: str, roles: dict[str, str]
 ) -> list[float]:

@@ -53,7 +53,7 @@ def non_atomic_chunk(store: Any) -> None:
     def in_halves(self: Any, key: str, *parts: Bytes) -> None:
         data = b"".join(parts)
         if "/predicted/" in key:
-            threading.Timer(LATE_SECONDS, put, (self, key, data)).start()
+            _put_late(put, self, key, data)
             data = data[: len(data) // 2].ljust(len(data), b"\0")
         put(self, key, data)
 
@@ -122,6 +122,16 @@ def share_ledger(_: Any) -> None:
     Ledger.copy = lambda self: self
 
 
+def _put_late(put: Any, store: Any, key: str, data: Bytes) -> None:
+    """Put an object after a delay. A failure is ignored, so that only a judge can catch the bug."""
+
+    def attempt() -> None:
+        with suppress(UnavailableError):
+            put(store, key, data)
+
+    threading.Timer(LATE_SECONDS, attempt).start()
+
+
 def _write_behind(store: Any, part_of_key: str) -> None:
     """Such objects wait in the writer's memory, where only the writer can read them."""
     put, get, cache = store.put, store.get, {}
@@ -130,7 +140,7 @@ def _write_behind(store: Any, part_of_key: str) -> None:
         if part_of_key not in key:
             return put(self, key, *parts)
         cache[key] = memoryview(b"".join(parts))
-        return threading.Timer(LATE_SECONDS, put, (self, key, cache[key])).start()
+        return _put_late(put, self, key, cache[key])
 
     def get_cached(self: Any, key: str, length: int | None = None, start: int = 0) -> memoryview:
         return cache[key][start:][:length] if key in cache else get(self, key, length, start)

@@ -98,6 +98,8 @@ class SimulatedRuntime:
     def __init__(self, network: Network, open_store: Callable[[], Store]) -> None:
         self.loss_of: Callable[[str], Loss | None] = lambda method: None
         """A function that decides, from its method's name, whether each simulated call is lost."""
+        self.delay_of: Callable[[Process, str], float] = lambda worker, method: 0.0
+        """A function that gives the extra seconds for which a worker's reply is held up."""
         self._network, self._world, self._open_store = network, network.world, open_store
         self._actors: dict[str, _Actor] = {}
         self._heads: dict[Process, SimulatedRayHead] = {}  # by coordinator
@@ -201,7 +203,11 @@ class SimulatedRuntime:
             except Exception as error:
                 reply = False, error
             if actor.process.alive and loss != "silence":
-                answer(lost if loss == "reply" else pickle.dumps(reply))
+                message = lost if loss == "reply" else pickle.dumps(reply)
+                if delay := self.delay_of(actor.process, method.__name__):
+                    self._world.after(delay, answer, message)
+                else:
+                    answer(message)
 
         def arrive() -> None:
             if not actor.process.alive or loss == "request":
