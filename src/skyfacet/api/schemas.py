@@ -12,6 +12,7 @@ from skyfacet.data.options import Option
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes
+from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
@@ -241,6 +242,10 @@ class NewModel(RequestBody):
     tiles: list[Checksum | None] = Field(
         max_length=4096, description="Row by row, each uploaded tile's checksum; null for zeros."
     )
+    terms: TaylorTerms | None = Field(
+        default=None,
+        description="The form of its spectrum. The tiles are then each term's in turn.",
+    )
 
 
 class ImageInfo(ResponseBody):
@@ -251,6 +256,15 @@ class ImageInfo(ResponseBody):
     tiles: list[str | None] = Field(description="Row by row, each tile's checksum; null for zeros.")
     beam: Beam | None = Field(default=None, description="Fitted to the run's PSF, if it has one.")
     unit: str = Field(default="Jy/beam", examples=["Jy/beam", "Jy/pixel"])
+    sub_bands: list[ImagedBand] = Field(
+        default=[], description="If it has any, sub-band b is the product NAME:b+1."
+    )
+    terms: TaylorTerms | None = Field(
+        default=None, description="If a model has a spectrum, term k is the product NAME:k+1."
+    )
+    has_index: bool = Field(
+        default=False, description="Whether a map of spectral indices follows the sub-bands."
+    )
 
 
 class ModelInfo(ResponseBody):

@@ -42,6 +42,8 @@ def write_outputs(client: Client, run: str, image: Path) -> None:
     outputs.write_image(client, run, image)
     for product in PRODUCTS:
         outputs.write_image(client, run, beside(image, product), product)
+    for name, product in _spectral_products(client, run).items():
+        outputs.write_image(client, run, beside(image, name), product)
     components, catalogue = _source_files(image)
     client.export_components(run, components)
     print(f"Wrote {components}.")
@@ -52,6 +54,15 @@ def write_outputs(client: Client, run: str, image: Path) -> None:
         if _is_gain_table(table):  # an earlier run's, which goes the way of that run's images
             shutil.rmtree(table)
         gains.write_outputs(client, run, table, plot)
+
+
+def _spectral_products(client: Client, run: str) -> dict[str, str]:
+    """Return a run's restored sub-bands, spectral indices and model terms, by their files' ends."""
+    from skyfacet.client.results import RemoteImage
+
+    restored, model = (RemoteImage(client, run, x).further_planes() for x in ("image", "model"))
+    ends = {x if x == "alpha" else f"{x}-image": product for x, product in restored.items()}
+    return ends | {f"model-{name}": product for name, product in model.items()}
 
 
 def _source_files(image: Path) -> tuple[Path, Path]:

@@ -267,7 +267,9 @@ class Client(Jobs):
         from skyfacet.formats.sources import write_components
 
         model = RemoteImage(self, run, "model")
-        write_components(path, model.info.geometry, model.info.pointing, model.pieces())
+        info, reference = model.info, model.info.terms and model.info.terms.reference
+        pieces = model.pieces_of_terms() if reference else model.pieces()
+        write_components(path, info.geometry, info.pointing, pieces, reference)
 
     def export_to_ms(
         self, run: str, paths: str | Path | Sequence[str | Path], progress: Progress | None = None

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from itertools import product
+from itertools import chain, product
 from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
@@ -15,8 +15,9 @@ from numpy.typing import NDArray
 from skyfacet.api.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.parallel import Progress, in_threads, reporting
-from skyfacet.data.quantities import Written, angle
+from skyfacet.data.quantities import Written, angle, frequency
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
@@ -31,26 +32,43 @@ _TILES_AT_ONCE = 4
 class Model:
     """A model image in Jy/pixel, to be uploaded.
 
-    `read(y, x)` gives the pixels of two slices, or None if all are zero.
+    `read(y, x)` gives the pixels of two slices, or None if all are zero. They are [y, x], or
+    [term, y, x] if the model has `terms`, which give it a spectrum.
     """
 
     geometry: ImageGeometry
     read: Callable[[slice, slice], NDArray[np.floating] | None]
     dtype: PixelType = "float32"
     check_pointing: Callable[[Pointing], None] | None = None  # if it knows where it is centred
+    terms: TaylorTerms | None = None
 
     @classmethod
-    def from_array(cls, pixels: NDArray[np.floating], pixel: Written) -> Self:
-        """Make a model from a [y, x] array and a pixel's width, with a unit or
-        in radians.
+    def from_array(
+        cls, pixels: NDArray[np.floating], pixel: Written, reference: Written | None = None
+    ) -> Self:
+        """Make a model from an array.
+
+        Args:
+            pixels: [y, x] in Jy/pixel. With `reference`, [term, y, x]: the model at a frequency f
+                is then the sum over k of pixels[k] (f / reference - 1)^k.
+            pixel: A pixel's width, with a unit or in radians.
+            reference: The reference frequency, with a unit or in Hz.
         """
-        if pixels.ndim != 2 or np.iscomplexobj(pixels):
-            raise BadInputError("Give the model as a real [y, x] array.")
+        if pixels.ndim != 2 + (reference is not None) or np.iscomplexobj(pixels):
+            raise BadInputError(
+                "Give the model as a real [y, x] array, or as [term, y, x] with a "
+                "reference frequency."
+            )
         _require_finite(pixels)
         dtype: PixelType = "float32" if np.can_cast(pixels.dtype, np.float32) else "float64"
         radians = float(pixel) if isinstance(pixel, Real) else angle(pixel)
-        geometry = ImageGeometry.rectangle(pixels.shape[1], pixels.shape[0], radians)
-        return cls(geometry, partial(read_padded, geometry, lambda y, x: pixels[y, x]), dtype)
+        terms = None
+        if reference is not None:
+            hertz = float(reference) if isinstance(reference, Real) else frequency(reference)
+            terms = TaylorTerms(hertz, len(pixels))
+        geometry = ImageGeometry.rectangle(pixels.shape[-1], pixels.shape[-2], radians)
+        read = partial(read_padded, geometry, lambda y, x: pixels[..., y, x])
+        return cls(geometry, read, dtype, terms=terms)
 
     @classmethod
     def from_fits(cls, path: str | Path, role: "Role" = "model") -> Self:
@@ -84,21 +102,31 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
         api.add_tile(id, tile, model.dtype, [padded.data])
         return checksum(padded.data)
 
-    regions = (_read_region(model, y, x) for y, x in product(spans, spans))
-    tiles = list(reporting(in_threads(send, regions, _TILES_AT_ONCE), len(spans) ** 2, progress))
+    regions = chain.from_iterable(_read_terms(model, y, x) for y, x in product(spans, spans))
+    terms = model.terms.count if model.terms else 1
+    sending = in_threads(send, regions, _TILES_AT_ONCE)
+    sent = list(reporting(sending, terms * len(spans) ** 2, progress))
     new = NewModel(
-        geometry=model.geometry, pointing=pointing, tile=tile, dtype=model.dtype, tiles=tiles
+        geometry=model.geometry,
+        pointing=pointing,
+        tile=tile,
+        dtype=model.dtype,
+        tiles=[each for term in range(terms) for each in sent[term::terms]],
+        terms=model.terms,
     )
     api.commit_model(id, new)
     return id
 
 
-def _read_region(model: Model, y: slice, x: slice) -> NDArray[np.floating] | None:
-    pixels = model.read(y, x)
-    shape = (y.stop - y.start, x.stop - x.start)
-    if pixels is not None and pixels.shape != shape:
+def _read_terms(model: Model, y: slice, x: slice) -> list[NDArray[np.floating] | None]:
+    """Read one region of each of a model's terms. A flat model has one."""
+    pixels, count = model.read(y, x), model.terms.count if model.terms else 1
+    if pixels is None:
+        return [None] * count
+    shape = (*([count] if model.terms else []), y.stop - y.start, x.stop - x.start)
+    if pixels.shape != shape:
         raise BadInputError(f"The model gave {pixels.shape} pixels for a region of {shape}.")
-    return pixels
+    return list(pixels) if model.terms else [pixels]
 
 
 def _require_finite(pixels: NDArray[np.floating]) -> None:

@@ -79,6 +79,24 @@ class RemoteImage:
 
         return in_threads(piece, range(len(self.info.tiles)), self._parallel_transfers(side))
 
+    def pieces_of_terms(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
+        """Download every tile of a model with a spectrum, as (y, x, pixels[term, y, x])."""
+        terms = [RemoteImage(self._api, self._run, name) for name in self.further_planes().values()]
+        for pieces in zip(*(term.pieces() for term in terms), strict=True):
+            y, x, _ = pieces[0]
+            yield y, x, np.array([pixels for *_, pixels in pieces])
+
+    def further_planes(self) -> dict[str, str]:
+        """Return the products that follow the whole band's image, by the names of their files.
+
+        Those are `0000` and so on for sub-bands, `term0` and so on, and `alpha` for the index.
+        """
+        info = self.info
+        names = [f"{number:04}" for number in range(len(info.sub_bands))]
+        names += [f"term{power}" for power in range(info.terms.count if info.terms else 0)]
+        names += ["alpha"] * info.has_index
+        return {name: f"{self.product}:{plane}" for plane, name in enumerate(names, 1)}
+
     def region(self, y: slice, x: slice) -> NDArray[np.floating]:
         """Download the region [y, x] of the image, given ascending slices.
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
+from itertools import zip_longest
 from operator import mul
 from typing import Self
 
@@ -167,6 +168,9 @@ class Tally:
     weight_sum: Fraction = Fraction(0)  # the sum of each chunk's `weight_sum`
     off_grid: int = 0
     gridded_weight: Fraction = Fraction(0)  # of on-grid samples: what an image is divided by
+    band_sums: tuple[float, ...] = ()
+    """If sub-bands are imaged: for each in turn, the sums over its on-grid samples of
+    W (f / middle - 1)^k, for k below `spectra.MOMENTS`. These alone are not exact."""
 
     def __add__(self, other: Self) -> "Tally":
         return Tally(
@@ -175,6 +179,7 @@ class Tally:
             self.weight_sum + other.weight_sum,
             self.off_grid + other.off_grid,
             self.gridded_weight + other.gridded_weight,
+            tuple(a + b for a, b in zip_longest(self.band_sums, other.band_sums, fillvalue=0.0)),
         )
 
 

@@ -38,6 +38,7 @@ def source_table(
         "flux": sources["flux"] * units.Jy,
         "peak": sources["peak"] * (units.Jy / units.beam),
         "width": (width * units.rad).to(units.arcsec),
+        "spectral_index": sources["spectral_index"],
         "resolved": width > math.sqrt(beam.major * beam.minor),
         "x": sources["x"] - geometry.window[1].start,
         "y": sources["y"] - geometry.window[0].start,
@@ -52,7 +53,11 @@ def write_catalogue(path: str | Path, table: QTable) -> None:
 
 
 def write_components(
-    path: str | Path, geometry: ImageGeometry, pointing: Pointing, pieces: Iterable[Piece]
+    path: str | Path,
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    pieces: Iterable[Piece],
+    reference: float | None = None,
 ) -> None:
     """Write a point for each pixel of a model that is not 0, as WSClean's -save-source-list does.
 
@@ -63,22 +68,27 @@ def write_components(
         geometry: The model's pixels.
         pointing: Its centre, frequency and Stokes parameter. For Q, U or V, the column I is 0.
         pieces: Parts of the model in Jy/pixel that cover it once. One is held at a time.
+        reference: If the model has a spectrum, its reference frequency in Hz. The pieces are then
+            [term, y, x], and the later terms are listed as an ordinary polynomial.
     """
     wcs, numbers, frequency = (
         _celestial_wcs(geometry, pointing),
         count(),
-        f"{pointing.frequency:.10g}",
+        f"{reference:.17g}" if reference else f"{pointing.frequency:.10g}",
     )
     fluxes, stokes_i = ("I", "") if pointing.stokes == "I" else (f"I, {pointing.stokes}", "0,")
     with atomic_output(path, replace=True) as draft, draft.open("w") as file:
         print(f"Format = {_COLUMNS.format(fluxes=fluxes, frequency=frequency)}", file=file)
         for top, left, pixels in pieces:
-            for row in np.flatnonzero(pixels.any(axis=1)):
-                columns = np.flatnonzero(pixels[row])
+            terms = pixels if reference else pixels[None]
+            used = terms.any(axis=0)
+            for row in np.flatnonzero(used.any(axis=1)):
+                columns = np.flatnonzero(used[row])
                 ras, decs = wcs.pixel_to_world_values(left + columns, top + row)
-                for ra, dec, flux in zip(ras, decs, pixels[row, columns], strict=True):
+                for ra, dec, own in zip(ras, decs, terms[:, row, columns].T, strict=True):
                     place = f"{_sexagesimal(ra % 360, 240, ':')},{_sexagesimal(dec, 3600, '.')}"
-                    spectrum = f"{stokes_i}{flux:.9g},[],false,{frequency}"
+                    slopes = ",".join(f"{term:.9g}" for term in own[1:])
+                    spectrum = f"{stokes_i}{own[0]:.9g},[{slopes}],false,{frequency}"
                     print(f"s0c{next(numbers)},POINT,{place},{spectrum},,,", file=file)
 
 

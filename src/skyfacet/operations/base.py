@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.catalog import Catalog
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.faceting import FINEST_ACCURACY
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage
 from skyfacet.state.images import Region
@@ -82,6 +83,7 @@ class Job:
     caches_tiles: bool = False  # a later step reads this one's tiles on the facet workers
     owner: str = ""  # of the run
     sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
+    terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
 
 
 @dataclass(frozen=True)
@@ -97,7 +99,8 @@ class PassResults:
 
     def manifest(self, **artifacts: Any) -> Manifest:
         """Return a manifest of these artifacts, with the counts of this pass."""
-        return Manifest(self.job.observation.accepted, self.counted, **artifacts)
+        counted = tuple(replace(each, band_sums=()) for each in self.counted)  # the image has those
+        return Manifest(self.job.observation.accepted, counted, **artifacts)
 
     def manifest_like(self, source: Input, **artifacts: Any) -> Manifest:
         """Return a manifest of artifacts that were made from `source`, with that one's counts."""
@@ -140,6 +143,11 @@ class Operation(ABC):
         return self.MAKES
 
     @property
+    def planes(self) -> int:
+        """How many planes its image is expected to have, for its owner's quota."""
+        return 1
+
+    @property
     def inputs(self) -> dict[str, str]:
         """The names of the earlier steps that this operation reads, by the field that refers to
         each.
@@ -156,7 +164,7 @@ class Operation(ABC):
 
     def result_bytes(self, data: Dataset) -> int:
         """Return the bytes that the operation's results count for against their owner's quota."""
-        return PIXEL_BYTES * data.pixels
+        return PIXEL_BYTES * data.pixels * self.planes
 
     @abstractmethod
     def result(self, gathered: PassResults) -> Result:
@@ -176,11 +184,16 @@ class Facet(Protocol):
     def spread(self) -> Spread:
         """A function that shares out the blocks of an FFT among the worker's threads."""
 
-    def read(self, image: StoredImage, region: Region, cache_as: CachedAs) -> Pixels:
+    def read(
+        self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
+    ) -> Pixels:
         """Return [y, x] pixels, from the workers' memory where possible and else from the store."""
 
-    def write_tile(self, pixels: Pixels) -> Ref:
-        """Store the facet's [y, x] pixels, and return once they have been read back intact."""
+    def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:
+        """Store the facet's [y, x] pixels, and return once they have been read back intact.
+
+        They must be finite, unless they may have `blanks`.
+        """
 
     def write(self, name: str, *parts: Bytes) -> Ref:
         """Store an object in the run's folder `name`, and return once it has been read back."""
@@ -265,7 +278,10 @@ class Unit(Protocol):
     """The unit's chunks as they are stored. Each can be taken only once."""
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
-        """Grid the unit's chunks, which may have been given other values and weights."""
+        """Grid the unit's chunks, which may have been given other values and weights.
+
+        Each sample goes into its own sub-band, if the operation has `band_edges`.
+        """
 
     def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
         """Yield each of the unit's chunks with the model's predicted [row, channel]
@@ -301,6 +317,8 @@ class Reduce(Operation):
 
     model: Input | None = None
     """An image that the facets hold as well, so that `Unit.with_model` can be used."""
+    band_edges: tuple[float, ...] = ()
+    """The edges in Hz of the sub-bands that `Unit.invert` keeps apart, ascending, if any."""
 
     @abstractmethod
     def grid(self, unit: Unit) -> Gridding:

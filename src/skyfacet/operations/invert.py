@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import Beam
+from skyfacet.data.spectra import imaged_bands, weight_shares
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import (
     Accumulator,
@@ -28,12 +29,19 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetAccumulator, Subgrid
+from skyfacet.transform.facets import by_image_plane
+
+Tiles = tuple[Ref | None, ...]
+"""One facet's tile of each plane of an image."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class Invert(Reduce):
     """The operation that makes the dirty image, I = sum W Re(V exp(-i phase)) / sum W,
     in Jy/beam.
+
+    With `band_edges` each sub-band has a plane, divided by its own sum of weights. The first plane
+    is their mean by those sums, and so is the same image of the whole band.
     """
 
     KIND = "image"
@@ -44,6 +52,14 @@ class Invert(Reduce):
     gains: Input | None = None  # by which the data are corrected
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
+
+    @property
+    def sub_band_count(self) -> int:
+        return max(len(self.band_edges) - 1, 1)
+
+    @property
+    def planes(self) -> int:
+        return max(len(self.band_edges), 1)
 
     def grid(self, unit: Unit) -> Gridding:
         return unit.invert(map(unit.cached(self.chunk_preparer), unit.chunks))
@@ -65,14 +81,17 @@ class Invert(Reduce):
         return prepare
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        return ImageSums(facet, sums, self.may_be_empty)
+        return ImageSums(facet, sums, self)
 
     def result(self, gathered: PassResults) -> Result:
         return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
 
-    def image_of(self, gathered: PassResults, tiles: Iterable[Ref]) -> StoredImage:
-        """Return the image of these tiles, with its beam unless it is blank."""
-        image = gathered.image(tiles)
+    def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
+        """Return the image of each facet's tiles, with its beam unless it is blank."""
+        image = gathered.image(*zip(*tiles, strict=True))
+        if self.band_edges:
+            bands = imaged_bands(self.band_edges, gathered.counted[0].band_sums)
+            image = replace(image, sub_bands=bands)
         blank = not gathered.counted[0].gridded_weight
         return image if blank else replace(image, beam=self._beam(image, gathered.store))
 
@@ -98,22 +117,43 @@ class Psf(Invert):
 
 
 class ImageSums:
-    """The running sums of one facet's pixels during an invert."""
+    """The running sums of one facet's pixels during an invert, in each sub-band.
 
-    def __init__(self, facet: Facet, sums: NDArray[np.float64] | None, may_be_empty: bool) -> None:
-        self._facet, self._may_be_empty, job = facet, may_be_empty, facet.job
-        self._sums = FacetAccumulator(job.layout, facet.index, job.slots, sums, facet.spread)
+    A checkpoint holds the sub-bands one below the other.
+    """
+
+    def __init__(self, facet: Facet, sums: NDArray[np.float64] | None, invert: Invert) -> None:
+        self._facet, self._invert, job, count = facet, invert, facet.job, invert.sub_band_count
+        shape = [side.stop - side.start for side in job.layout.facet_region(facet.index)]
+        self._bands = [
+            FacetAccumulator(job.layout, facet.index, job.slots, own, facet.spread)
+            for own in ([None] * count if sums is None else sums.reshape(count, *shape))
+        ]
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self._sums.add(subgrids, contributions)
+        for band, own in by_image_plane(subgrids).items():
+            self._bands[band].add([subgrids[i] for i in own], [contributions[i] for i in own])
 
     def snapshot(self) -> NDArray[np.float64]:
-        return self._sums.current_pixels().copy()
+        return np.concatenate([band.current_pixels() for band in self._bands])
 
-    def finish(self, tally: Tally) -> Ref:
-        if not (tally.gridded_weight or self._may_be_empty):
+    def finish(self, tally: Tally) -> Tiles:
+        if not (tally.gridded_weight or self._invert.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
-        return self._facet.write_tile(self._sums.finish(float(tally.gridded_weight or 1)))
+        write = self._facet.write_tile
+        if not self._invert.band_edges:
+            return (write(self._bands[0].finish(float(tally.gridded_weight or 1))),)
+        bands = imaged_bands(self._invert.band_edges, tally.band_sums)
+        whole, tiles = np.zeros(self._bands[0].shape), list[Ref | None]()
+        for sums, band, share in zip(self._bands, bands, weight_shares(bands), strict=True):
+            if not band.weight:
+                tiles.append(None)
+                continue
+            pixels = sums.finish(band.weight)
+            tiles.append(write(pixels, 1 + len(tiles)))
+            for total, row in zip(whole, pixels, strict=True):
+                total += share * row
+        return write(whole), *tiles
 
 
 def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:

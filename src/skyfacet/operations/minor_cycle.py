@@ -4,6 +4,7 @@ import math
 import tempfile
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from skyfacet.operations.survey import (
 )
 from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.science.deconvolution.joined import mix
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
@@ -36,13 +38,13 @@ MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before the run fails."""
 
 MINOR_CYCLE_PROCESSES = ForkServer(
-    "skyfacet.science.deconvolution.minor_cycles", "radler", "astropy.io.fits"
+    "skyfacet.science.deconvolution.joined", "radler", "astropy.io.fits"
 )
 """radler cannot be interrupted, so each box is cleaned in a process that can be killed."""
 
 
 class _CleanedFacet(NamedTuple):
-    tile: Ref | None
+    tiles: list[Ref | None]  # of each plane
     iterations: int
     reached: bool  # the threshold, in every box
 
@@ -59,6 +61,11 @@ class MinorCycle(ResidualOperation):
     noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
 
+    @property
+    def planes(self) -> int:
+        terms = self.cleaning.terms_for(self.band_edges)
+        return terms + (terms > 1)
+
     def prepare(self, job: Job, store: Store) -> CleaningInputs:
         """Store the PSF's central part for the facets, and find the sidelobe that limits a round's
         depth.
@@ -67,7 +74,8 @@ class MinorCycle(ResidualOperation):
         """
         materials, layout = super().prepare(job, store), job.layout
         side = widest_box(layout.facet_size, layout.image.size)
-        psf, sidelobe = _store_psf_centre(store, job.run, self.psf, side)  # type: ignore[arg-type]
+        wanted = job.run, self.psf, side, (0, *materials.joined)
+        psf, sidelobe = _store_psf_centre(store, *wanted)  # type: ignore[arg-type]
         return replace(materials, psf=psf, sidelobe=max(sidelobe, psf_spike_height(layout.image)))
 
     def decide(
@@ -84,15 +92,19 @@ class MinorCycle(ResidualOperation):
         assert state.materials.psf
         layout = facet.job.layout
         side = widest_box(layout.facet_size, layout.image.size)
-        psf = np.frombuffer(read(facet.store, state.materials.psf), "<f4").reshape(side, -1).copy()
+        spectra, joined = state.materials.spectra, state.materials.joined
+        psf = np.frombuffer(read(facet.store, state.materials.psf), "<f4").reshape(-1, side, side)
+        psf = psf.copy() if joined else psf[0].copy()
         if self.cleaning.negative:
-            psf[side // 2, side // 2] += psf_spike_height(layout.image)
-        model, total, all_reached = state.model.copy(), 0, True
+            psf[..., side // 2, side // 2] += psf_spike_height(layout.image)
+        terms, total, all_reached = state.terms.copy(), 0, True
         results = state.map_boxes(partial(self._clean_box, facet, psf, orders))
         for place, (components, iterations, reached) in results:
-            model[place] += components
+            (terms if joined else terms[0])[..., *place] += components
             total, all_reached = total + iterations, all_reached and reached
-        return _CleanedFacet(facet.write_tile(model) if model.any() else None, total, all_reached)
+        planes = [mix(spectra.in_whole_band, terms), *terms] if spectra else [terms[0]]
+        tiles = [facet.write_tile(x, plane) if x.any() else None for plane, x in enumerate(planes)]
+        return _CleanedFacet(tiles, total, all_reached)
 
     def result(self, gathered: PassResults) -> Result:
         job, parts, reports = gathered.job, gathered.parts, gathered.reports
@@ -103,8 +115,15 @@ class MinorCycle(ResidualOperation):
             "converged": float(orders.last and all(each.reached for each in parts)),
             "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
         }
-        tiles = (each.tile for each in parts)
-        return Result(self.manifest_of(gathered, tiles, beam=None, unit="Jy/pixel"), statistics)
+        tiles = chain.from_iterable(zip(*(each.tiles for each in parts), strict=True))
+        spectra = gathered.materials.spectra
+        labels = {
+            "beam": None,
+            "unit": "Jy/pixel",
+            "sub_bands": (),
+            "terms": spectra and spectra.terms,
+        }
+        return Result(self.manifest_of(gathered, tiles, **labels), statistics)
 
     def _nothing_to_gain(self, job: Job, reports: list[FacetStatistics]) -> bool:
         found, pixels = residual_statistics(job, reports), job.layout.image.size**2
@@ -128,12 +147,14 @@ class MinorCycle(ResidualOperation):
 
 
 @lru_cache(maxsize=32)
-def _store_psf_centre(store: Store, run: str, psf: Input, side: int) -> tuple[Ref, float]:
-    """Store the middle of the PSF, and return its reference and its highest far sidelobe.
+def _store_psf_centre(
+    store: Store, run: str, psf: Input, side: int, planes: tuple[int, ...]
+) -> tuple[Ref, float]:
+    """Store the middle of some planes of the PSF. Return it, and the first's highest far sidelobe.
 
     Every round of a run wants the same.
     """
     image = psf.image(store)
     middle = slice((image.geometry.size - side) // 2, (image.geometry.size + side) // 2)
-    pixels = read_region(store, image, middle, middle)
-    return write_document(store, run, "psf", pixels.astype("<f4").tobytes()), far_sidelobe(pixels)
+    pixels = np.array([read_region(store, image.plane(x), middle, middle) for x in planes], "<f4")
+    return write_document(store, run, "psf", pixels.tobytes()), far_sidelobe(pixels[0])

@@ -1,10 +1,12 @@
 """Restore: the residual plus the model convolved with the beam, and a list of its sources."""
 
 from dataclasses import dataclass, replace
+from itertools import chain
 
 import numpy as np
 
 from skyfacet.operations.base import Facet, Job, PassResults, Result
+from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.survey import (
     CleaningInputs,
     FacetBoxes,
@@ -14,37 +16,86 @@ from skyfacet.operations.survey import (
     residual_statistics,
 )
 from skyfacet.science.deconvolution import median_noise
+from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
-from skyfacet.science.deconvolution.restoring import find_sources
-from skyfacet.store import Ref
+from skyfacet.science.deconvolution.restoring import find_sources, index_map, restore_sub_band
+from skyfacet.store import Ref, Store
 
 
 @dataclass(frozen=True, kw_only=True)
 class Restore(ResidualOperation):
     """The operation that makes the restored image, in Jy/beam, and lists its sources.
 
+    If the residual has sub-bands, each is restored too, with its own beam, and a last plane has the
+    spectral indices.
+
     It is given the mask, so that its peak can be compared with a round of cleaning's.
     """
 
     KIND = "restored"
     MAKES = ("image", "sources")
+    ALWAYS_JOINS = True
+
+    @property
+    def planes(self) -> int:
+        return 1 + len(self.band_edges)
+
+    def prepare(self, job: Job, store: Store) -> CleaningInputs:
+        materials, psf = super().prepare(job, store), self.psf.image(store)
+        beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
+        return replace(materials, band_beams=beams)
 
     def decide(self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]) -> float:
         return median_noise(box_statistics(reports))
 
-    def finish(self, facet: Facet, state: FacetBoxes, orders: float) -> tuple[Ref, Ref]:
-        def restore(scene: BoxImages) -> tuple[Pixels, bytes]:
-            pixels = state.restored(scene)
-            return pixels[scene.box.inner].copy(), find_sources(scene, pixels, orders).tobytes()
+    def finish(
+        self, facet: Facet, state: FacetBoxes, orders: float
+    ) -> tuple[list[Ref | None], Ref]:
+        materials, pixel = state.materials, facet.job.layout.image.pixel
 
-        image, rows = np.empty_like(state.model), []
-        for place, (pixels, found) in state.map_boxes(restore):
-            image[place] = pixels
+        def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
+            pixels, indices = state.restored(scene), None
+            if isinstance(scene, JoinedBoxImages):
+                indices = index_map(scene, pixels, materials.beam, pixel, orders)
+            cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
+            return cores, find_sources(scene, pixels, orders, indices).tobytes()
+
+        planes, rows = np.empty((1 + bool(materials.joined), *state.model.shape), np.float32), []
+        for place, (cores, found) in state.map_boxes(restore):
+            planes[:, *place] = cores
             rows.append(found)
-        return facet.write_tile(image), facet.write("sources", *rows)
+        tiles: list[Ref | None] = [facet.write_tile(planes[0])]
+        if materials.joined:
+            tiles += [None] * len(materials.residual.sub_bands)
+            for band, plane in enumerate(materials.joined):
+                tiles[plane] = facet.write_tile(_restored_sub_band(state, band, pixel))
+            tiles.append(facet.write_tile(planes[1], blanks=True))
+        return tiles, facet.write("sources", *rows)
 
     def result(self, gathered: PassResults) -> Result:
         tiles, sources = zip(*gathered.parts, strict=True)
-        manifest = self.manifest_of(gathered, tiles, beam=gathered.materials.beam)
+        materials = gathered.materials
+        beams = dict(zip(materials.joined, materials.band_beams, strict=True))
+        bands = enumerate(materials.residual.sub_bands, 1)
+        manifest = self.manifest_of(
+            gathered,
+            chain.from_iterable(zip(*tiles, strict=True)),
+            beam=materials.beam,
+            sub_bands=tuple(replace(band, beam=beams.get(plane)) for plane, band in bands if beams),
+            has_index=bool(beams),
+        )
         statistics = residual_statistics(gathered.job, gathered.reports)
         return Result(replace(manifest, sources=sources), statistics)
+
+
+def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:
+    beam = state.materials.band_beams[band] or state.materials.beam
+
+    def restore(scene: BoxImages) -> Pixels:
+        assert isinstance(scene, JoinedBoxImages)
+        return restore_sub_band(scene, band, beam, pixel)[scene.box.inner].copy()
+
+    image = np.empty_like(state.model)
+    for place, pixels in state.map_boxes(restore):
+        image[place] = pixels
+    return image

@@ -113,6 +113,7 @@ class ResidualAndSolve(Residual):
         pixels = None
         if sums is not None:
             shape = [each.stop - each.start for each in facet.job.layout.facet_region(facet.index)]
+            shape[0] *= self.sub_band_count
             pixels, sums = np.split(sums.ravel(), [math.prod(shape)])
             pixels = pixels.reshape(shape)
         return _ImageAndGainSums(
@@ -200,7 +201,7 @@ class _ImageAndGainSums:
     def snapshot(self) -> NDArray[np.float64]:
         return np.concatenate([self.image.snapshot().ravel(), self.gains.snapshot().ravel()])[None]
 
-    def finish(self, tally: Tally) -> tuple[Ref, _SolvedShard]:
+    def finish(self, tally: Tally) -> tuple[Any, _SolvedShard]:
         return self.image.finish(tally), self.gains.finish(tally)
 
 

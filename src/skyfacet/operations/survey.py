@@ -3,14 +3,16 @@
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
-from typing import NamedTuple, TypeVar
+from typing import ClassVar, NamedTuple, TypeVar
 
 import numpy as np
 
 from skyfacet.data.sky import Beam
+from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
+from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     CleaningBox,
@@ -35,8 +37,11 @@ class CleaningInputs:
     model: StoredImage | None
     mask: StoredImage | None
     beam: Beam
-    psf: Ref | None = None  # its middle, as a bare float32 square as wide as the widest box
+    spectra: BandModel | None = None  # if the model has a spectrum, or is to get one
+    joined: tuple[int, ...] = ()  # the planes of the residual's sub-bands, if they are needed
+    psf: Ref | None = None  # its middle, as bare float32 squares as wide as the widest box
     sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
+    band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
 
 
 class FacetStatistics(NamedTuple):
@@ -47,7 +52,13 @@ class FacetStatistics(NamedTuple):
 
 
 class FacetBoxes:
-    """One facet's residual and model with their margins, cut into boxes that are cleaned apart."""
+    """One facet's residual and model with their margins, cut into boxes that are cleaned apart.
+
+    Attributes:
+        model: The whole band's model in the facet itself, [y, x].
+        terms: The same as [term, y, x], in the form of `CleaningInputs.spectra`. A flat model is
+            its own only term.
+    """
 
     def __init__(self, facet: Facet, materials: CleaningInputs) -> None:
         self.materials, self._facet = materials, facet
@@ -65,14 +76,23 @@ class FacetBoxes:
                 for inside, pixels in zip(image.window, np.ogrid[whole.whole], strict=True)
             )
             mask = y & x if mask is None else y & x & mask
-        residual = self._read(materials.residual, "residual")
-        model = self._read(materials.model, "model")
-        self.model = model[whole.inner]
-        self._scenes = []  # views, which remember what the survey has worked out
+        residual, spectra = self._read(materials.residual, "residual"), materials.spectra
+        residuals = np.empty((len(materials.joined), *residual.shape), np.float32)
+        for own, plane in zip(residuals, materials.joined, strict=True):
+            own[...] = self._read(materials.residual, "residual", plane)
+        terms = self._read_terms(materials.model, spectra)
+        model = mix(spectra.in_whole_band, terms) if spectra else terms[0]
+        self.model, self.terms = model[whole.inner], terms[:, *whole.inner]
+        self._scenes: list[BoxImages] = []  # views, which remember what the survey has worked out
         for box in boxes(whole.core, image.size):
             place = relative_slices(box.whole, whole.whole)
             allowed = None if mask is None else mask[place]
-            self._scenes.append(BoxImages(box, residual[place], model[place], allowed, width))
+            flat = box, residual[place], model[place], allowed, width
+            self._scenes.append(
+                JoinedBoxImages(*flat, residuals[:, *place], terms[:, *place], spectra)
+                if spectra and materials.joined
+                else BoxImages(*flat)
+            )
 
     def map_boxes(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
@@ -83,10 +103,19 @@ class FacetBoxes:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
         return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
 
-    def _read(self, image: StoredImage | None, cache_as: CachedAs) -> Pixels:
+    def _read(self, image: StoredImage | None, cache_as: CachedAs, plane: int = 0) -> Pixels:
         if image is None:
             return np.zeros([side.stop - side.start for side in self._box.whole], np.float32)
-        return self._facet.read(image, self._box.whole, cache_as).astype(np.float32, copy=False)
+        pixels = self._facet.read(image, self._box.whole, cache_as, plane)
+        return pixels.astype(np.float32, copy=False)
+
+    def _read_terms(self, model: StoredImage | None, spectra: BandModel | None) -> Pixels:
+        if spectra is None:
+            return self._read(model, "model")[None]
+        planes = model.term_planes if model else range(1)
+        given = np.array([self._read(model, "model", plane) for plane in planes])
+        form = (model and model.terms) or replace(spectra.terms, count=1)
+        return given if form == spectra.terms else mix(form.conversion_to(spectra.terms), given)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -97,24 +126,37 @@ class ResidualOperation(PerFacet):
     """
 
     READS_CACHED_TILES = True
+    ALWAYS_JOINS: ClassVar[bool] = False
+    """Whether it needs the residual's sub-bands even for a flat model."""
 
     cleaning: Cleaning
     residual: Input
     psf: Input
     model: Input | None = None
     mask: Input | None = None  # an image that is 0 where nothing may be cleaned
+    band_edges: tuple[float, ...] = ()  # of the residual's sub-bands, in Hz
 
     def effort(self, data: Dataset) -> float:
         return 1e-6 * data.pixels
 
     def prepare(self, job: Job, store: Store) -> CleaningInputs:
-        beam = self.psf.image(store).beam
-        if beam is None:
+        psf = self.psf.image(store)
+        if (beam := psf.beam) is None:
             raise BadInputError(
                 "There is no beam to clean with: check the flags and the selection."
             )
         model, mask = (each.image(store) if each else None for each in (self.model, self.mask))
-        return CleaningInputs(self.residual.image(store), model, mask, beam)
+        residual = self.residual.image(store)
+        pairs = enumerate(zip(residual.sub_bands, psf.sub_bands, strict=True), 1)
+        weighted = {plane: band for plane, (band, other) in pairs if band.weight and other.weight}
+        wanted = self.cleaning.terms_for(self.band_edges)
+        count = max(wanted, len(model.term_planes) if model else 1)
+        if count == 1 and not (weighted and self.ALWAYS_JOINS):
+            return CleaningInputs(residual, model and model.term(0), mask, beam)
+        pointing = residual.pointing
+        bands = [*weighted.values()] or [ImagedBand.even(pointing.frequency, pointing.bandwidth)]
+        spectra = BandModel(TaylorTerms(pointing.frequency, count), bands, wanted)
+        return CleaningInputs(residual, model, mask, beam, spectra, tuple(weighted))
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         def measure(scene: BoxImages) -> ResidualStatistics:

@@ -15,21 +15,33 @@ MIN_FACET = 128
 
 _LIBRARY_BYTES = 100 * memory.MIB  # radler and astropy
 _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 and 235
+_BAND_PIXEL_BYTES = {False: 50, True: 100}  # more, for each sub-band that is joined
 
 
 def for_cleaning(
-    plan: Plan, resources: WorkerResources, multiscale: bool, largest_tile: int
+    plan: Plan,
+    resources: WorkerResources,
+    multiscale: bool,
+    largest_tile: int,
+    planes: tuple[int, int] = (1, 1),
 ) -> Plan:
     """Adapt a pass's plan for a step that cleans or restores.
 
     The result's `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes.
+    `planes` are the residual's sub-bands and the model's terms.
     """
     layout = _with_cleanable_facets(plan.layout)
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)
     facet += 8 * side**2  # the tiles of residual and model that are kept between steps
-    box = _BOX_PIXEL_BYTES[multiscale] * widest_box(side, size) ** 2
+    bands, terms = (0, 0) if planes == (1, 1) else planes
+    facet += (
+        4 * (bands + 2 * terms) * min(size, side + 2 * MARGIN) ** 2 + 4 * (bands + terms) * side**2
+    )
+    facet += 8 * bands * widest_box(side, size) ** 2  # their PSFs
+    pixel_bytes = _BOX_PIXEL_BYTES[multiscale] + bands * _BAND_PIXEL_BYTES[multiscale] + 20 * terms
+    box = pixel_bytes * widest_box(side, size) ** 2
     each = math.ceil(layout.facet_count / resources.facet_workers)
     fixed = memory.PROCESS_BYTES + _LIBRARY_BYTES + each * facet
     room = memory.SLACK * resources.facet_memory - fixed

@@ -145,13 +145,16 @@ def calibration_bytes(chunks: UvBoundingBoxes, duties: ExtraPassWork, term_bytes
 
 
 def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
-    """Return the bytes of one facet with `slots` spectra, and of its model if the pass
-    subtracts.
+    """Return the bytes of one facet with `slots` spectra for each sub-band, and for each term of
+    its model if the pass subtracts.
     """
-    accumulator = pixel_bytes(layout) + slots * spectrum_bytes(layout)
-    model = (duties.subtracting and duties.imaging) * (accumulator - pixel_bytes(layout) // 2)
-    kept = duties.keeping * 4 * layout.facet_size**2
-    return accumulator + model + kept + shard_bytes(layout, duties)
+    spare = pixel_bytes(layout) // 2  # for the copy that is being saved or loaded
+    plane = spare + slots * spectrum_bytes(layout)
+    sums = duties.sub_bands * (plane + spare) if duties.imaging else spare
+    sums += (duties.sub_bands > 1) * 2 * spare  # for the whole band's mean
+    model = duties.subtracting * duties.terms * plane
+    kept = duties.keeping * (duties.terms + (duties.terms > 1)) * 4 * layout.facet_size**2
+    return sums + model + kept + shard_bytes(layout, duties)
 
 
 def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: int) -> bool:

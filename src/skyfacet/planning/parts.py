@@ -97,10 +97,11 @@ def plan_with_parts(
 
 
 def _resources_left(duties: ExtraPassWork, resources: WorkerResources) -> WorkerResources:
-    """Return the resources less the gridders' memory that weighting, subtracting or
-    gains will use.
+    """Return the resources less the gridders' memory that weighting, subtracting, gains or a
+    spectrum will use.
     """
     share = 0.35 * duties.subtracting + 0.1 * (duties.weighting + duties.correcting)
+    share = 1 - (1 - share) / max(duties.sub_bands, duties.terms)
     room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
     return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))
 

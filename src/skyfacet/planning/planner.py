@@ -203,15 +203,21 @@ class _LayoutSearch:
         self._fixed += memory.calibration_bytes(chunks, self._duties, self._terms)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
         # With few channels, a row's coordinates take more memory than its samples.
-        rows = memory.row_bytes(chunks).sum()
+        # Each sub-band has a geometry and subgrid images of its own, and so has a model.
+        bands = self._duties.sub_bands
+        self._row_copies = bands + (bands > 1 and self._duties.subtracting)
+        self._model_images = self._duties.subtracting * self._duties.terms / bands
+        rows = self._row_copies * memory.row_bytes(chunks).sum()
         samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()
+        samples *= self._duties.stores
         self._row_share = float(np.clip(1.5 * rows / (rows + samples), 0.25, 0.9))
         self._min_samples = max(_MIN_SAMPLE_BYTES, memory.chunk_sample_bytes(chunks).max())
-        self._min_rows = memory.row_bytes(chunks).max()
+        self._min_samples *= self._duties.stores
+        self._min_rows = self._row_copies * memory.row_bytes(chunks).max()
         seconds = costs.least_seconds(chunks) / resources.gridders
         self._is_short = seconds < _SHORT_PASS_SECONDS
         self._max_samples = max(
-            _SHORT_PASS_SAMPLE_BYTES,
+            _SHORT_PASS_SAMPLE_BYTES * self._duties.stores,
             self._min_samples,
             _FAULTING_SHARE * seconds / costs.FRESH_BYTE,
         )
@@ -226,9 +232,9 @@ class _LayoutSearch:
             budget.costs,
             self._chunks,
             gridders,
-            budget.rows,
-            budget.images,
-            self._terms,
+            budget.rows / self._row_copies,
+            budget.images / self._duties.sub_bands,
+            math.ceil(self._terms / self._duties.sub_bands),
             self._by_planes(layout),
         ).cut(UnitPartition.whole(len(self._chunks)))
 
@@ -238,6 +244,7 @@ class _LayoutSearch:
     def plan(self, layout: Layout, units: UnitPartition) -> Plan:
         boxes = units.boxes(self._chunks)
         each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
+        each = each * self._duties.sub_bands
         images = math.ceil((each + terms).max())
         credit = memory.credit_bytes(layout, each.max(), terms.max())
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
@@ -247,12 +254,15 @@ class _LayoutSearch:
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
 
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        working += int(memory.row_bytes(boxes).max()) + self._duties.subtracting * images
+        working += int(
+            self._row_copies * memory.row_bytes(boxes).max() + self._model_images * images
+        )
         spare = self._room - working - 2 * images
         spare -= memory.joined_bytes(max(spare, 0))
         spare = min(max(spare, self._min_samples), self._max_samples)
-        model = CostModel(layout, spare, 1 + self._duties.subtracting)
-        samples = int(min(spare, 1.5 * model.wanted_bytes(boxes).max() + self._min_samples))
+        model = self._cost_model(layout, spare)
+        wanted = 1.5 * self._duties.stores * model.wanted_bytes(boxes).max()
+        samples = int(min(spare, wanted + self._min_samples))
         working += samples + memory.joined_bytes(samples)
         outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
         facet = memory.facet_bytes(layout, slots, self._duties)
@@ -260,7 +270,7 @@ class _LayoutSearch:
             layout=layout,
             slots=slots,
             visibilities=self._groups.visibilities,
-            fold_seconds=folds * costs.fold_seconds(layout),
+            fold_seconds=folds * self._fold_seconds(layout),
             exchange_bytes=int(model.exchange_bytes(boxes).sum()),
             sample_bytes=samples,
             unit_image_bytes=images,
@@ -332,7 +342,7 @@ class _LayoutSearch:
             budget = self._unit_memory_budget(layout)
             seconds = budget.costs.seconds(trial).mean() * len(units)
             folds = self._slots_and_folds(layout, units)[1] if refolding else layout.plane_count
-            seconds += folds * costs.fold_seconds(layout)
+            seconds += folds * self._fold_seconds(layout)
             scratch = memory.tower_bytes(layout)
             seconds += _faulting_seconds(layout, min(len(units), self._resources.gridders))
             excess = scratch / min(_TOWER_SHARE * self._room, memory.MAX_SCRATCH)
@@ -347,21 +357,27 @@ class _LayoutSearch:
     def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
         # Units must leave room for the largest chunk, which cannot be divided.
-        lone_chunk = memory.image_bytes(layout, self._widest).max()
+        lone_chunk = memory.image_bytes(layout, self._widest).max() * self._duties.sub_bands
         lone_chunk += float(self._chunks.rows.max()) * self._terms if self._terms else 0
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
         credit = memory.credit_bytes(layout, images, images if self._terms else 0)
         taken: float = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        taken += (2 + self._duties.subtracting) * images
+        taken += (2 + self._model_images) * images
         taken += memory.joined_bytes(self._min_samples)
         least = self._min_samples + max(self._min_rows, self._room / 32)
         rest = max(self._room - taken - least, 0)
         rest -= memory.joined_bytes(rest)
         samples = min(self._min_samples + (1 - self._row_share) * rest, self._max_samples)
-        model = CostModel(layout, samples, 1 + self._duties.subtracting)
+        model = self._cost_model(layout, samples)
         return _UnitMemoryBudget(
             least + rest - samples, images, model, (taken + least) / self._room
         )
+
+    def _cost_model(self, layout: Layout, sample_bytes: float) -> CostModel:
+        return CostModel(layout, sample_bytes / self._duties.stores, self._duties.lattice_copies)
+
+    def _fold_seconds(self, layout: Layout) -> float:
+        return max(self._duties.sub_bands, self._duties.terms) * costs.fold_seconds(layout)
 
     def _by_planes(self, layout: Layout) -> bool:
         """Return whether units must be done in order of w-plane, because facets cannot hold all

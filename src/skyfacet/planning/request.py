@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from skyfacet.science.calibration import SolutionIntervals
 from skyfacet.science.calibration.gain_sums import interval_bytes
+from skyfacet.transform.sub_bands import SUB_BAND_STORES
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,20 @@ class ExtraPassWork:
     imaging: bool = True  # False if it only solves
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
     centring: bool = False  # the sky, as it solves
+    terms: int = 1  # of the model's spectrum
+    sub_bands: int = 1  # that it images apart
+
+    @property
+    def stores(self) -> int:
+        """How many times the memory of a plain unit's samples its own take: see `SubBandUnit`."""
+        if self.sub_bands == 1:
+            return self.terms
+        return self.subtracting * self.terms + SUB_BAND_STORES
+
+    @property
+    def lattice_copies(self) -> int:
+        """How many copies of the lattices of rays each of those stores has."""
+        return 1 + (self.subtracting and self.sub_bands == 1)
 
     @property
     def interval_bytes(self) -> int:

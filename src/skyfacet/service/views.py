@@ -31,7 +31,7 @@ def observation_info(observation: Observation) -> ObservationInfo:
 
 
 def image_info(image: StoredImage) -> ImageInfo:
-    checksums = [ref.checksum if ref else None for ref in image.tiles]
+    checksums = [ref.checksum if ref else None for ref in image.plane(0).tiles]
     return ImageInfo.model_validate(vars(image) | {"tiles": checksums})
 
 

@@ -23,7 +23,7 @@ from skyfacet.science.calibration.thinning import (
     MIN_THINNING,
     MIN_VISIBILITIES_PER_PIXEL,
 )
-from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData, InvertInputs, same_centre
@@ -41,6 +41,11 @@ from skyfacet.workflows.selfcal import SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 
+_NO_ROOM_FOR_SPECTRA = (
+    "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
+    "sources may be ringed: add nodes, or try --spectral-terms 2."
+)
+
 Planner = Callable[
     [ChunkSource, ImageGeometry, ExtraPassWork | None, int | None], tuple[Plan, WorkerResources]
 ]
@@ -56,6 +61,10 @@ def duties_of(new: PlanRequest) -> ExtraPassWork:
         subtracting=new.subtract is not None,
         correcting=new.gains is not None,
     )
+
+
+def term_count(model: StoredImage | None) -> int:
+    return len(model.term_planes) if model else 1
 
 
 class WorkflowBuilder:
@@ -86,7 +95,7 @@ class WorkflowBuilder:
             return self._clean_workflow(new, inputs, duties_of(new), [new.cleaning], model, gains)[
                 0
             ]
-        return self._image(new, inputs, self._refer_to(model), gains)
+        return self._image(new, inputs, model, gains)
 
     def _predict_workflow(self, new: NewPredict) -> Prediction:
         observation = self._context.observations.get(new.observation)
@@ -97,7 +106,8 @@ class WorkflowBuilder:
             whole = ImageData(view.observation, view, view.picks)
         self.observation = whole.observation
         model = self._find_model(new.model)
-        data = self._dataset(whole, model.geometry, None)
+        duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
+        data = self._dataset(whole, model.geometry, duties if model.terms else None)
         stored = self.documents.image("model", model)
         return Prediction(data=data, model=stored, accuracy=new.options.accuracy)
 
@@ -122,6 +132,7 @@ class WorkflowBuilder:
             correcting=bool(gains),
             solving=solving.intervals,
             imaging=new.residual,
+            terms=term_count(model),
         )
         return Calibrate(
             data=self._dataset(whole, model.geometry, duties),
@@ -132,9 +143,9 @@ class WorkflowBuilder:
         )
 
     def _image(
-        self, new: NewInvert, inputs: InvertInputs, model: Input | None, gains: Input | None
+        self, new: NewInvert, inputs: InvertInputs, model: StoredImage | None, gains: Input | None
     ) -> Image:
-        selections, duties = inputs.sub_bands(), duties_of(new)
+        selections, duties = inputs.sub_bands(), replace(duties_of(new), terms=term_count(model))
         names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
         bands, plans = [], dict[str, list[Plan]]()
         for number, selection in enumerate(selections):
@@ -152,7 +163,9 @@ class WorkflowBuilder:
                 plans.setdefault(name, []).append(plan)
             weights = images[names[0]]
             if model and (new.psf or new.weighting.needs_density):
-                weights = self._dataset(portions[0], new.image, replace(duties, subtracting=False))
+                weights = self._dataset(
+                    portions[0], new.image, replace(duties, subtracting=False, terms=1)
+                )
             bands.append(Band(images, weights))
         means = {}
         for name, stokes in zip(names, inputs.stokes, strict=True) if bands[1:] else ():
@@ -169,7 +182,7 @@ class WorkflowBuilder:
             means=means,
             weighting=new.weighting,
             psf=new.psf,
-            model=model,
+            model=self._refer_to(model),
             gains=gains,
         )
 
@@ -181,17 +194,32 @@ class WorkflowBuilder:
         cleanings: list[Cleaning],
         model: StoredImage | None = None,
         gains: Input | None = None,
-    ) -> tuple[Clean, Plan]:
-        """Build the cleaning workflow that ends with the first of `cleanings`, and its passes'
-        plan.
+    ) -> tuple[Clean, Plan, ExtraPassWork]:
+        """Build the cleaning workflow that ends with the first of `cleanings`.
+
+        With it come its passes' plan, and all the work which that has room for.
         """
         observation, source, picks = inputs.whole
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
-        plan, resources = self._planner(source, new.image, duties, None)
-        tiles = (tile.size for image in (model, mask) if image for tile in image.tiles if tile)
+        tiles = [tile.size for image in (model, mask) if image for tile in image.tiles if tile]
         multiscale = any(each.multiscale for each in cleanings)
-        on_facets = for_cleaning(plan, resources, multiscale, max(tiles, default=0))
+
+        def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
+            terms = max(term_count(model), *(each.terms_for(edges) for each in cleanings))
+            work = replace(duties, terms=terms, sub_bands=max(len(edges) - 1, 1))
+            plan, resources = self._planner(source, new.image, work, None)
+            planes, largest = (work.sub_bands, terms), max(tiles, default=0)
+            return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)
+
+        edges = self._band_edges(cleanings)
+        try:
+            duties, plan, on_facets = plans_for(edges)
+        except BadInputError:
+            if not edges or any(each.spectral_terms or each.sub_bands for each in cleanings):
+                raise
+            duties, plan, on_facets = plans_for(edges := ())
+            self.warnings.append(_NO_ROOM_FOR_SPECTRA)
         workflow = Clean(
             data=self.documents.dataset(observation, plan, picks),
             cleaning_plan=self.documents.add("plan", on_facets.encode()),
@@ -200,8 +228,15 @@ class WorkflowBuilder:
             mask=self._refer_to(mask, "mask"),
             model=self._refer_to(model),
             gains=gains,
+            band_edges=edges,
         )
-        return workflow, plan
+        return workflow, plan, duties
+
+    def _band_edges(self, cleanings: list[Cleaning]) -> tuple[float, ...]:
+        """Choose the sub-bands that minor cycles join: none, unless the channels are listed."""
+        selection, contents = self.observation.selection, filter(None, self._contents())
+        channels = (middle for each in contents for middle, _ in selection.channels_of(each))
+        return choose_band_edges(cleanings, channels)
 
     def _selfcal_workflow(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
         solvings = [self._solve_setup(each.calibration) for each in new.cycles]
@@ -216,10 +251,9 @@ class WorkflowBuilder:
             duties = replace(duties, solving=replace(finest, bands=bands))
         parent = self._context.runs.get(new.parent.run) if new.parent else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
-        clean, plan = self._clean_workflow(new, inputs, duties, cleanings)
+        clean, plan, duties = self._clean_workflow(new, inputs, duties, cleanings)
         thinned, comparison, first = None, None, new.parent.cycle + 1 if new.parent else 1
         if sample := _thinned_data(new, inputs, solvings):
-            duties = replace(duties, subtracting=True)
             plan = self._planner(sample.source, new.image, duties, plan.layout.facet_count)[0]
             thinned = self.documents.dataset(sample.observation, plan, sample.picks, thin=True)
         stages = [
@@ -240,13 +274,13 @@ class WorkflowBuilder:
             thinned=thinned,
             comparison=comparison,
             branch=str(first - 1) if parent else None,
-            copies=self._steps_copied_from_parent(new, parent, str(first - 1), clean.data)
+            copies=self._steps_copied_from_parent(new, parent, str(first - 1), clean)
             if parent
             else {},
         )
 
     def _steps_copied_from_parent(
-        self, new: NewSelfcal, parent: Run, series: str, data: Dataset
+        self, new: NewSelfcal, parent: Run, series: str, clean: Clean
     ) -> dict[str, tuple[Copy, Dataset]]:
         """Return the steps that copy a parent run's results, up to the end of one cycle, into a
         branch.
@@ -255,7 +289,7 @@ class WorkflowBuilder:
         """
         if parent.kind != "selfcal":
             raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
-        sound = parent.accepted_steps
+        sound, data = parent.accepted_steps, clean.data
         own = [step for step in sound if step.series == series]
         if not own or any(each.series == series for each in parent.all_steps[parent.steps_done :]):
             raise ConflictError(
@@ -293,7 +327,8 @@ class WorkflowBuilder:
         if gains and (not gains.reads_data or safeguards.worth_applying(gains.statistics)):
             copies[f"gains-{series}"] = copy(gains, "gains", "solve")
         for step in sound if before.weighting == new.weighting else ():
-            if step.name in ("density", "psf", "dirty"):
+            same_bands = tuple(step.operation.get("band_edges", ())) == clean.band_edges
+            if step.name == "density" or (step.name in ("psf", "dirty") and same_bands):
                 copies[step.name] = copy(step, step.makes[0], step.kind)
         return copies
 

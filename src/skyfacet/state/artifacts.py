@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple, Self
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.store import Ref
 
@@ -26,6 +27,9 @@ class StoredImage:
 
     A tile is a bare little-endian [y, x] array, padded with zeros to the full tile size, so it is
     also a Zarr chunk. None is a tile of zeros. Readers of pixels take the first plane.
+
+    The first plane is always the whole band's. It is followed by each of the `sub_bands`, or in a
+    model with a spectrum, by each of its `terms`.
     """
 
     geometry: ImageGeometry
@@ -35,6 +39,9 @@ class StoredImage:
     tiles: tuple[Ref | None, ...]
     beam: Beam | None = None  # fitted to the PSF, if the run made one
     unit: str = "Jy/beam"
+    sub_bands: tuple[ImagedBand, ...] = ()
+    terms: TaylorTerms | None = None
+    has_index: bool = False  # the last plane is the spectral index, and NaN where there is none
 
     @property
     def planes(self) -> int:
@@ -43,7 +50,33 @@ class StoredImage:
     def plane(self, index: int) -> Self:
         """Return one plane, as an image of its own."""
         count = self._tiles_per_plane
-        return replace(self, tiles=self.tiles[index * count : (index + 1) * count])
+        tiles = self.tiles[index * count : (index + 1) * count]
+        own = replace(self, tiles=tiles, sub_bands=(), terms=None, has_index=False)
+        if 0 < index <= len(self.sub_bands):
+            band = self.sub_bands[index - 1]
+            where = replace(self.pointing, frequency=band.frequency, bandwidth=band.high - band.low)
+            return replace(own, pointing=where, beam=band.beam)
+        if index and self.terms:
+            return replace(own, pointing=replace(self.pointing, frequency=self.terms.reference))
+        return replace(own, unit="") if index and self.has_index else own
+
+    @property
+    def term_planes(self) -> range:
+        """The planes that hold a model's terms. A flat model is its own only term."""
+        return range(1, 1 + self.terms.count) if self.terms else range(1)
+
+    @property
+    def sub_band_planes(self) -> range:
+        """The planes that hold the sub-bands. An image without any is its own only sub-band."""
+        return range(1, 1 + len(self.sub_bands)) if self.sub_bands else range(1)
+
+    def term(self, power: int) -> Self:
+        """Return one term of a model, as an image of its own."""
+        return self.plane(self.term_planes[power])
+
+    def sub_band(self, number: int) -> Self:
+        """Return one sub-band, as an image of its own."""
+        return self.plane(self.sub_band_planes[number])
 
     @property
     def _tiles_per_plane(self) -> int:

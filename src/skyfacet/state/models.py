@@ -16,6 +16,7 @@ import numpy as np
 
 from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import ModelClaim, decode, decode_readable_entries, encode
@@ -62,9 +63,15 @@ class Models:
         dtype: PixelType,
         checksums: Sequence[str | None],
         by: User = CLUSTER,
+        terms: TaylorTerms | None = None,
     ) -> StoredImage:
-        """Finish a model's upload by committing the list of its tiles. None is a tile of zeros."""
-        wanted = math.ceil(geometry.size / tile) ** 2
+        """Finish a model's upload by committing the list of its tiles. None is a tile of zeros.
+
+        A model with `terms` lists each term's tiles in turn. The first also stands for the whole
+        band, which only those who look at the model use.
+        """
+        in_plane = math.ceil(geometry.size / tile) ** 2
+        wanted = in_plane * (terms.count if terms else 1)
         if len(checksums) != wanted:
             raise BadInputError(f"List all {wanted} tiles of the model, with null for empty ones.")
         refs = tuple(_tile_ref(model, tile, dtype, each) if each else None for each in checksums)
@@ -73,7 +80,8 @@ class Models:
             if ref and ref.key in missing and self._catalog.get(key) is None:
                 self._require_no_run(model)  # which would be why
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
-        image = StoredImage(geometry, pointing, tile, dtype, refs, unit="Jy/pixel")
+        refs = refs[:in_plane] + refs if terms else refs
+        image = StoredImage(geometry, pointing, tile, dtype, refs, unit="Jy/pixel", terms=terms)
         self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})
         if made is None and (found := self.find(model)) != image:

@@ -324,7 +324,8 @@ class Run:
         """
         if self.kind in ("predict", "solve"):
             return self.step.name
-        return self.agenda.aliases.get(name, name)
+        step, colon, plane = name.partition(":")
+        return self.agenda.aliases.get(step, step) + colon + plane
 
     def overall_progress(self, part: float) -> float:
         """Return the whole run's progress, from 0 to 1, when `part` of the current step is done."""

@@ -414,14 +414,19 @@ class Runs:
         return Plan.decode(bytes(read(self.store, (step or run.step).plan)))
 
     def manifest(self, run: Run, product: str = "image") -> Manifest:
-        """Read a finished step's manifest, with one plane of its image: see `Run.products`."""
+        """Read a finished step's manifest, with its image from the plane that `product` names.
+
+        See `Run.products`. The first plane comes with the others behind it.
+        """
         name, _, plane = run.resolve_product(product).partition(":")
         planes = {each.name: getattr(each, "planes", 1) for each in run.all_steps}
         if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
             names = ", ".join(each.name for each in run.all_steps if each.kind != "density")
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
         manifest = self._manifest(run, name)
-        return replace(manifest, image=manifest.image and manifest.image.plane(int(plane or 0)))
+        if manifest.image and int(plane or 0):
+            return replace(manifest, image=manifest.image.plane(int(plane)))
+        return manifest
 
     def _manifest(self, run: Run, step: str) -> Manifest:
         if (ref := run.result_of(step)) is None:

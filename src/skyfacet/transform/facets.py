@@ -181,6 +181,14 @@ class FacetAccumulator(_Facet):
         self._in_blocks(self.shape[1], along_y)
 
 
+def by_image_plane(subgrids: Sequence[Subgrid]) -> dict[int, list[int]]:
+    """Return the indices of the subgrids that belong to each sub-band, or each term of a model."""
+    places: dict[int, list[int]] = {}
+    for index, subgrid in enumerate(subgrids):
+        places.setdefault(subgrid.image_plane, []).append(index)
+    return places
+
+
 class FacetModel(_Facet):
     """One facet of a model in Jy/pixel, from which subgrids' contributions are cut for degridding.
 

@@ -79,6 +79,7 @@ class Subgrid:
     plane: int
     y: FourierBinRange
     x: FourierBinRange
+    image_plane: int = 0  # the sub-band that it is gridded into, or the model's term that it holds
 
 
 @dataclass(frozen=True)

@@ -85,9 +85,12 @@ class Workspace:
 
     def __init__(self) -> None:
         self._scratch = self._store = np.empty(0, np.uint8)
+        self._parent: Workspace | None = None
 
     def scratch(self, size: int) -> NDArray[np.uint8]:
         """Return the reusable buffer for w-towers, uninitialised and of at least `size` bytes."""
+        if self._parent:
+            return self._parent.scratch(size)
         if len(self._scratch) < size:
             self._scratch = _aligned_bytes(size)
         return self._scratch
@@ -97,6 +100,15 @@ class Workspace:
         if len(self._store) < size:
             self._store = _aligned_bytes(size)
         return self._store
+
+    def beyond(self, size: int) -> "Workspace":
+        """Return a workspace with the same scratch, and the samples' buffer after `size` bytes.
+
+        Units that take turns may share scratch, but each keeps its own samples meanwhile.
+        """
+        rest = Workspace()
+        rest._parent, rest._store = self, self._store[-(-size // 64) * 64 :]
+        return rest
 
 
 class WTowers:

@@ -10,7 +10,7 @@ store, until a batch of them is merged into lattices or gridded by the towers.
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from itertools import islice
 from typing import Literal
@@ -19,6 +19,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.transform import _native
 from skyfacet.transform._native import BLOCK, TILE
@@ -37,7 +39,7 @@ from skyfacet.transform.towers import (
     whole_survey,
 )
 
-Direction = Literal["invert", "predict", "both"]
+Direction = Literal["invert", "predict", "subtract", "both"]
 Allocator = Callable[[tuple[int, int]], NDArray[np.complex64]]
 
 DEFAULT_MEMORY = 2**30
@@ -59,6 +61,19 @@ class _LatticeMembers:
     offset: int  # of its values, within one copy of the unit's lattices
 
 
+@dataclass
+class _Inversion:
+    """The state of a unit between `begin_invert` and `finish_invert`."""
+
+    lattices: list[_native.LatticeValues]
+    merge_ends: dict[int, range]  # each batch, by its last set of rows
+    tower_ends: dict[int, range]
+    sets_done: int = 0
+    waiting: list[Chunk] = field(default_factory=list)  # for the rest of their set of rows
+    images: dict[int, Image] = field(default_factory=dict)
+    tally: Tally = field(default_factory=Tally)
+
+
 def _new_array(shape: tuple[int, int]) -> NDArray[np.complex64]:
     return np.empty(shape, np.complex64)
 
@@ -74,14 +89,16 @@ class Unit:
         layout: The grid of the pass.
         samplings: The coordinates of every chunk.
         direction: Which of `invert` and `predict` will be called. Unless it is only `predict`,
-            rows that are known to have no weight are skipped.
+            rows that are known to have no weight are skipped: `subtract` is `predict` without them.
         workspace: Memory to reuse from earlier units.
         memory: The most bytes to hold in lattices and waiting samples. Less costs only time. One
             chunk's samples, or those of a few small ones, are held even if they take more.
         check: Called between long steps. It may raise, to give the unit up.
+        terms: The form of the model's spectrum, if it has one. Each term has a store of its own.
 
     Attributes:
         subgrids: The subgrids that the samples fill. Images are in this order.
+        store_bytes: How much of the workspace's buffer for samples it takes.
         tally: What has been counted: all the samplings, or after `invert` its chunks.
     """
 
@@ -93,9 +110,12 @@ class Unit:
         workspace: Workspace | None = None,
         memory: int = DEFAULT_MEMORY,
         check: Callable[[], None] = lambda: None,
+        terms: TaylorTerms | None = None,
     ) -> None:
         layout.check_format_version()
         self._workspace, self._check = workspace or Workspace(), check
+        self._terms, self._term_count = terms, terms.count if terms else 1
+        memory //= self._term_count
         skip = direction != "predict"
         self._sets = list(row_sets(layout, samplings, skip, max_joined_samples(memory)))
         self.tally = Tally(
@@ -135,32 +155,56 @@ class Unit:
         Returns:
             The [y, x] image of each subgrid.
         """
-        images: dict[int, Image] = {}
-        lattices, tally = self._cleared_lattices(0), Tally()
+        self.begin_invert()
+        for chunk in chunks:
+            self.add(chunk)
+        return self.finish_invert()
+
+    def begin_invert(self) -> None:
+        """Begin to grid chunks that will be given to `add` one by one."""
         merge_ends = {batch[-1]: batch for batch in self._merge_batches}
         tower_ends = {batch[-1]: batch for batch in self._tower_batches}
-        arriving = iter(chunks)
-        for index in range(len(self._sets)):
-            tally += self._load_samples(index, arriving)
-            if index in merge_ends:
-                for values, merging in zip(lattices, self._mergings, strict=True):
-                    values.add(self._members(merging, merge_ends[index]), self._store)
-            if index in tower_ends:
-                is_last = index == len(self._sets) - 1
-                for values in lattices if is_last else ():
-                    values.filter()
-                for place, batch, tower in self._sort_into_towers(
-                    tower_ends[index], 0 if is_last else None
-                ):
-                    self._check()
-                    if place in images:
-                        images[place] += batch.grid(tower)
-                    else:
-                        images[place] = batch.grid(tower)
-        if next(arriving, None) is not None:
+        self._inversion = _Inversion(self._cleared_lattices(0), merge_ends, tower_ends)
+
+    def add(self, chunk: Chunk) -> None:
+        """Grid the next chunk, or keep its samples until their batch is complete."""
+        state = self._inversion
+        if (index := state.sets_done) == len(self._sets):
             raise ValueError("there are more chunks than samplings")
-        self.tally = tally
-        return [images[place] for place in range(len(self.subgrids))]
+        state.waiting.append(chunk)
+        if len(state.waiting) < len(self._sets[index].sub_bands):
+            return
+        state.tally += self._load_samples(index, state.waiting)
+        state.waiting.clear()
+        state.sets_done += 1
+        if batch := state.merge_ends.get(index):
+            for values, merging in zip(state.lattices, self._mergings, strict=True):
+                values.add(self._members(merging, batch), self._stores[0])
+        if batch := state.tower_ends.get(index):
+            is_last = state.sets_done == len(self._sets)
+            for values in state.lattices if is_last else ():
+                values.filter()
+            for place, samples, tower in self._sort_into_towers(batch, 0 if is_last else None):
+                self._check()
+                if place in state.images:
+                    state.images[place] += samples.grid(tower)
+                else:
+                    state.images[place] = samples.grid(tower)
+            self._sorted = None, []
+
+    def finish_invert(self) -> list[Image]:
+        """Return the [y, x] image of each subgrid, once every chunk has been added."""
+        state = self._inversion
+        if state.sets_done < len(self._sets):
+            raise ValueError("there are fewer chunks than samplings")
+        self.tally = state.tally
+        return [state.images.pop(place) for place in range(len(self.subgrids))]
+
+    @property
+    def model_subgrids(self) -> list[Subgrid]:
+        """The subgrids whose images `predict` takes: those of each term of the model in turn."""
+        terms = range(self._term_count)
+        return [replace(each, image_plane=term) for term in terms for each in self.subgrids]
 
     def predict(
         self, images: Iterable[Image], allocate: Allocator = _new_array
@@ -168,29 +212,35 @@ class Unit:
         """Degrid a model: the adjoint of `invert`.
 
         Args:
-            images: The model's [y, x] image in each subgrid. They are taken as they are needed,
-                and kept only if the unit has several batches.
+            images: The model's [y, x] image in each of `model_subgrids`. They are taken as they
+                are needed, and kept only if the unit has several batches.
             allocate: Gives the array for each chunk's result.
 
         Yields:
             [row, channel] for each sampling in turn, in Jy. Samples off the grid are 0.
         """
-        kept = list(images) if len(self._tower_batches) > 1 else None
-        arriving = iter(images)
-        lattices = self._cleared_lattices(self._model_offset)
+        arriving, terms = iter(images), range(self._term_count)
+        kept = None
+        if len(self._tower_batches) > 1:
+            kept = [list(islice(arriving, len(self.subgrids))) for _ in terms]
+        lattices = [self._cleared_lattices(self._model_offset, term) for term in terms]
         merge_starts = {batch[0]: batch for batch in self._merge_batches}
         tower_starts = {batch[0]: batch for batch in self._tower_batches}
         for index, rows in enumerate(self._sets):
-            if index in tower_starts:
+            for term in terms if index in tower_starts else ():
                 offset = self._model_offset if index == 0 else None
-                for place, batch, tower in self._sort_into_towers(tower_starts[index], offset):
+                for place, batch, tower in self._sort_into_towers(
+                    tower_starts[index], offset, term
+                ):
                     self._check()
-                    batch.degrid(tower, kept[place] if kept else next(arriving))
-                for values in lattices if index == 0 else ():
+                    batch.degrid(tower, kept[term][place] if kept else next(arriving))
+                for values in lattices[term] if index == 0 else ():
                     values.filter()
             if index in merge_starts:
-                for values, merging in zip(lattices, self._mergings, strict=True):
-                    values.take(self._members(merging, merge_starts[index]), self._store)
+                for place, merging in enumerate(self._mergings):
+                    members = self._members(merging, merge_starts[index])
+                    for own, store in zip(lattices, self._stores, strict=True):
+                        own[place].take(members, store)
             for band in rows.sub_bands:
                 yield self._unload_samples(index, band, allocate((rows.shape[0], len(band.waves))))
 
@@ -233,7 +283,10 @@ class Unit:
             for rows in (rows for index in batch for rows in methods.points[index]):
                 rows.offset, end = end, end + _whole_blocks(rows.size)
             size = max(size, end)
-        self._store = self._workspace.store(8 * size)[: 8 * size].view(np.float64)
+        size = _whole_blocks(size)
+        self.store_bytes = total = 8 * size * self._term_count
+        buffer = self._workspace.store(total)[:total].view(np.float64)
+        self._stores = buffer.reshape(self._term_count, size)
 
     def _rays_of(self, sets: range) -> slice:
         return slice(self._methods.edges[sets.start], self._methods.edges[sets.stop])
@@ -243,10 +296,9 @@ class Unit:
         first, stop = merging.members.searchsorted([own.start, own.stop])
         return self._methods.rays.take(merging.members[first:stop])
 
-    def _cleared_lattices(self, offset: int) -> list[_native.LatticeValues]:
-        return [
-            each.lattice.zero_values(self._store, offset + each.offset) for each in self._mergings
-        ]
+    def _cleared_lattices(self, offset: int, term: int = 0) -> list[_native.LatticeValues]:
+        store = self._stores[term]
+        return [each.lattice.zero_values(store, offset + each.offset) for each in self._mergings]
 
     def _tower_samples(
         self, swapped: bool, sets: range, lattice_offset: int | None
@@ -266,31 +318,31 @@ class Unit:
         return TowerSamples(points, np.concatenate(rays) if len(rays) > 1 else rays[0])
 
     def _sort_into_towers(
-        self, sets: range, lattice_offset: int | None
+        self, sets: range, lattice_offset: int | None, term: int = 0
     ) -> list[tuple[int, SortedBatch, WTower]]:
         """List a batch's towers, each with the index of its subgrid and the sorted samples.
 
         The last answer is kept, since gridding a residual asks for what degridding just did.
         """
-        key = sets, lattice_offset if self._mergings else None
+        key = sets, lattice_offset if self._mergings else None, term
         if self._sorted[0] != key:
             self._sorted = None, []  # so that two batches are never held at once
             found, first = [], 0
             for towers in self._towers:
                 contents = self._tower_samples(towers.swapped, sets, lattice_offset)
-                batch = SortedBatch(towers, contents, self._store, self._workspace)
+                batch = SortedBatch(towers, contents, self._stores[term], self._workspace)
                 own = towers.whole if len(self._tower_batches) == 1 else towers.around(contents)
                 found += [(first + tower.index, batch, tower) for tower in own]
                 first += len(towers.subgrids)
             self._sorted = key, found
         return self._sorted[1]
 
-    def _load_samples(self, index: int, arriving: Iterator[Chunk]) -> Tally:
+    def _load_samples(self, index: int, chunks: Sequence[Chunk]) -> Tally:
         """Copy one set of rows' weighted samples into the buffer, and return their
         chunks' tally.
         """
         rows, tally, held = self._sets[index], Tally(), {}
-        for band, chunk in zip(rows.sub_bands, islice(arriving, len(rows.sub_bands)), strict=True):
+        for band, chunk in zip(rows.sub_bands, chunks, strict=True):
             if chunk.visibilities.shape != (rows.shape[0], len(band.waves)):
                 raise ValueError("a chunk does not match its sampling")
             chunk = chunk.with_gain_factors_applied() if self._methods.points[index] else chunk
@@ -298,7 +350,7 @@ class Unit:
             weights = band.in_ascending_order(np.asarray(chunk.weights, np.float32))
             rows.check_skipped(weights)
             for points in self._methods.points[index]:
-                points.load(band, visibilities, weights, self._store)
+                points.load(band, visibilities, weights, self._stores[0])
             held[band.channels.start] = visibilities, weights, chunk.factors
             off_grid = rows.off_grid_in(band)
             as_stored = chunk.whole is None and not off_grid
@@ -306,26 +358,36 @@ class Unit:
             tally += replace(chunk.tally, off_grid=off_grid, gridded_weight=Fraction(gridded))
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
             ascending = [held[first] for first in sorted(held)]
-            self._resampler.to_rays(ascending, rows.waves, rays, self._store)
+            self._resampler.to_rays(ascending, rows.waves, rays, self._stores[0])
         return tally
 
     def _unload_samples(
         self, index: int, band: SubBand, out: NDArray[np.complex64]
     ) -> NDArray[np.complex64]:
         """Fill `out` with one chunk's degridded samples: the adjoint of `_load_samples`."""
-        rows = self._sets[index]
         visibilities = band.room_in_ascending_order(out)
-        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
-            first = band.channels.start
-            self._resampler.from_rays(self._store, rays, rows.waves, first, visibilities)
-        for points in self._methods.points[index]:
-            points.copy_degridded_to_chunk(band, self._store, visibilities)
-        rows.clear_ungridded(band, visibilities)
+        self._unload_term(index, band, 0, visibilities)
+        if self._terms and self._term_count > 1:
+            total, term_values = visibilities.astype(np.complex128), np.empty_like(visibilities)
+            for term, factors in enumerate(self._terms.powers(band.waves * SPEED_OF_LIGHT)[1:], 1):
+                self._unload_term(index, band, term, term_values)
+                total += factors * term_values
+            visibilities[...] = total
         band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.
         if not _native.all_finite(out.view(np.float32)):
             raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
         return out
+
+    def _unload_term(
+        self, index: int, band: SubBand, term: int, out: NDArray[np.complex64]
+    ) -> None:
+        rows, store = self._sets[index], self._stores[term]
+        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
+            self._resampler.from_rays(store, rays, rows.waves, band.channels.start, out)
+        for points in self._methods.points[index]:
+            points.copy_degridded_to_chunk(band, store, out)
+        rows.clear_ungridded(band, out)
 
 
 def _planes_reached(layout: Layout, sets: Sequence[RowSet]) -> range:

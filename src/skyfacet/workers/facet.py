@@ -34,7 +34,9 @@ class WorkerFacet:
     is_wanted: Callable[[], bool] = lambda: True
     tiles_read: int = 0
 
-    def read(self, image: StoredImage, region: Region, cache_as: CachedAs) -> Pixels:
+    def read(
+        self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
+    ) -> Pixels:
         by_facet = image.tile == self.job.layout.facet_size and image.dtype == "float32"
 
         def piece(index: int, ref: Ref, part: Region) -> Pixels:
@@ -43,19 +45,19 @@ class WorkerFacet:
             tile = read_tile(self.store, ref, image.tile, image.dtype)
             self.tiles_read += 1
             if by_facet and index == self.index:
-                self.cache.keep(self.job, index, cache_as, tile)
+                self.cache.keep(self.job, index, cache_as, tile, plane)
             return tile.pixels[part]
 
-        return assemble(image, region, piece)
+        return assemble(image.plane(plane), region, piece)
 
-    def write_tile(self, pixels: Pixels) -> Ref:
+    def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:
         job, side, largest = self.job, self.job.layout.facet_size, np.finfo(np.float32).max
-        if not -largest <= pixels.min() <= pixels.max() <= largest:  # which NaN fails too
+        if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):  # NaN fails too
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
         ref = write_tile(self.store, f"{folder(job.run)}tiles", pixels, side, "float32")
         del pixels  # reading the tile back needs its memory
         tile = read_tile(self.store, ref, side, "float32")
-        self.cache.keep(job, self.index, job.operation.CACHED_AS, tile)
+        self.cache.keep(job, self.index, job.operation.CACHED_AS, tile, plane)
         return ref
 
     def write(self, name: str, *parts: Bytes) -> Ref:

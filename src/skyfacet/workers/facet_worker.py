@@ -41,6 +41,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetModel, Subgrid
+from skyfacet.transform.facets import by_image_plane
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.budget import ByteSemaphore
 from skyfacet.workers.facet import WorkerFacet
@@ -71,6 +72,7 @@ class FinishedResult(NamedTuple):
     value: Any
 
 
+ModelTerm = tuple[FacetModel, threading.Lock]
 Deliveries = Queue[tuple[int, DeliveryReport]]
 
 
@@ -82,7 +84,7 @@ class _State:
     stays: dict[FacetIncarnation, threading.Lock] = field(default_factory=dict)
     """The facets that are resident or being loaded, each with a lock that its loader holds."""
     facets: dict[FacetIncarnation, ResidentFacet] = field(default_factory=dict)
-    models: dict[FacetIncarnation, tuple[FacetModel, threading.Lock]] = field(default_factory=dict)
+    models: dict[FacetIncarnation, list[ModelTerm]] = field(default_factory=dict)
     surveyed: dict[FacetIncarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
     outcomes: dict[FacetIncarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
     facet_threads: ThreadPoolExecutor = field(
@@ -182,7 +184,7 @@ class FacetWorker(WorkerActor[_State]):
         """
         state = self._open(job)
         replaced = job.run, incarnation.facet, job.operation.CACHED_AS
-        self._cache.give_up(lambda cache_key: cache_key == replaced)
+        self._cache.give_up(lambda cache_key: cache_key[:3] == replaced)
         with state.stays.setdefault(incarnation, threading.Lock()):
             if (facet := state.facets.get(incarnation)) is None:
                 facet = ResidentFacet(self._facet(job, incarnation), checkpoint)
@@ -309,18 +311,21 @@ class FacetWorker(WorkerActor[_State]):
             if incarnation in state.models and state.model == model:
                 return  # an earlier coordinator had it loaded
             state.model = model
-            pixels = self._facet(job, incarnation).read(model, region, "model")
-            facet = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
-            _keep_loaded_facet(state, state.models, incarnation, (facet, threading.Lock()))
+            terms = []
+            for plane in model.term_planes:
+                pixels = self._facet(job, incarnation).read(model, region, "model", plane)
+                term = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
+                terms.append((term, threading.Lock()))
+            _keep_loaded_facet(state, state.models, incarnation, terms)
         state.threads.submit(self._precompute_first_w_plane, job, incarnation)
 
     def _precompute_first_w_plane(self, job: Job, incarnation: FacetIncarnation) -> None:
         """Compute the model's first w-plane while the gridders are still sorting their
         first units.
         """
-        model, lock = _resident(self._state(job.id).models, incarnation)
-        with lock:
-            model.prepare(0)
+        for model, lock in _resident(self._state(job.id).models, incarnation):
+            with lock:
+                model.prepare(0)
 
     @served_by_thread_pool("serve")
     def extract(
@@ -328,10 +333,12 @@ class FacetWorker(WorkerActor[_State]):
     ) -> list[NDArray[np.complex128]]:
         """Cut these facets' model contributions to each subgrid, as [facet, ky, kx]."""
         out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+        by_term = by_image_plane(subgrids).items()
         for index, incarnation in _shuffled(list(enumerate(facets))):
-            model, lock = _resident(self._state(job).models, incarnation)
-            with lock:
-                model.extract(subgrids, [each[index] for each in out])
+            for term, own in by_term:
+                model, lock = _resident(self._state(job).models, incarnation)[term]
+                with lock:
+                    model.extract([subgrids[i] for i in own], [out[i][index] for i in own])
         return out
 
 

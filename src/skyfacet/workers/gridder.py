@@ -278,11 +278,9 @@ class Gridder(WorkerActor[_State]):
             with self._core:
                 turn = _CoreUseTimer()
                 check()
-                workspace, memory = self._exclusive_workspace(job), job.sample_bytes
-                unit = Unit(
-                    job.layout, _pop_samplings(samplings), "predict", workspace, memory, check
-                )
-                model = ModelReader(job, hosts, unit.subgrids)
+                means = self._exclusive_workspace(job), job.sample_bytes, check, job.terms
+                unit = Unit(job.layout, _pop_samplings(samplings), "predict", *means)
+                model = ModelReader(job, hosts, unit.model_subgrids)
                 indices = list(map(chunk_index, chunks))
                 writer = UnitWriter(self._behind, partial(_predicted_key, job, indices[0]))
                 arrays = unit.predict(model.images(), turn.waiting()(writer.next_chunk_array))
@@ -292,7 +290,11 @@ class Gridder(WorkerActor[_State]):
                     if self._store.remote:
                         _pack_last_chunk(writer, values, cycles, operation.accuracy)
                 writer.flush()
-                spent, tally, subgrids = turn.spent(model.waited), unit.tally, len(unit.subgrids)
+                spent, tally, subgrids = (
+                    turn.spent(model.waited),
+                    unit.tally,
+                    len(unit.model_subgrids),
+                )
                 del unit, arrays  # the next unit needs its memory
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
             index_key = _predicted_key(job, indices[0], "indices")

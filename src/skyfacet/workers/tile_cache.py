@@ -15,7 +15,7 @@ from skyfacet.store import Ref
 
 
 class CacheKey(NamedTuple):
-    """The key of a cached tile: its run, its facet, and whether it is the model or the residual.
+    """The key of a cached tile: its run, its facet, and which plane of model or residual it is.
 
     The run's plan has memory for it wherever the facet is resident.
     """
@@ -23,6 +23,7 @@ class CacheKey(NamedTuple):
     run: str
     facet: int
     cached_as: CachedAs
+    plane: int = 0
 
 
 class TileCache:
@@ -33,11 +34,13 @@ class TileCache:
         self._ended: deque[str] = deque(maxlen=1000)  # a cancelled run may still finish a facet
         self._lock = threading.Lock()
 
-    def keep(self, job: Job, facet: int, cached_as: CachedAs | None, tile: Tile) -> None:
+    def keep(
+        self, job: Job, facet: int, cached_as: CachedAs | None, tile: Tile, plane: int = 0
+    ) -> None:
         """Cache a facet's new tile in place of its last, if the run has cleaning still to do."""
         with self._lock:
             if job.caches_tiles and cached_as and job.run not in self._ended:
-                self._tiles[CacheKey(job.run, facet, cached_as)] = tile
+                self._tiles[CacheKey(job.run, facet, cached_as, plane)] = tile
 
     def forget(self, run: str) -> None:
         """Drop the cached tiles of a run that has ended."""

@@ -8,10 +8,18 @@ from typing import Any, Literal, TypeVar
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.operations.base import ContributionMessage, Gridding, Job, SubgridImages, Visibilities
+from skyfacet.operations.base import (
+    ContributionMessage,
+    Gridding,
+    Job,
+    Reduce,
+    SubgridImages,
+    Visibilities,
+)
 from skyfacet.scheduler.messages import FacetIncarnation, Worker
 from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
+from skyfacet.transform.sub_bands import SubBandUnit
 from skyfacet.workers.model_reader import ModelReader
 from skyfacet.workers.peers import MESSAGE_BYTES
 
@@ -41,17 +49,23 @@ class GridderUnit:
         return value
 
     def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
-        transform = self._transform
-        model = ModelReader(self.job, self.hosts, transform.subgrids)
+        whole = self._transform
+        transform = whole.model if isinstance(whole, SubBandUnit) else whole
+        assert transform
+        model = ModelReader(self.job, self.hosts, transform.model_subgrids)
         for predicted, chunk in zip(transform.predict(model.images()), self.chunks, strict=True):
             self.awaiting_facets = model.waited
             yield chunk, predicted
 
     @cached_property
-    def _transform(self) -> Unit:
-        layout, memory = self.job.layout, self.job.sample_bytes
+    def _transform(self) -> Unit | SubBandUnit:
+        job, operation = self.job, self.job.operation
+        assert isinstance(operation, Reduce)
+        means = self.workspace, job.sample_bytes, self.check, job.terms
+        if edges := operation.band_edges:
+            return SubBandUnit(job.layout, self.samplings, edges, bool(self.hosts), *means)
         direction: Literal["both", "invert"] = "both" if self.hosts else "invert"
-        return Unit(layout, self.samplings, direction, self.workspace, memory, self.check)
+        return Unit(job.layout, self.samplings, direction, *means)
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         images = self._transform.invert(chunks)

@@ -63,7 +63,7 @@ class StepOutcome:
 
     @property
     def stored_bytes(self) -> int:
-        freed = PIXEL_BYTES * self.data.pixels if self.expired else 0
+        freed = PIXEL_BYTES * self.data.pixels * self.operation.planes if self.expired else 0
         return self.operation.result_bytes(self.data) - freed
 
 

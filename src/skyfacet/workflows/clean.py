@@ -30,6 +30,7 @@ class Clean(Workflow):
     mask: Input | None = None
     model: Input | None = None  # to begin with
     gains: Input | None = None
+    band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that minor cycles join
 
     def steps(self, history: StepHistory) -> None:
         cleaner = Cleaner(self, history)
@@ -39,7 +40,8 @@ class Clean(Workflow):
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         roles = {"model": "model", "image": "residual"}
-        return {
+        aliases = {"alpha": f"image:{len(self.band_edges)}"} if self.band_edges else {}
+        return aliases | {
             roles[each.kind]: each.name
             for each in history.kept_finished_steps
             if each.kind in roles
@@ -135,7 +137,8 @@ class Cleaner:
         return self.history.run(name, operation, data, series, chance)
 
     def make_psf(self, name: str, data: Dataset, gains: Input | None, series: str = "") -> None:
-        psf = Psf(weighting=self.settings.weighting, density=self.density, gains=gains)
+        weighting, edges = self.settings.weighting, self.settings.band_edges
+        psf = Psf(weighting=weighting, density=self.density, gains=gains, band_edges=edges)
         self.psfs[data.thin] = self.run(name, psf, data, series)
 
     def update_psf(self, series: str | None) -> None:
@@ -145,7 +148,7 @@ class Cleaner:
         """Return the operation that images these data, with the present model and gains."""
         weighting, psf = self.settings.weighting, self.psfs[data.thin].result
         invert = Invert(weighting=weighting, density=self.density, gains=self.gains, psf=psf)
-        return invert_or_residual(self.model, invert)
+        return invert_or_residual(self.model, replace(invert, band_edges=self.settings.band_edges))
 
     def minor_cycle(
         self, label: str, cleaning: Cleaning, series: str, chance: float, lag: int = 0
@@ -207,7 +210,8 @@ class Cleaner:
 
     def _survey_of_residual(self) -> dict:
         residual, psf = self.residual.result, self.psfs[self.residual.data.thin].result
-        return {"residual": residual, "psf": psf, "model": self.model, "mask": self.settings.mask}
+        images = {"residual": residual, "psf": psf, "model": self.model, "mask": self.settings.mask}
+        return images | {"band_edges": self.settings.band_edges}
 
     def _cleaning_dataset(self) -> Dataset:
         return replace(self.residual.data, plan=self.settings.cleaning_plan)

@@ -3,6 +3,7 @@
 A pass is a thin shell, which carries out what its schedule decides. None knows any operation.
 """
 
+from dataclasses import replace
 from typing import Any
 
 from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
@@ -49,9 +50,10 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         if isinstance(operation, Rewrite):
             return RewritePass(context, fenced, job, schedule, runs)
         served = await retry_until_available(operation.model.image, store)
-        return MapPass(context, fenced, job, schedule, served)
+        return MapPass(context, fenced, replace(job, terms=served.terms), schedule, served)
     assert isinstance(operation, Reduce)
     model = await retry_until_available(operation.model.image, store) if operation.model else None
+    job = replace(job, terms=model.terms if model else None)
     reduce, observation = ReducePass(context, fenced, job, plan, model), job.observation
     if store.remote and not observation.streamed:
         await reduce.follow(context.locality.holders(observation.id, observation.accepted.chunks))

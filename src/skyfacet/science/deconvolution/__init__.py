@@ -1,16 +1,22 @@
 """The settings of CLEAN, and the threshold that all facets share in a round of minor cycles."""
 
 import math
-from collections.abc import Sequence
+from bisect import bisect
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from statistics import median
 from typing import Annotated
 
 from skyfacet.data.options import Option
 from skyfacet.data.quantities import flux
+from skyfacet.data.spectra import MAX_SUB_BANDS, even_band_edges
 from skyfacet.errors import BadInputError
 
 MAX_MAJOR_CYCLES = 30
+MAX_FITTED_TERMS = 8
+
+_WIDTHS_FOR_MORE_TERMS = (0.04, 0.15, 0.35, 0.7)
+"""The widths of a band, over its centre, from which a model gets 2, 3, 4 and 5 terms."""
 
 SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
@@ -37,6 +43,13 @@ class Cleaning:
     ] = None
     multiscale: Annotated[bool, Option("Clean with extended components.")] = False
     negative: Annotated[bool, Option("Allow negative components.")] = True
+    spectral_terms: Annotated[
+        int | None,
+        Option("Terms of the model's polynomial in frequency; 1 is flat. Default: by the band."),
+    ] = None
+    sub_bands: Annotated[
+        int | None, Option("Sub-bands to fit those terms to. Default: twice the terms.")
+    ] = None
     afresh: bool = False  # each round puts the model back and finds it again, without its mistakes
 
     def __post_init__(self) -> None:
@@ -49,6 +62,35 @@ class Cleaning:
             raise BadInputError("Give a gain and an mgain above 0 and no more than 1.")
         if not all(math.isfinite(level) and level >= 0 for level in levels):
             raise BadInputError("Give thresholds of 0 or more.")
+        if self.spectral_terms is not None and not 1 <= self.spectral_terms <= MAX_FITTED_TERMS:
+            raise BadInputError(f"Ask for 1 to {MAX_FITTED_TERMS} terms with --spectral-terms.")
+        least = self.spectral_terms or 1
+        if self.sub_bands is not None and not least <= self.sub_bands <= MAX_SUB_BANDS:
+            raise BadInputError(f"Ask for {least} to {MAX_SUB_BANDS} sub-bands with --sub-bands.")
+
+    def terms_for(self, frequencies: Sequence[float]) -> int:
+        """Return how many terms to fit in the band between the ends of these ascending frequencies.
+
+        There are none if no sub-bands are imaged, and the model is then flat.
+        """
+        if len(frequencies) < 2:
+            return 1
+        low, high = frequencies[0], frequencies[-1]
+        by_width = 1 + bisect(_WIDTHS_FOR_MORE_TERMS, 2 * (high - low) / (high + low))
+        return self.spectral_terms or min(by_width, self.sub_bands or by_width)
+
+
+def choose_band_edges(
+    cleanings: Sequence[Cleaning], channels: Iterable[float]
+) -> tuple[float, ...]:
+    """Choose the edges in Hz of the sub-bands that serve all these settings, or none for one band.
+
+    `channels` are the frequencies of the data, in Hz.
+    """
+    frequencies = sorted(set(channels))
+    terms = max(each.terms_for(frequencies) for each in cleanings)
+    asked = [each.sub_bands for each in cleanings if each.sub_bands]
+    return even_band_edges(frequencies, max(asked, default=2 * terms if terms > 1 else 1))
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from itertools import pairwise, product
 from operator import or_
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -92,6 +93,14 @@ def psf_spike_height(image: ImageGeometry) -> float:
     return _DAMPING_PER_RADIAN * image.size * image.pixel
 
 
+class SpectralFit(NamedTuple):
+    """The polynomial that radler fits to each component's fluxes in joined sub-bands."""
+
+    frequencies: NDArray[np.float64]  # [band], Hz
+    weights: NDArray[np.float64]  # [band]
+    terms: int
+
+
 @dataclass(frozen=True)
 class BoxImages:
     """The residual, model and mask of one box that is being cleaned, with its margin."""
@@ -101,6 +110,11 @@ class BoxImages:
     model: Pixels
     mask: NDArray[np.bool_] | None  # the user's
     beam: float  # its width, in pixels
+
+    @property
+    def components(self) -> Pixels:
+        """The model in the form in which `clean` returns what is to be added to it."""
+        return self.model
 
     @cached_property
     def noise(self) -> float:
@@ -146,8 +160,7 @@ class BoxImages:
             orders = replace(orders, iterations=0)
         if change is None:
             return self._run_minor_cycles(psf, cleaning, orders)
-        model, residual = self.model + change, self.residual - _convolve_with_psf(change, psf)
-        scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
+        scene, own = self._with_components(change, psf), change[..., *self.box.inner]
         found, iterations, reached = scene._run_minor_cycles(psf, cleaning, orders)
         return found + own, max(iterations, int(own.any())), reached
 
@@ -158,12 +171,16 @@ class BoxImages:
         """
         if not (orders.refits and orders.iterations):
             return None
-        points = list(refit_bright_points(self.model, self.residual, psf, self.mask, orders.noise))
-        if not points or far_sidelobe(psf) > _SPARSE:
+        whole = self._whole_band_psf(psf)
+        points = list(
+            refit_bright_points(self.model, self.residual, whole, self.mask, orders.noise)
+        )
+        if not points or far_sidelobe(whole) > _SPARSE:
             return None
-        change = np.zeros_like(self.model)
+        change = np.zeros_like(self.components)
         for patch, point in points:
-            change[patch] = point - self.model[patch]
+            refitted = self._point_components(patch, point, psf)
+            change[..., *patch] = refitted - self.components[..., *patch]
         return change
 
     def _run_minor_cycles(
@@ -176,22 +193,41 @@ class BoxImages:
             allowed &= True if self.mask is None else self.mask
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:
-            return np.zeros_like(self.model[inner]), 0, True
-        image = (
-            self.residual + _convolve_with_psf(self.model, psf)
-            if cleaning.afresh
-            else self.residual
-        )
-        found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
-        own = float(np.abs(found[inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
+            return np.zeros_like(self.components[..., *inner]), 0, True
+        found, iterations = self._find_components(allowed, psf, cleaning, orders)
+        own = float(np.abs(found[..., *inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
         reached = iterations < orders.iterations
         if cleaning.afresh:  # half a new model would be worse than the old one
-            found = found - self.model if reached else np.zeros_like(found)
-        return found[inner], math.ceil(own * iterations), reached
+            found = found - self.components if reached else np.zeros_like(found)
+        return found[..., *inner], math.ceil(own * iterations), reached
 
     def _masked_heights(self, negative: bool) -> Pixels:
         heights = np.abs(self.residual) if negative else self.residual
         return heights if self.mask is None else heights * self.mask
+
+    # What differs when sub-bands are joined
+
+    def _whole_band_psf(self, psf: Pixels) -> Pixels:
+        return psf
+
+    def _with_components(self, change: Pixels, psf: Pixels) -> Self:
+        residual = self.residual - convolve_with_psf(change, psf)
+        return replace(self, model=self.model + change, residual=residual)
+
+    def _point_components(self, patch: Region, point: NDArray[np.floating], psf: Pixels) -> Pixels:
+        return point.astype(np.float32)
+
+    def _find_components(
+        self,
+        allowed: NDArray[np.bool_] | None,
+        psf: Pixels,
+        cleaning: Cleaning,
+        orders: MinorCycleLimits,
+    ) -> tuple[Pixels, int]:
+        image = self.residual
+        if cleaning.afresh:
+            image = image + convolve_with_psf(self.model, psf)
+        return deconvolve(image, allowed, psf, self.beam, cleaning, orders)
 
 
 def _median(pixels: Pixels) -> float:
@@ -214,7 +250,7 @@ def _dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
     return reduce(or_, (tall[:, shift : shift + mask.shape[1]] for shift in shifts))
 
 
-def _convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
+def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     """Convolve a model with the PSF, which gives what minor cycles subtract from the residual."""
     half = len(psf) // 2
     shape = [fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
@@ -223,26 +259,31 @@ def _convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     return fft.irfft2(spectrum, shape)[half : half + model.shape[0], half : half + model.shape[1]]
 
 
-def _deconvolve(
+def deconvolve(
     residual: Pixels,
     mask: NDArray[np.bool_] | None,
     psf: Pixels,
     beam: float,
     cleaning: Cleaning,
     orders: MinorCycleLimits,
+    fit: SpectralFit | None = None,
 ) -> tuple[Pixels, int]:
     """Run radler's minor cycles, and return the components and the number of iterations.
 
     radler wants a PSF of the image's size, so the box is padded to the PSF's, and masked.
+    With `fit`, the residual, the PSF and the components are [band, y, x].
     """
     import radler
     from astropy.io import fits
 
-    padding = [(0, len(psf) - side) for side in residual.shape]
-    allowed = np.pad(np.ones(residual.shape, bool) if mask is None else mask, padding)
-    padded, found = np.pad(residual, padding), np.zeros_like(psf)
+    side, (height, width) = psf.shape[-1], residual.shape[-2:]
+    allowed, padded, found = np.zeros((side, side), bool), np.zeros_like(psf), np.zeros_like(psf)
+    allowed[:height, :width], padded[..., :height, :width] = (
+        True if mask is None else mask,
+        residual,
+    )
     settings = radler.Settings()
-    settings.trimmed_image_width = settings.trimmed_image_height = len(psf)
+    settings.trimmed_image_width = settings.trimmed_image_height = side
     settings.pixel_scale.x = settings.pixel_scale.y = pixel = 1e-6  # only beam / pixel matters
     settings.thread_count = 1
     settings.minor_iteration_count = orders.iterations
@@ -251,17 +292,22 @@ def _deconvolve(
     settings.allow_negative_components = cleaning.negative
     if cleaning.multiscale:
         settings.algorithm_type = radler.AlgorithmType.multiscale
-        settings.multiscale.scale_list = _multiscale_sizes(beam, len(psf))
+        settings.multiscale.scale_list = _multiscale_sizes(beam, side)
         settings.multiscale.convolution_padding = _PADDING
+    bands = {}
+    if fit:
+        settings.spectral_fitting.mode = radler.SpectralFittingMode.polynomial
+        settings.spectral_fitting.terms = fit.terms
+        bands = {"frequencies": np.c_[fit.frequencies, fit.frequencies], "weights": fit.weights}
     with TemporaryDirectory() as scratch:
         if not allowed.all():  # it takes a mask only as a file
             settings.fits_mask = str(Path(scratch, "mask.fits"))
             axes = {"CTYPE1": "RA---SIN", "CTYPE2": "DEC--SIN", "CDELT1": -1e-4, "CDELT2": 1e-4}
             axes |= {"CRVAL1": 0.0, "CRVAL2": 0.0, "CRPIX1": 1.0, "CRPIX2": 1.0}
             fits.writeto(settings.fits_mask, allowed.astype(np.uint8), fits.Header(axes))
-        cleaner = radler.Radler(settings, psf, padded, found, beam * pixel)
+        cleaner = radler.Radler(settings, psf, padded, found, beam * pixel, **bands)
         cleaner.perform(0)
-    return found[: residual.shape[0], : residual.shape[1]], cleaner.iteration_number
+    return found[..., :height, :width], cleaner.iteration_number
 
 
 def _multiscale_sizes(beam: float, side: int) -> list[float]:

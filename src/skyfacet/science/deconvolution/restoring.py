@@ -8,8 +8,10 @@ from numpy.typing import NDArray
 from scipy import fft, ndimage
 
 from skyfacet.data.sky import HALF_POWER, Beam
+from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, BoxImages, Pixels, Region
 from skyfacet.science.deconvolution.sources import SOURCE
+from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 
 FAINTEST_SOURCE = 5.0
@@ -31,12 +33,40 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
     beam.
     """
-    restored, kernel = scene.residual.copy(), beam_pixels(beam, pixel)
+    return _add_convolved(scene.residual.copy(), scene.model, beam_pixels(beam, pixel))
+
+
+def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float) -> Pixels:
+    """Return one sub-band's restored image of a box, in Jy/beam."""
+    model = mix(scene.spectra.in_bands[band], scene.terms)
+    return _add_convolved(scene.residuals[band].copy(), model, beam_pixels(beam, pixel))
+
+
+def index_map(
+    scene: JoinedBoxImages, restored: Pixels, beam: Beam, pixel: float, noise: float
+) -> Pixels:
+    """Return a box's spectral indices at the model's reference frequency, or NaN where too faint.
+
+    They are fitted to the sub-bands as restored with one beam, that of the whole band.
+    """
+    spectra, bright = scene.spectra, restored > FAINTEST_INDEX * noise
+    out = np.full(restored.shape, np.nan, np.float32)
+    if len(spectra.bands) > 1 and bright.any():
+        kernel = beam_pixels(beam, pixel)
+        terms = [_add_convolved(np.zeros_like(each), each, kernel)[bright] for each in scene.terms]
+        brightness = scene.residuals[:, bright] + spectra.in_bands @ terms
+        frequencies = np.array([band.frequency for band in spectra.bands])
+        reference = spectra.terms.reference
+        out[bright] = spectral_indices(brightness, frequencies, spectra.shares, reference, noise)
+    return out
+
+
+def _add_convolved(restored: Pixels, model: Pixels, kernel: NDArray[np.float64]) -> Pixels:
     reach = len(kernel) // 2
-    for patch in _regions_with_components(scene.model, reach):
-        height, width = scene.model[patch].shape
+    for patch in _regions_with_components(model, reach):
+        height, width = model[patch].shape
         shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
-        spectrum = fft.rfft2(scene.model[patch].astype(np.float64), shape)
+        spectrum = fft.rfft2(model[patch].astype(np.float64), shape)
         spectrum *= fft.rfft2(kernel, shape)
         restored[patch] += fft.irfft2(spectrum, shape)[reach:, reach:][:height, :width]
     return restored
@@ -56,11 +86,13 @@ def _regions_with_components(model: Pixels, reach: int) -> Iterator[Region]:
         yield from ((rows, columns) for columns in runs(model[rows].T))
 
 
-def find_sources(scene: BoxImages, restored: Pixels, noise: float) -> NDArray[np.void]:
+def find_sources(
+    scene: BoxImages, restored: Pixels, noise: float, indices: Pixels | None = None
+) -> NDArray[np.void]:
     """Find the sources in a box, by joining components within about a beam of each other.
 
     A source belongs to the box whose core has its peak. Its flux is that of its components, and
-    what cleaning has left at that peak.
+    what cleaning has left at that peak. Its spectral index is that of `indices` there.
     """
     islands, _ = ndimage.label(
         ndimage.maximum_filter(scene.model_above_noise_mask, int(scene.beam / 2) * 2 + 1)
@@ -82,7 +114,8 @@ def find_sources(scene: BoxImages, restored: Pixels, noise: float) -> NDArray[np
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
             width = math.sqrt(2 * HALF_POWER * max(variance, 0))
-            found.append((*(middle + corner), flux, heights[top], width))
+            index = np.nan if indices is None else indices[tuple(places[top])]
+            found.append((*(middle + corner), flux, heights[top], width, index))
     return np.array(found, SOURCE)
 
 

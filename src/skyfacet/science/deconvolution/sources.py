@@ -9,5 +9,6 @@ SOURCE = np.dtype(
         ("flux", "<f4"),  # Jy
         ("peak", "<f4"),  # in the restored image, Jy/beam
         ("width", "<f4"),  # of a round Gaussian with its components' spread: FWHM, in pixels
+        ("spectral_index", "<f4"),  # at its peak; NaN if it is too faint, or the model is flat
     ]
 )

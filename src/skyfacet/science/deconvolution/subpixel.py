@@ -33,14 +33,19 @@ def refit_bright_points(
     """
     if len(psf) // 2 <= 2 * _REACH:
         return
-    offsets = np.arange(2 * _REACH + 1)
-    lags = len(psf) // 2 + offsets[:, None] - offsets
-    response = psf[lags[:, None, :, None], lags[None, :, None, :]].astype(np.float64)
+    response = patch_response(psf)
     for patch in _bright_patches(model, FAINTEST * noise):
         if mask is None or mask[patch].all():
             point = _better_point(model[patch], residual[patch], response)
             if point is not None:
                 yield patch, point
+
+
+def patch_response(psf: Floats) -> NDArray[np.float64]:
+    """Return the PSF within one patch, as [y, x] of the image by [y, x] of a component."""
+    offsets = np.arange(2 * _REACH + 1)
+    lags = len(psf) // 2 + offsets[:, None] - offsets
+    return psf[lags[:, None, :, None], lags[None, :, None, :]].astype(np.float64)
 
 
 def _bright_patches(model: Floats, level: float) -> Iterator[Patch]:

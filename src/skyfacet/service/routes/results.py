@@ -38,7 +38,7 @@ def step_named(context: Context, id: str, product: str) -> str:
 
 def unexpired_manifest(context: Context, id: str, product: str) -> Manifest:
     run = context.runs.get(id)
-    if product in run.agenda.expired:
+    if product.partition(":")[0] in run.agenda.expired:
         raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
     return context.runs.manifest(run, product)
 
@@ -81,7 +81,8 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
     Tiles go row by row.
     """
     image = unexpired_manifest(context, id, product).image
-    ref = image.tiles[index] if image and index < len(image.tiles) else None
+    tiles = image.plane(0).tiles if image else ()
+    ref = tiles[index] if index < len(tiles) else None
     if ref is None:
         raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")
 
@@ -97,7 +98,7 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
     """Download the sources that were found on one tile of the restored image.
 
     Each is packed little-endian: float64 y and x in pixels, then float32 flux in Jy, peak in
-    Jy/beam and width in pixels.
+    Jy/beam, width in pixels and spectral index.
     """
     lists = context.runs.manifest(context.runs.get(id)).sources
     if facet >= len(lists):

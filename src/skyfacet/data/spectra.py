@@ -1,0 +1,144 @@
+"""The frequency axis of images: a model's polynomial in frequency, and an image's sub-bands."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Self
+
+import numpy as np
+from numpy.polynomial import polynomial
+from numpy.typing import ArrayLike, NDArray
+
+from skyfacet.data.sky import Beam
+from skyfacet.errors import BadInputError
+
+MAX_TERMS = 16
+MAX_SUB_BANDS = 32
+
+MOMENTS = 6
+"""How many moments of frequency describe a sub-band's weights, counting their sum as the first."""
+
+
+@dataclass(frozen=True)
+class TaylorTerms:
+    """The form of a model's spectrum: I(f) = sum over k of M[k] (f / reference - 1)^k.
+
+    This is the ordinary polynomial of WSClean's source lists. Each M[k] is an image in Jy/pixel.
+    """
+
+    reference: float  # Hz
+    count: int
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.count <= MAX_TERMS:
+            raise BadInputError(f"Give a model's spectrum 1 to {MAX_TERMS} terms.")
+        if not 0 < self.reference < math.inf:
+            raise BadInputError("Give a model's reference frequency as a positive number of hertz.")
+
+    def powers(self, frequencies: ArrayLike) -> NDArray[np.float64]:
+        """Return the factor of each term at these frequencies in Hz, as [term, channel]."""
+        offsets = np.asarray(frequencies, float) / self.reference - 1
+        return np.vander(offsets, self.count, increasing=True).T
+
+    def mean_powers(self, bands: Sequence["ImagedBand"]) -> NDArray[np.float64]:
+        """Return the mean of each term's factor over each band's weights, as [band, term]."""
+        moments = np.array([band.moments for band in bands])
+        out = np.empty((len(bands), self.count))
+        for row, band, own in zip(out, bands, moments, strict=True):
+            ratio = band.middle / self.reference
+            for term in range(self.count):
+                coefficients = polynomial.polypow([ratio - 1, ratio], term)[:MOMENTS]
+                row[term] = coefficients @ own[: len(coefficients)]
+        return out
+
+    def conversion_to(self, other: "TaylorTerms") -> NDArray[np.float64]:
+        """Return the matrix that gives the same spectrum in other terms, as [other's, own].
+
+        If those are fewer, the highest powers are dropped.
+        """
+        ratio, size = other.reference / self.reference, max(self.count, other.count)
+        out = np.zeros((size, self.count))
+        for term in range(self.count):
+            out[: term + 1, term] = polynomial.polypow([ratio - 1, ratio], term)
+        return out[: other.count]
+
+
+@dataclass(frozen=True)
+class ImagedBand:
+    """One sub-band of an image, and how the imaging weights are spread over its frequencies."""
+
+    low: float  # Hz
+    high: float
+    weight: float  # the sum of the imaging weights
+    moments: tuple[float, ...]  # the means of (f / middle - 1)^k by those weights, from k = 0
+    beam: Beam | None = None  # if it has been restored
+
+    @classmethod
+    def even(cls, middle: float, width: float) -> Self:
+        """Return a band whose weights are spread evenly over its frequencies."""
+        moments = ((width / middle / 2) ** k / (k + 1) * (k % 2 == 0) for k in range(MOMENTS))
+        return cls(middle - width / 2, middle + width / 2, 1.0, tuple(moments))
+
+    @property
+    def middle(self) -> float:
+        return (self.low + self.high) / 2
+
+    @property
+    def frequency(self) -> float:
+        """The mean frequency by the imaging weights, in Hz."""
+        return self.middle * (1 + self.moments[1])
+
+
+def imaged_bands(edges: Sequence[float], sums: Sequence[float]) -> tuple[ImagedBand, ...]:
+    """Describe the sub-bands between `edges`, given the `band_sums` of a pass's tally."""
+    rows = np.reshape(sums, (-1, MOMENTS)) if sums else np.zeros((len(edges) - 1, MOMENTS))
+    bands = []
+    for (low, high), row in zip(pairwise(edges), rows, strict=True):
+        moments = row / row[0] if row[0] else np.eye(MOMENTS)[0]
+        bands.append(ImagedBand(low, high, float(row[0]), tuple(moments.tolist())))
+    return tuple(bands)
+
+
+def weight_shares(bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
+    """Return each sub-band's share of the whole band's weight, or zeros if there is none."""
+    weights = np.array([band.weight for band in bands])
+    return weights / (weights.sum() or 1)
+
+
+def band_of(edges: Sequence[float], frequencies: NDArray[np.float64]) -> NDArray[np.intp]:
+    """Return the sub-band of each frequency. One beyond the outer edges joins the nearest."""
+    return np.searchsorted(edges[1:-1], frequencies, side="right")
+
+
+def even_band_edges(frequencies: ArrayLike, count: int) -> tuple[float, ...]:
+    """Divide channels into at most `count` sub-bands, each with nearly as many as the others.
+
+    Args:
+        frequencies: [channel], Hz, in any order. Those that repeat count once.
+        count: How many sub-bands are wanted.
+
+    Returns:
+        The edges in Hz, ascending, or none if there would be only one sub-band. Inner edges lie
+        halfway between two channels.
+    """
+    channels = np.unique(np.asarray(frequencies, float))
+    groups = np.array_split(channels, max(min(count, len(channels)), 1))
+    inner = [float(below[-1] + above[0]) / 2 for below, above in pairwise(groups)]
+    return (float(channels[0]), *inner, float(channels[-1])) if inner else ()
+
+
+def fit_terms(
+    planes: NDArray[np.floating], frequencies: ArrayLike, terms: TaylorTerms
+) -> NDArray[np.float64]:
+    """Fit a polynomial in frequency to every pixel, by least squares.
+
+    Args:
+        planes: [plane, ...], the model at each frequency.
+        frequencies: [plane], Hz.
+        terms: The form to fit. With as many terms as planes, the fit passes through them all.
+
+    Returns:
+        [term, ...], in the planes' unit.
+    """
+    return np.tensordot(np.linalg.pinv(terms.powers(frequencies).T), planes, 1)

@@ -1,0 +1,47 @@
+"""The spectral index of each bright pixel, from its brightness in several sub-bands."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+FAINTEST_INDEX = 10.0
+"""The least brightness, in sigmas, at which a pixel gets an index. Over a band of 2 to 1 the error
+there is about 0.5."""
+
+_ROUNDS = 8
+_LARGEST_STEP = 1.0
+_CURVATURE_RANGE = 1.0  # a prior, which matters only if the sub-bands lie in two tight groups
+_PRECISION = 1e-3  # of a bright pixel, which even a high signal to noise does not better
+
+
+def spectral_indices(
+    brightness: NDArray[np.floating],
+    frequencies: NDArray[np.float64],
+    shares: NDArray[np.float64],
+    reference: float,
+    noise: float,
+) -> NDArray[np.float64]:
+    """Fit S = S0 exp(alpha t + beta t^2), with t = ln(f / reference), and return alpha.
+
+    The fit is by least squares on S itself, since a logarithm would bias faint pixels.
+
+    Args:
+        brightness: [band, pixel], Jy/beam, all with one beam. Each pixel's mean must be positive.
+        frequencies: [band], Hz. There must be two or more.
+        shares: [band], each one's share of the weight.
+        reference: The frequency in Hz at which the index is wanted.
+        noise: Of the whole band's image, Jy/beam.
+
+    Returns:
+        [pixel].
+    """
+    design = np.vander(np.log(frequencies / reference), 3, increasing=True)  # [band, parameter]
+    means = shares @ brightness
+    data, fit = (brightness / means).T, np.zeros((len(means), 3))
+    prior = np.zeros((len(means), 3, 3)) + 1e-12 * np.eye(3)
+    prior[:, 2, 2] = (np.hypot(noise / means, _PRECISION) / _CURVATURE_RANGE) ** 2
+    for _ in range(_ROUNDS):
+        model = np.exp(fit @ design.T)
+        normal = np.einsum("pb,bi,bj->pij", shares * model**2, design, design) + prior
+        slope = (shares * model * (data - model)) @ design - np.einsum("pij,pj->pi", prior, fit)
+        fit += np.linalg.solve(normal, slope[..., None])[..., 0].clip(-_LARGEST_STEP, _LARGEST_STEP)
+    return fit[:, 1]

@@ -1,0 +1,156 @@
+"""A work unit that is gridded into several sub-bands, each visibility into its own alone.
+
+Chunks are cut at the sub-bands' edges, and each sub-band's pieces make a `Unit` of their own. A
+model is degridded for whole chunks, by one more unit, since it is smooth across the edges.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
+from fractions import Fraction
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.spectra import MOMENTS, TaylorTerms, band_of
+from skyfacet.transform.layout import Layout, Subgrid
+from skyfacet.transform.towers import Image, Workspace
+from skyfacet.transform.units import DEFAULT_MEMORY, Unit
+
+SUB_BAND_STORES = 2
+"""All the sub-bands together are given as much of a unit's memory as this many terms of a model."""
+
+Channels = slice | NDArray[np.intp]
+
+
+class SubBandUnit:
+    """A work unit whose `invert` makes subgrid images for each sub-band that its chunks reach.
+
+    Args:
+        layout: The grid of the pass.
+        samplings: The coordinates of every chunk.
+        edges: Of the sub-bands, in Hz, ascending.
+        predicts: Whether `model` will be used.
+        workspace: Memory to reuse from earlier units.
+        memory: The most bytes to hold in lattices and waiting samples, as for a `Unit`.
+        check: Called between long steps. It may raise, to give the unit up.
+        terms: The form of the model's spectrum, if it has one.
+
+    Attributes:
+        model: The unit that degrids the model, if `predicts`.
+        subgrids: The subgrids that the samples fill, each with its sub-band as `image_plane`.
+        tally: What `invert` has counted, with each sub-band's sums of weights.
+    """
+
+    def __init__(
+        self,
+        layout: Layout,
+        samplings: Sequence[Sampling],
+        edges: Sequence[float],
+        predicts: bool = False,
+        workspace: Workspace | None = None,
+        memory: int = DEFAULT_MEMORY,
+        check: Callable[[], None] = lambda: None,
+        terms: TaylorTerms | None = None,
+    ) -> None:
+        self._edges, self._pixel, self.tally = edges, layout.image.pixel, Tally()
+        workspace, self.model = workspace or Workspace(), None
+        if predicts:
+            count = terms.count if terms else 1
+            share = memory * count // (count + SUB_BAND_STORES)
+            self.model = Unit(layout, samplings, "subtract", workspace, share, check, terms)
+            workspace = workspace.beyond(self.model.store_bytes)
+            memory -= min(share, self.model.store_bytes)
+
+        self._cuts = [list(_channels_by_band(edges, each.frequencies)) for each in samplings]
+        pieces: dict[int, list[Sampling]] = {}
+        for sampling, cuts in zip(samplings, self._cuts, strict=True):
+            for band, channels in cuts:
+                pieces.setdefault(band, []).append(_piece_of_sampling(sampling, channels))
+        sizes = {band: sum(np.prod(x.shape).item() for x in own) for band, own in pieces.items()}
+        self._units: dict[int, Unit] = {}
+        for band in sorted(pieces):  # what one does not need is left for the others
+            share = memory * sizes[band] // sum(sizes.values())
+            unit = self._units[band] = Unit(layout, pieces[band], "invert", workspace, share, check)
+            workspace = workspace.beyond(unit.store_bytes)
+            memory -= min(share, unit.store_bytes)
+            del sizes[band]
+        self.subgrids: list[Subgrid] = [
+            replace(subgrid, image_plane=band)
+            for band, unit in self._units.items()
+            for subgrid in unit.subgrids
+        ]
+
+    def invert(self, chunks: Iterable[Chunk]) -> list[Image]:
+        """Grid the chunks, which come in the order of the samplings, and are not kept.
+
+        Returns:
+            The [y, x] image of each subgrid.
+        """
+        sums, tally = np.zeros((len(self._edges) - 1, MOMENTS)), Tally()
+        for unit in self._units.values():
+            unit.begin_invert()
+        for chunk, cuts in zip(chunks, self._cuts, strict=True):
+            tally += chunk.tally
+            weights = _channel_weights(chunk, self._pixel)
+            for band, channels in cuts:
+                self._units[band].add(_piece_of_chunk(chunk, channels))
+                middle = (self._edges[band] + self._edges[band + 1]) / 2
+                offsets = chunk.sampling.frequencies[channels] / middle - 1
+                sums[band] += weights[channels] @ np.vander(offsets, MOMENTS, increasing=True)
+        images = [image for unit in self._units.values() for image in unit.finish_invert()]
+
+        gridded, off_grid = Fraction(0), 0
+        for band, unit in self._units.items():
+            # The moments were summed in single precision, too coarse to divide an image by.
+            weight = float(unit.tally.gridded_weight)
+            sums[band] *= weight / (sums[band, 0] or 1)
+            sums[band, 0] = weight
+            gridded, off_grid = gridded + unit.tally.gridded_weight, off_grid + unit.tally.off_grid
+        band_sums = tuple(sums.ravel().tolist())
+        self.tally = replace(tally, off_grid=off_grid, gridded_weight=gridded, band_sums=band_sums)
+        return images
+
+
+def _channels_by_band(
+    edges: Sequence[float], frequencies: NDArray[np.float64]
+) -> Iterator[tuple[int, Channels]]:
+    """Yield each sub-band that a chunk reaches, with the chunk's channels that lie in it."""
+    bands = band_of(edges, frequencies)
+    for band in np.unique(bands).tolist():
+        own = np.flatnonzero(bands == band)
+        first, stop = int(own[0]), int(own[-1]) + 1
+        yield band, slice(first, stop) if stop - first == len(own) else own
+
+
+def _piece_of_sampling(sampling: Sampling, channels: Channels) -> Sampling:
+    return replace(sampling, frequencies=sampling.frequencies[channels])
+
+
+def _piece_of_chunk(chunk: Chunk, channels: Channels) -> Chunk:
+    """Return some of a chunk's channels. The piece has no tally, as the chunk is counted whole."""
+    weights = chunk.weights[:, channels] if chunk.weights.shape[1] > 1 else chunk.weights
+    return replace(
+        chunk,
+        sampling=_piece_of_sampling(chunk.sampling, channels),
+        visibilities=chunk.visibilities[:, channels],
+        weights=weights,
+        whole=Tally(),
+    )
+
+
+def _channel_weights(chunk: Chunk, pixel: float) -> NDArray[np.float64]:
+    """Sum the weights of a chunk's samples on the grid over its rows, as [channel]."""
+    sampling, weights = chunk.sampling, chunk.weights
+    reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (pixel / SPEED_OF_LIGHT)
+    inside = reach * sampling.frequencies.max() < 0.5
+    sums = np.zeros(len(sampling.frequencies))
+    with np.errstate(over="ignore"):
+        sums += inside.astype(weights.dtype) @ weights
+    if not np.isfinite(sums).all():  # the weights are near the limit of single precision
+        sums[:] = inside.astype(np.float64) @ weights
+    if not inside.all():
+        on_grid = np.outer(reach[~inside], sampling.frequencies) < 0.5
+        sums += (on_grid * weights[~inside]).sum(axis=0, dtype=np.float64)
+    return sums

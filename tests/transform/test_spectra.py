@@ -1,0 +1,126 @@
+"""Models with a spectrum, and residuals in sub-bands, against the reference."""
+
+from dataclasses import replace
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.spectra import TaylorTerms, even_band_edges, imaged_bands
+from skyfacet.transform import (
+    FacetAccumulator,
+    FacetModel,
+    Layout,
+    Unit,
+    cut_contributions,
+    join_contributions,
+)
+from skyfacet.transform.sub_bands import SubBandUnit
+from tests.support.methods import METHODS, forced
+from tests.support.samples import BOUND, Samples, band, geometry, noise
+
+SHUFFLED = np.random.default_rng(0).permutation(band(90, 0.6))
+CASES = {
+    "wide band": Samples.scattered(geometry(128, 2), 200, band(300, 0.6), reach=0.9),
+    "narrow band": Samples.scattered(geometry(128, 2), 200, band(300, 0.02), reach=0.9),
+    "short baselines": Samples.scattered(geometry(128, 2), 200, band(200, 0.6), reach=0.02),
+    "long rays": Samples.scattered(geometry(512, 1), 30, band(1000, 0.6), reach=0.9),
+    "wide field": Samples.scattered(geometry(128, 40), 500, band(8, 0.6), w_depth=30),
+    "descending, off the grid": Samples.scattered(geometry(64, 5), 99, band(300, 0.5)[::-1], 1.5),
+    "shuffled": Samples.scattered(geometry(64, 5), 99, SHUFFLED),
+}
+
+
+def spectral_model(samples: Samples, count: int, kind: str) -> tuple[np.ndarray, TaylorTerms]:
+    """Every term matters as much as the first at the band's edge, however narrow the band."""
+    size, frequencies = samples.image.size, samples.frequencies
+    terms = TaylorTerms(float(np.mean(frequencies)), count)
+    pixels = noise(count, size, size, seed=3).real.astype(float)
+    if kind == "corner":
+        pixels *= np.pad([[1.0]], (0, size - 1))
+    return pixels / np.abs(terms.powers(frequencies)).max(axis=1)[:, None, None], terms
+
+
+def true_visibilities(samples: Samples, pixels: np.ndarray, terms: TaylorTerms) -> np.ndarray:
+    offsets = samples.frequencies / terms.reference - 1
+    where = samples.uvw, samples.frequencies
+    return sum(
+        offsets**power * reference.predict(*where, term, samples.image.pixel)
+        for power, term in enumerate(pixels)
+    )
+
+
+def degridded(layout: Layout, unit: Unit, pixels: np.ndarray):
+    models = [
+        [FacetModel(layout, i, term[layout.facet_region(i)], 99) for i in range(layout.facet_count)]
+        for term in pixels
+    ]
+    return unit.predict(
+        join_contributions(layout, s, [facet.extract([s])[0] for facet in models[s.image_plane]])
+        for s in unit.model_subgrids
+    )
+
+
+def in_pieces(chunk: Chunk) -> list[Chunk]:
+    """Two groups of rows, each in three blocks of channels that ignore the sub-bands."""
+    rows, channels = (
+        np.linspace(0, n, k).astype(int) for n, k in zip(chunk.sampling.shape, (3, 4), strict=True)
+    )
+    return [chunk.take(slice(*r), slice(*c)) for r in pairwise(rows) for c in pairwise(channels)]
+
+
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize(("count", "kind"), [(4, "dense"), (7, "corner")])
+@pytest.mark.parametrize("case", CASES)
+def test_each_channel_is_predicted_at_its_own_frequency(case, count, kind, method) -> None:
+    samples = CASES[case]
+    pixels, terms = spectral_model(samples, count, kind)
+    layout = samples.plan().layout
+    with forced(method):
+        unit = Unit(layout, [samples.chunk().sampling], "predict", terms=terms)
+        (predicted,) = degridded(layout, unit, pixels)
+    assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
+
+
+@pytest.mark.parametrize("memory", [2**30, 2**18])
+@pytest.mark.parametrize("case", CASES)
+def test_each_residual_is_gridded_into_its_own_sub_band(case: str, memory: int) -> None:
+    samples = CASES[case]
+    pixels, terms = spectral_model(samples, 3, "dense")
+    pixels /= samples.image.size
+    weights = noise(*samples.shape, seed=1).real.clip(0).astype(np.float32)
+    weights[::7] = 0
+    whole = replace(samples.chunk(), weights=weights)
+    chunks, layout = in_pieces(whole), samples.plan().layout
+    edges = even_band_edges(samples.frequencies, 4)
+
+    samplings = [replace(each.sampling, weighted_rows=each.weighted_rows) for each in chunks]
+    unit = SubBandUnit(layout, samplings, edges, True, memory=memory, terms=terms)
+    images = unit.invert(
+        replace(chunk, visibilities=chunk.visibilities - predicted)
+        for chunk, predicted in zip(chunks, degridded(layout, unit.model, pixels), strict=True)
+    )
+
+    counted = replace(unit.tally, off_grid=0, gridded_weight=0, band_sums=())
+    assert counted == sum((chunk.tally for chunk in chunks), Tally())
+    residuals = whole.visibilities - true_visibilities(samples, pixels, terms)
+    reach = np.outer(np.abs(samples.uvw[:, :2]).max(axis=1), samples.frequencies / 299_792_458)
+    on_grid = weights * (reach * samples.image.pixel < 0.5)
+    for number, found in enumerate(imaged_bands(edges, unit.tally.band_sums)):
+        own = (found.low <= samples.frequencies) & (samples.frequencies <= found.high)
+        assert found.weight == pytest.approx(on_grid[:, own].sum(dtype=float), rel=1e-12)
+        means = terms.powers(samples.frequencies[own]) @ on_grid[:, own].sum(axis=0) / found.weight
+        np.testing.assert_allclose(terms.mean_powers([found])[0], means, atol=1e-6)
+
+        image = np.empty(pixels.shape[1:])
+        for index in range(layout.facet_count):
+            facet = FacetAccumulator(layout, index, 99)
+            for subgrid, each in zip(unit.subgrids, images, strict=True):
+                if subgrid.image_plane == number:
+                    facet.add([subgrid], cut_contributions(layout, subgrid, each, [index]))
+            image[layout.facet_region(index)] = facet.finish(found.weight)
+        block = samples.uvw, samples.frequencies[own], residuals[:, own], weights[:, own]
+        true = reference.invert_blocks([block], samples.image.size, samples.image.pixel)
+        assert reference.error(image, true) <= BOUND
