@@ -173,11 +173,34 @@ def point_source_blocks(blocks: Iterable[Block]) -> Iterator[Block]:
     return ((uvw, band, np.ones_like(values), weights) for uvw, band, values, weights in blocks)
 
 
+def predict_spectral_blocks(
+    samplings: Sequence[tuple[Array, Array]],
+    terms: Array,
+    hertz: float,
+    pixel: float,
+    threads: int = 1,
+) -> list[Array]:
+    """Predict the model sum over k of terms[k] (f / hertz - 1)^k, at each channel's frequency f."""
+    totals: list[Any] = [0.0] * len(samplings)
+    for power, term in enumerate(terms):
+        for index, values in enumerate(predict_blocks(samplings, term, pixel, threads)):
+            totals[index] += values * (samplings[index][1] / hertz - 1) ** power
+    return totals
+
+
 def minus_model(
-    blocks: Sequence[Block], model: Array, pixel: float, threads: int = 1
+    blocks: Sequence[Block], model: Array, pixel: float, threads: int = 1, hertz: float = 0
 ) -> Iterator[Block]:
-    """Subtract a model's visibilities from each block, to image the residual."""
-    predictions = predict_blocks((block[:2] for block in blocks), model, pixel, threads)
+    """Subtract a model's visibilities from each block, to image the residual.
+
+    With a reference frequency, `hertz`, the model is the terms of `predict_spectral_blocks`.
+    """
+    samplings = [block[:2] for block in blocks]
+    predictions: Iterable[Array] = (
+        predict_spectral_blocks(samplings, model, hertz, pixel, threads)
+        if hertz
+        else predict_blocks(samplings, model, pixel, threads)
+    )
     for (uvw, band, values, weights), predicted in zip(blocks, predictions, strict=True):
         yield uvw, band, values - predicted, weights
 

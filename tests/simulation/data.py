@@ -13,6 +13,8 @@ from tests.faults.data import FREQUENCIES, Shape, observe
 
 SHAPE = Shape(pixels=64, chunks=16, rows=6, facets=(1, 4, 4, 9), subgrids=4)
 ANTENNAS = 6
+REFERENCE = 1.02e9
+"""The reference frequency of the model with a spectrum, in Hz."""
 DUMPS = nights.DUMPS[:2]
 CONTENTS = Contents(
     (Window(0, tuple(FREQUENCIES.tolist()), (1e6,) * len(FREQUENCIES)),),
@@ -52,15 +54,32 @@ class Observation:
         samplings = ((each.sampling.uvw, each.sampling.frequencies) for each in self._noise)
         return list(reference.predict_blocks(samplings, self.model, self.image.pixel))
 
+    @cached_property
+    def terms(self) -> np.ndarray:
+        """Another model, [term, y, x], whose later terms matter as much as its first."""
+        return np.array([self.model, 40 * self.model.T, 1600 * self.model[::-1]])
+
+    @cached_property
+    def predicted_with_spectrum(self) -> list[np.ndarray]:
+        samplings = [(each.sampling.uvw, each.sampling.frequencies) for each in self._noise]
+        return reference.predict_spectral_blocks(samplings, self.terms, REFERENCE, self.image.pixel)
+
     def dirty_image(
-        self, briggs: bool = False, model: np.ndarray | None = None, gains: np.ndarray | None = None
+        self,
+        briggs: bool = False,
+        model: np.ndarray | None = None,
+        gains: np.ndarray | None = None,
+        hertz: float = 0,
+        band: tuple[float, float] = (0, np.inf),
     ) -> np.ndarray:
         """Return the image of the data, divided by the gains and less the model.
 
         Args:
             briggs: Whether to use Briggs weights, and not natural ones.
-            model: [y, x], in Jy.
+            model: [y, x], in Jy; or [term, y, x], if it has a spectrum.
             gains: [dump, antenna], and NaN where flagged.
+            hertz: The reference frequency of a model with a spectrum.
+            band: The least and greatest frequencies to image.
         """
         size, pixel, blocks = self.image.size, self.image.pixel, []
         for chunk in self.chunks:
@@ -68,11 +87,12 @@ class Observation:
             if gains is not None:
                 errors = _errors(sampling.times, sampling.antennas, gains)
                 values, weights = values / np.nan_to_num(errors, nan=1), weights * ~np.isnan(errors)
-            blocks.append((sampling.uvw, sampling.frequencies, values, weights))
+            inside = (band[0] <= sampling.frequencies) & (sampling.frequencies <= band[1])
+            blocks.append((sampling.uvw, sampling.frequencies, values, weights * inside))
         if briggs:
             blocks = reference.weighted(blocks, size, pixel, "briggs")
         if model is not None:
-            blocks = reference.minus_model(blocks, model, pixel)
+            blocks = reference.minus_model(blocks, model, pixel, hertz=hertz)
         return reference.invert_blocks(blocks, size, pixel)
 
     @cached_property

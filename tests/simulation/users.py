@@ -26,6 +26,7 @@ from skyfacet.api.schemas import (
     RunOptions,
     RunStatus,
 )
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle, default_cycles
@@ -33,6 +34,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service import admission, views
 from skyfacet.service.context import Context
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.gains import gains_of, read_gain_tile
 from skyfacet.state.images import read_region
@@ -40,7 +42,7 @@ from skyfacet.state.users import CLUSTER
 from skyfacet.store import checksum
 from tests.faults.data import POINTING
 from tests.simulation.cluster import Cluster
-from tests.simulation.data import ANTENNAS, CONTENTS, DUMPS, SHAPE, Observation
+from tests.simulation.data import ANTENNAS, CONTENTS, DUMPS, REFERENCE, SHAPE, Observation
 from tests.simulation.judge import Judge, require
 
 T = TypeVar("T")
@@ -50,16 +52,20 @@ WHOLE = slice(None)
 KINDS = {
     "invert": 4,
     "predict": 5,
+    "spectral-predict": 1,
     "briggs": 2,
     "sub-bands": 1,
     "residual": 2,
+    "spectral-residual": 1,
     "solve": 2,
     "clean": 2,
+    "spectral-clean": 1,
     "selfcal": 1,
 }
 """The kinds of run, and how often each is asked for. The later ones have many more steps."""
 
-CLEANING = Cleaning(niter=200, nmiter=2, mgain=0.2)
+CLEANING = Cleaning(niter=200, nmiter=2, mgain=0.2, spectral_terms=1)
+SPECTRAL_CLEANING = replace(CLEANING, spectral_terms=2, sub_bands=3)
 
 
 class User:
@@ -80,6 +86,7 @@ class User:
         self._data = Observation(self._random.getrandbits(32))
         self._chunks = self._data.chunks
         self._observation, self._model = self._new_id("observation"), self._new_id("model")
+        self._spectral_model = self._new_id("model")
         id = self._ingest()
         self._upload_model()
         for _ in range(self._random.randint(1, 4)):
@@ -92,6 +99,7 @@ class User:
         self._check_observation()
         self._ask(lambda api: api.deletion.delete_observation(self._observation, id, CLUSTER))
         self._ask(lambda api: api.deletion.delete_model(self._model, CLUSTER))
+        self._ask(lambda api: api.deletion.delete_model(self._spectral_model, CLUSTER))
 
     def _report_failure(self, future) -> None:
         self._cluster.world.after(0, future.result)
@@ -149,6 +157,12 @@ class User:
         parts = SHAPE.image, POINTING, side, "float32", [checksum(data)]
         self._ask(lambda api: api.models.commit(id, *parts))
 
+        other, tiles = self._spectral_model, [term.tobytes() for term in self._data.terms]
+        for tile in tiles:
+            self._ask(lambda api, tile=tile: api.models.accept(other, side, "float32", tile))
+        listed, terms = [*map(checksum, tiles)], TaylorTerms(REFERENCE, len(tiles))
+        self._ask(lambda api: api.models.commit(other, *parts[:-1], listed, terms=terms))
+
     # The life of a run
 
     def _request(self, kind: str) -> NewRun:
@@ -160,6 +174,8 @@ class User:
         common = {"owner": self._name, "observation": self._observation, "options": options}
         if kind == "predict":
             return NewPredict(model=self._model, **common)
+        if kind == "spectral-predict":
+            return NewPredict(model=self._spectral_model, **common)
         if kind == "solve":
             return NewSolve(model=self._model, calibration=Calibration(min_snr=0), **common)
         if kind == "selfcal":
@@ -168,7 +184,9 @@ class User:
             "sub-bands": {"channels_out": 2},
             "briggs": {"weighting": Weighting("briggs"), "psf": True},
             "residual": {"subtract": self._model},
+            "spectral-residual": {"subtract": self._spectral_model},
             "clean": {"cleaning": CLEANING},
+            "spectral-clean": {"cleaning": SPECTRAL_CLEANING},
         }
         return NewInvert(image=SHAPE.image, **common, **extras.get(kind, {}))
 
@@ -183,7 +201,7 @@ class User:
     def _run(self, kind: str, id: str) -> None:
         request, seen = self._request(kind), dict[int, bytes]()
         self._ask(lambda api: admission.submit(api, id, request, CLUSTER))
-        progress, cancelled = 0.0, False
+        progress, cancelled, predicts = 0.0, False, kind.endswith("predict")
         while not (status := self._status(id)).ended:
             require(status.progress >= progress, 5, f"The progress of run {id} fell.")
             progress, chance = status.progress, self._random.random()
@@ -196,11 +214,11 @@ class User:
                     self._ask(lambda api: api.runs.amend(id, paused=not status.paused))
                 elif chance < 0.3:  # this changes nothing, but makes a coordinator's commit fail
                     self._ask(lambda api: api.runs.amend(id, paused=False))
-            if kind == "predict":
+            if predicts:
                 self._read_predicted(id, self._random.randrange(len(self._chunks)), seen)
         allowed = ("complete", "cancelled") if cancelled else ("complete",)
         require(status.state in allowed, 0, f"Run {id} is {status.state}: {status.error}")
-        if kind == "predict":
+        if predicts:
             for index in range(len(self._chunks)):
                 self._read_predicted(id, index, seen)
             whole = len(seen) == len(self._chunks) or status.state != "complete"
@@ -224,23 +242,47 @@ class User:
     # Promises 1 and 3
 
     def _check_image(self, run: RunStatus, kind: str) -> None:
-        """A run that cleans is judged by its last residual, given its own model and gains."""
-        cleans = kind in ("clean", "selfcal")
-        model = self._data.model if kind == "residual" else None
-        model = self._read_image(run.id, "model") if cleans else model
+        """A run that cleans is judged by its last residual, given its own model and gains.
+
+        So is each of that residual's sub-bands.
+        """
+        cleans = kind in ("clean", "spectral-clean", "selfcal")
+        given = {
+            "residual": (self._data.model, 0),
+            "spectral-residual": (self._data.terms, REFERENCE),
+        }
+        model, hertz = self._read_model(run.id) if cleans else given.get(kind, (None, 0))
         gains = self._read_gains(run.id) if run.chief_gains else None
-        found = self._read_image(run.id, "residual" if cleans else "image")
-        right = self._data.dirty_image(kind == "briggs", model, gains)
-        # A residual's error is relative to itself or to its model's image, whichever is larger.
-        subtracted = right if model is None else self._data.dirty_image(gains=gains) - right
-        scale = max(right, subtracted, key=np.linalg.norm)
-        error = reference.error(scale + (found - right), scale)
-        require(error <= TOLERANCE, 1, f"The image of run {run.id} is wrong by {error:.1e}.")
+        product = "residual" if cleans else "image"
+        bands = [(each.low, each.high) for each in self._stored(run.id, product).sub_bands]
+        for plane, band in enumerate([(0, np.inf), *bands]):
+            found = self._read_image(run.id, f"{product}:{plane}")
+            right = self._data.dirty_image(kind == "briggs", model, gains, hertz, band)
+            # A residual's error is relative to itself or to its model's image, whichever is larger.
+            subtracted = right
+            if model is not None:
+                subtracted = self._data.dirty_image(gains=gains, band=band) - right
+            scale = max(right, subtracted, key=np.linalg.norm)
+            error = reference.error(scale + (found - right), scale)
+            require(
+                error <= TOLERANCE, 1, f"Plane {plane} of run {run.id} is wrong by {error:.1e}."
+            )
         self._counts["images checked with gains"] += gains is not None
+        self._counts["sub-bands checked"] += len(bands)
 
     def _check_gains(self, run: RunStatus, _: str) -> None:
         error = reference.error(self._read_gains(run.id), self._data.phases)
         require(error <= TOLERANCE, 1, f"The gains of run {run.id} are wrong by {error:.1e}.")
+
+    def _stored(self, id: str, product: str) -> StoredImage:
+        return self._ask(lambda api: api.runs.manifest(api.runs.get(id), product).image)
+
+    def _read_model(self, id: str) -> tuple[np.ndarray, float]:
+        """Return a run's flat model and 0, or its terms and their reference frequency."""
+        if (terms := self._stored(id, "model").terms) is None:
+            return self._read_image(id, "model"), 0
+        planes = [self._read_image(id, f"model:{1 + power}") for power in range(terms.count)]
+        return np.array(planes), terms.reference
 
     def _read_image(self, id: str, product: str) -> np.ndarray:
         def read(api: Context) -> np.ndarray:
@@ -267,7 +309,8 @@ class User:
             require(data and data == seen[index], 3, f"Chunk {index} of run {id} has changed.")
         elif data:
             seen[index] = bytes(data)
-            expected = self._data.predicted
+            spectral = "spectral" in id
+            expected = self._data.predicted_with_spectrum if spectral else self._data.predicted
             miss = np.abs(np.frombuffer(data, "<c8") - expected[index].ravel()).max()
             error = miss / max(np.abs(each).max() for each in expected)
             require(error <= TOLERANCE, 3, f"Chunk {index} of run {id} is wrong by {error:.1e}.")

@@ -267,7 +267,7 @@ class Client(Jobs):
         from skyfacet.formats.sources import write_components
 
         model = RemoteImage(self, run, "model")
-        info, reference = model.info, model.info.terms and model.info.terms.reference
+        info, reference = model.info, model.info.terms.reference if model.info.terms else None
         pieces = model.pieces_of_terms() if reference else model.pieces()
         write_components(path, info.geometry, info.pointing, pieces, reference)
 

@@ -81,7 +81,7 @@ def write_components(
         print(f"Format = {_COLUMNS.format(fluxes=fluxes, frequency=frequency)}", file=file)
         for top, left, pixels in pieces:
             terms = pixels if reference else pixels[None]
-            used = terms.any(axis=0)
+            used = np.logical_or.reduce(terms != 0)
             for row in np.flatnonzero(used.any(axis=1)):
                 columns = np.flatnonzero(used[row])
                 ras, decs = wcs.pixel_to_world_values(left + columns, top + row)
