@@ -209,12 +209,17 @@ def test_a_branch_redoes_no_pass_and_outlives_its_parent(cluster, client):
     assert np.array_equal(client.image(branch.id, "dirty"), dirty)
 
 
-def test_the_command_writes_every_output_and_its_settings_repeat_it(cluster, default, tmp_path):
+def test_the_command_writes_every_output_and_its_settings_repeat_it(
+    cluster, client, default, tmp_path
+):
     shell = Shell(cluster.home, tmp_path)
     flags = f"--from {default.id}:2 --cycles 1 --cycle 3:nmiter=1,bands=2 --nmiter 1"
     printed = shell.run(f"selfcal drifting {flags} -o sky.fits")
     assert "dynamic range" in printed
-    images = [f"sky{end}.fits" for end in ("", "-dirty", "-psf", "-model", "-residual")]
+    images = [f"sky{end}.fits" for end in ("", "-dirty", "-psf", "-model", "-residual", "-alpha")]
+    spectra = client.manifest(default.id, "model").image.terms.count
+    images += [f"sky-model-term{power}.fits" for power in range(spectra)]
+    images += [f"sky-{band:04}-image.fits" for band in range(2 * spectra)]
     others = ["sky-sources.txt", "sky-catalogue.ecsv", "sky-gains.zarr", "sky-gains.png"]
     assert sorted(path.name for path in tmp_path.iterdir()) == sorted([*images, *others])
     assert xarray.open_zarr(tmp_path / "sky-gains.zarr").gain.shape == (16, 2, 30)

@@ -77,7 +77,7 @@ class Cleaning:
             return 1
         low, high = frequencies[0], frequencies[-1]
         by_width = 1 + bisect(_WIDTHS_FOR_MORE_TERMS, 2 * (high - low) / (high + low))
-        return self.spectral_terms or min(by_width, self.sub_bands or by_width)
+        return self.spectral_terms or min(by_width, len(frequencies) // 2)
 
 
 def choose_band_edges(
