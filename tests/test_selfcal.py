@@ -106,7 +106,7 @@ def test_hard_cases_converge(client, preset, options, multiscale):
     """Without the PSF's damping, balanced solves, and radler's wider padding, they do not."""
     options = {"size": 256, "channels": 4} | options | GAIN_ERRORS
     simulation = Simulation(preset, 2, **options)
-    final = replace(FINAL_CLEANING, multiscale=multiscale)
+    final = replace(FINAL_CLEANING, multiscale=multiscale, spectral_terms=1)
     client.simulate(preset, preset, seed=2, options=options)
     chosen = cycles(None, final, {})
     run = client.wait(client.selfcal(preset, simulation.image, cycles=chosen, cleaning=final).id)
@@ -228,7 +228,7 @@ def test_the_command_writes_every_output_and_its_settings_repeat_it(
     (tmp_path / "same.toml").write_text(shell.run(f"settings {printed.split()[1]}"))
     again = shell.run("selfcal drifting --settings same.toml --detach").strip()
     shell.run(f"wait {again}")
-    assert shell.run(f"export {again} -o sky.fits").count("Wrote") == 9
+    assert shell.run(f"export {again} -o sky.fits").count("Wrote") == len(images) + len(others)
     assert np.abs(fits.getdata(tmp_path / "sky.fits") - first).max() < default.cycles[-1].noise
 
 

@@ -17,7 +17,7 @@ from skyfacet.science.calibration.selfcal import Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 
 _OPTIONS = options_of(Cleaning) | options_of(Calibration)
-_METHOD = "niter", "gain", "mgain", "threshold", "multiscale"
+_METHOD = "niter", "gain", "mgain", "threshold", "multiscale", "spectral_terms", "sub_bands"
 _GROUPS = {
     field.name: group
     for group, kind in (("cleaning", Cleaning), ("calibration", Calibration), (None, Cycle))
