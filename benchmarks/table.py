@@ -60,18 +60,22 @@ def beside_ducc(shape: str, seconds: float, only: str = "", rounds: int = 3, nod
     return Job(f"{shape} {only}".strip(), command, seconds, gigabytes(shape, only), 8 * nodes)
 
 
-def earlier(shape: str, seconds: float, checkout: Path) -> Job:
-    """The main job in another checkout, into whose benchmarks/ times_only.py has been copied."""
+def earlier(shape: str, seconds: float, checkout: Path) -> list[Job]:
+    """The main job here and in another checkout, whose benchmarks/ has been given times_only.py."""
     figures = " ".join(f"--set {name}={value}" for name, value in SHAPES.get(shape, {}).items())
     preset = "standin" if figures else shape
     command = f"times_only {preset} {figures} {ONE_NODE}"
-    return Job(f"earlier {shape}", command, seconds, gigabytes(shape), checkout=checkout)
+    return [
+        Job(f"{name} {shape}", command, seconds, gigabytes(shape), checkout=where)
+        for name, where in (("earlier", checkout), ("now", Path()))
+    ]
 
 
 def beside_wsclean(cores: int, seconds: float, gigabytes: float) -> Job:
     """Runs on the same day share one Measurement Set of 25 GB, which stays in build/sets."""
     command = (
-        f"beside_wsclean cored --cores {cores} --keep build/sets --seed {time.strftime('%Y%m%d')}"
+        f"beside_wsclean cored --cores {cores} --turns 3 --keep build/sets "
+        f"--seed {time.strftime('%Y%m%d')}"
     )
     return Job(f"wsclean {cores}", command, seconds, gigabytes, cores)
 
@@ -85,43 +89,23 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
     """`checkout` holds the earlier commit, with its own .venv."""
     return {
         "first": [
-            beside_ducc("wedge", 700),
-            beside_ducc("wide", 660, "invert"),
-            beside_ducc("cored", 300),
-            beside_ducc("sparse", 300),
+            beside_ducc("wedge", 800),
+            beside_ducc("wide", 800),
+            beside_ducc("cored", 400),
+            beside_ducc("sparse", 400),
             beside_ducc("snapshot", 200),
+            beside_ducc("few-channels", 400),
+            beside_ducc("32-channels", 300),
         ],
-        "second": [
-            beside_ducc("standin", 720, "invert"),
-            beside_ducc("standin", 450, "predict"),
-            beside_ducc("wide", 400, "predict"),
-            beside_ducc("few-channels", 350),
-            beside_ducc("32-channels", 200),
-        ],
-        "rest": [
-            beside_ducc("wedge", 520, "predict"),
-            beside_wsclean(8, 640, 31),
-            beside_ducc("snapshot", 120, "predict"),
-            beside_ducc("few-channels", 220, "predict"),
-            beside_ducc("cored", 220, "predict"),
-            *(earlier(s, 90, checkout) for s in ("snapshot", "sparse", "32-channels")),
-            earlier("few-channels", 120, checkout),
-            earlier("standin", 280, checkout),
-            earlier("cored", 120, checkout),
-            earlier("wide", 150, checkout),
-            Job(
-                "wedge weights",
-                f"weights_and_gains wedge --set size=2048 {ONE_NODE} --solve-seconds 3600",
-                240,
-                7,
-            ),
-            Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 220, 7),
-        ],
+        "second": [beside_ducc("standin", 800, "invert"), beside_ducc("standin", 600, "predict")],
         "earlier": [
-            earlier("standin", 240, checkout),
-            earlier("few-channels", 150, checkout),
-            earlier("wide", 150, checkout),
-            *(earlier(s, 90, checkout) for s in ("cored", "sparse", "32-channels", "snapshot")),
+            job
+            for shape in ("standin", "wide", "cored", *SHAPES)
+            for job in earlier(shape, 240, checkout)
+        ],
+        "time-order": [
+            Job("standin order", f"time_order standin {ONE_NODE} --only invert", 300, 34),
+            Job("wedge order", f"time_order wedge {ONE_NODE} --only invert", 300, 50),
         ],
         "weights": [
             Job(
@@ -135,7 +119,7 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
             ),
             Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 150, 7),
         ],
-        "wsclean": [beside_wsclean(32, 450, 31)],
+        "wsclean": [beside_wsclean(32, 450, 31), beside_wsclean(8, 450, 31)],
         "all-cores": [
             beside_ducc("cored", 150, rounds=1, nodes=4),
             beside_ducc("wedge", 200, rounds=1, nodes=4),

@@ -116,9 +116,10 @@ def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float
 def facet_credit_bytes(credit: int, cap: int) -> int:
     """Return a facet worker's allowance for bytes in flight, raised where memory is plentiful.
 
-    A transfer mostly waits, so it takes several at once to keep a node busy.
+    A transfer mostly waits, so it takes several at once to keep a node busy. With more room, each
+    is larger, which saves calls.
     """
-    return max(credit, min(cap // 64, 64 * MIB))
+    return max(credit, min(cap // 64, 64 * MIB), min(cap // 192, 256 * MIB))
 
 
 def spectrum_bytes(layout: Layout) -> int:

@@ -9,6 +9,7 @@ are the ones that meet the equation best, by least squares.
 """
 
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 from numpy.polynomial import chebyshev, polynomial
@@ -33,6 +34,7 @@ class Kernel:
         return root / beta * np.exp(beta - root)
 
     @property
+    @cache  # noqa: B019 (there are few kernels, and every facet asks)
     def correction_terms(self) -> list[float]:
         """The grid correction as a polynomial's coefficients, highest power first.
 

@@ -45,16 +45,12 @@ from skyfacet.transform.facets import by_image_plane
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.budget import ByteSemaphore
 from skyfacet.workers.facet import WorkerFacet
-from skyfacet.workers.peers import MESSAGE_BYTES, GridderPeerMethods, PeerCall
+from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, PeerCall
 from skyfacet.workers.resident import ResidentFacet
 from skyfacet.workers.tile_cache import TileCache
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
-
-PULLS = 16
-"""The most units that one job pulls at once, so that a silent gridder does not hold up the
-others."""
 
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""

@@ -22,6 +22,14 @@ MESSAGE_BYTES = 4 << 20
 """The target size of a reply: enough to hide the cost of a call, and little enough to copy
 cheaply."""
 
+LARGEST_MESSAGE = 16 << 20
+"""The same for a facet worker that has so much room for each of its pulls. Its threads share the
+GIL, so a few hundred calls a second are all that it can make."""
+
+PULLS = 16
+"""The most units that one job pulls at once, so that a silent gridder does not hold up the
+others."""
+
 COPIES = 3
 """How many copies of a message exist at once while Ray receives it."""
 

@@ -21,7 +21,7 @@ from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
 from skyfacet.transform.sub_bands import SubBandUnit
 from skyfacet.workers.model_reader import ModelReader
-from skyfacet.workers.peers import MESSAGE_BYTES
+from skyfacet.workers.peers import LARGEST_MESSAGE, MESSAGE_BYTES, PULLS
 
 T = TypeVar("T")
 
@@ -71,23 +71,26 @@ class GridderUnit:
         images = self._transform.invert(chunks)
         layout, subgrids, tally = self.job.layout, self._transform.subgrids, self._transform.tally
         unit = SubgridImages(layout, subgrids, images, tally)
-        cut, size = (
-            partial(extract_contributions, unit, images.__getitem__),
-            sum(x.nbytes for x in images),
-        )
+        message = max(MESSAGE_BYTES, min(self.job.facet_credit_bytes // PULLS, LARGEST_MESSAGE))
+        cut = partial(extract_contributions, unit, images.__getitem__, message_bytes=message)
+        size = sum(image.nbytes for image in images)
         for_a_facet = sum(map(layout.contribution_bytes, subgrids))
         return Gridding(cut, tally, size, for_a_facet, len(images), images=unit)
 
 
 def extract_contributions(
-    unit: SubgridImages, image: Callable[[int], NDArray[Any]], facets: Sequence[int], start: int
+    unit: SubgridImages,
+    image: Callable[[int], NDArray[Any]],
+    facets: Sequence[int],
+    start: int,
+    message_bytes: int = MESSAGE_BYTES,
 ) -> ContributionMessage:
     """Cut about one message of contributions for these facets, from the subgrid `start` onwards.
 
     `image` gives the [y, x] image of the subgrid with some index.
     """
     contributions, size, stop, subgrids = [], 0, start, unit.subgrids
-    while stop < len(subgrids) and size < MESSAGE_BYTES:
+    while stop < len(subgrids) and size < message_bytes:
         contributions.append(cut_contributions(unit.layout, subgrids[stop], image(stop), facets))
         size += contributions[-1].nbytes
         stop += 1
