@@ -6,6 +6,7 @@ import httpx
 import numpy as np
 import pytest
 
+from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client, new_id
 from skyfacet.client.client import RunEndedError
 from skyfacet.errors import UnauthorisedError, UnavailableError
@@ -57,6 +58,26 @@ def test_uploads_are_spread_over_the_nodes_that_the_first_names(service, tmp_pat
         service.add_node(url=other.url)
         c.simulate("standin", "obs", options=SMALL | {"channels": 2000})
     assert len(ports) == 2
+
+
+def test_an_upload_that_hangs_is_repeated_at_another_node_which_then_gets_the_rest(service):
+    other, sent = service.url.replace("127.0.0.1", "localhost"), []
+    released = threading.Event()
+
+    def hold_the_first(request, response):
+        if "/chunks/" in request.url.path:
+            sent.append(request.url.host)
+            if len(sent) == 1:
+                released.wait()
+
+    with Client(f"{service.url},{other}", TOKEN, transport=Wire(hold_the_first)) as client:
+        new = NewObservation(owner=client.owner, pointing=SIMULATION.pointing, fingerprint="test")
+        observation = client.open("obs", new)
+        for index in range(3):
+            client.put_chunk(observation, index, SIMULATION.chunk(index))
+        released.set()
+        assert client.received("obs") == [0, 1, 2]
+    assert len(sent) == 4 and sent[0] not in sent[1:]
 
 
 def test_a_lost_answer_to_a_submit_makes_one_run(service):

@@ -9,10 +9,12 @@ import re
 import ssl
 import threading
 import time
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any
+from statistics import median
+from typing import Any, NamedTuple
 from urllib.parse import quote
 
 import httpx
@@ -22,10 +24,14 @@ from pydantic import ValidationError
 from skyfacet.api.schemas import CHECKSUM_HEADER, ERRORS, GarbledError, Problem
 from skyfacet.client.address import Address, Locator
 from skyfacet.errors import BadInputError, SkyfacetError, UnauthorisedError, UnavailableError
+from skyfacet.hedging import HedgedRequest
 from skyfacet.store import Bytes, checksum
 
 CONNECT_SECONDS = 2.0
 SHUN_SECONDS = 30.0
+MIN_HEDGE_SECONDS, HEDGE_FACTOR = 1.5, 4
+"""A transfer is repeated at another node after this long, and this many times the usual time."""
+
 _PIECE = 2**20
 _TRIES_AT_A_FAULT = 8
 _CONTROL = re.compile(
@@ -50,6 +56,11 @@ class RetryPolicy:
 QUICK = RetryPolicy(timeout=3, patience=1)
 LABORIOUS = RetryPolicy(timeout=10, patience=4)
 BULK = RetryPolicy(timeout=10, patience=120, spread=True)
+
+
+class _Route(NamedTuple):
+    address: Address
+    url: str
 
 
 class NoAnswerError(UnavailableError):
@@ -79,6 +90,7 @@ class Connection:
         self.preferred: Collection[str] = ()
         """URLs that take all transfers for as long as any of them is neither busy nor silent."""
         self._failed: dict[str, float] = {}  # URL -> when it last did
+        self._recent = {method: deque([0.5], maxlen=8) for method in ("GET", "PUT")}  # seconds
         self._turns = itertools.count(random.randrange(2**16))
 
     def close(self) -> None:
@@ -114,9 +126,9 @@ class Connection:
             headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
         timeout = manner.timeout
 
-        def attempt() -> httpx.Response:
+        def send(route: _Route) -> httpx.Response:
             nonlocal timeout
-            address, url = self._choose(manner.spread)
+            address, url = route
             try:
                 response = self._client(url).request(
                     method,
@@ -147,12 +159,45 @@ class Connection:
                 self._note_failure(url)
                 raise
 
+        def attempt() -> httpx.Response:
+            if manner.spread and method in self._recent:
+                return self._hedged(send, self._recent[method])
+            return send(self._choose(manner.spread))
+
         return tenacity.Retrying(
             retry=_worth_retrying,
             wait=self._retry_delay,
             stop=tenacity.stop_after_delay(self.patience * manner.patience),
             reraise=True,
         )(attempt)
+
+    def _hedged(
+        self, send: Callable[[_Route], httpx.Response], recent: deque[float]
+    ) -> httpx.Response:
+        """Make a transfer, and repeat it at another node if it takes far longer than `recent` ones.
+
+        The slow node is then avoided, unless it answers first after all.
+        """
+        first, began = self._choose(spread=True), time.monotonic()
+        race = HedgedRequest[_Route, tuple[str, httpx.Response]](lambda to: (to.url, send(to)))
+        race.start(first)
+        suspected = None
+        if not race.wait(began + max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * median(recent.copy()))):
+            suspected = self._failed[first.url] = time.monotonic()
+            if (second := self._choose(spread=True)).url not in (first.url, *self._shunned()):
+                race.start(second)
+        while not race.wait(time.monotonic() + 1):
+            pass
+        winner, response = race.result()
+        recent.append(time.monotonic() - began)
+        with self._lock:
+            if winner == first.url and suspected and self._failed.get(winner) == suspected:
+                del self._failed[winner]
+        return response
+
+    def _shunned(self) -> set[str]:
+        lately = time.monotonic() - SHUN_SECONDS
+        return {url for url, when in list(self._failed.items()) if when > lately}
 
     def _client(self, url: str) -> httpx.Client:
         """Return the HTTP client for a URL.
@@ -167,17 +212,17 @@ class Connection:
                 self._clients[secure] = client
             return self._clients[secure]
 
-    def _choose(self, spread: bool) -> tuple[Address, str]:
+    def _choose(self, spread: bool) -> _Route:
         with self._lock:
             if self._address is None:
                 self._address = self.locate()
             urls = list(dict.fromkeys([*self._address.urls, *self._learnt]))
             if spread:
-                lately = time.monotonic() - SHUN_SECONDS
-                sound = [url for url in urls if self._failed.get(url, lately) <= lately]
+                shunned = self._shunned()
+                sound = [url for url in urls if url not in shunned]
                 if sound := [url for url in sound if url in self.preferred] or sound:
-                    return self._address, sound[next(self._turns) % len(sound)]
-            return self._address, min(urls, key=lambda url: self._failed.get(url, 0.0))
+                    return _Route(self._address, sound[next(self._turns) % len(sound)])
+            return _Route(self._address, min(urls, key=lambda url: self._failed.get(url, 0.0)))
 
     def _note_failure(self, url: str) -> None:
         with self._lock, suppress(UnavailableError):

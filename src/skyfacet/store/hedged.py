@@ -9,9 +9,10 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import Generic, TypeVar
+from typing import TypeVar
 
-from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.errors import UnavailableError
+from skyfacet.hedging import HedgedRequest
 from skyfacet.store import Bytes, Health, Store
 
 T = TypeVar("T")
@@ -90,7 +91,7 @@ class HedgedStore:
         self._routes[0].delete(key)
 
     def health(self) -> Health:
-        race = _HedgedRequest(lambda store: store.health())
+        race = HedgedRequest[Store, Health](lambda store: store.health())
         race.start(self._routes[0])
         if not race.wait(time.monotonic() + HEALTH_SECONDS):
             raise UnavailableError(_TOO_SLOW)
@@ -102,7 +103,7 @@ class HedgedStore:
         deadline = started + max(
             MIN_DEADLINE_SECONDS + size / _UNIT_BYTES, DEADLINE_FACTOR * expected
         )
-        race = _HedgedRequest(request)
+        race = HedgedRequest(request)
         race.start(self._routes[0])
         try:
             while not race.wait(min(hedge_at, deadline)):
@@ -133,63 +134,3 @@ class HedgedStore:
         with self._lock:
             self._spare_bytes -= size
             self._spare_requests -= 1
-
-
-class _HedgedRequest(Generic[T]):
-    """Concurrent attempts at one request, which are settled by the first answer, or
-    when all fail.
-    """
-
-    def __init__(self, request: Callable[[Store], T]) -> None:
-        self._request = request
-        self._changed = threading.Condition()
-        self._running = 0
-        self._answers: list[T] = []
-        self._errors: list[Exception] = []
-        self._afterwards: Callable[[], None] | None = None
-
-    def start(self, store: Store) -> None:
-        with self._changed:
-            self._running += 1
-        threading.Thread(target=self._attempt, args=(store,), name="store", daemon=True).start()
-
-    def when_all_have_ended(self, action: Callable[[], None]) -> None:
-        with self._changed:
-            if self._running:
-                self._afterwards = action
-            else:
-                action()
-
-    def wait(self, until: float) -> bool:
-        """Wait until an attempt has answered or all have failed, and return False if `until` comes
-        first.
-        """
-        with self._changed:
-            return self._changed.wait_for(self._is_settled, max(0.0, until - time.monotonic()))
-
-    def result(self) -> T:
-        with self._changed:
-            if self._answers:
-                return self._answers.pop()
-            # Keep no error, whose traceback would hold the request's bytes in a cycle.
-            self._errors.sort(key=lambda error: not isinstance(error, UnavailableError))
-            del self._errors[:-1]
-            raise self._errors.pop()
-
-    def _is_settled(self) -> bool:
-        final = any(not isinstance(error, UnavailableError) for error in self._errors)
-        return bool(self._answers) or final or not self._running
-
-    def _attempt(self, store: Store) -> None:
-        answers, errors = [], []
-        try:
-            answers.append(self._request(store))
-        except Exception as error:
-            errors.append(error.with_traceback(None) if isinstance(error, SkyfacetError) else error)
-        with self._changed:
-            self._answers += answers
-            self._errors += errors
-            self._running -= 1
-            if self._afterwards and not self._running:
-                self._afterwards()
-            self._changed.notify()
