@@ -204,9 +204,16 @@ class FakeMonitor:
 
 
 @pytest.mark.parametrize(
-    ("rate", "rounds"), [(1e6, ceph_watch.SLOW_ROUNDS), (300e6, ceph_watch.BUSY_SLOW_ROUNDS)]
+    ("rate", "probe", "rounds"),
+    [
+        (1e6, 0.9, ceph_watch.SLOW_ROUNDS),
+        (300e6, 0.9, ceph_watch.BUSY_SLOW_ROUNDS),
+        (300e6, ceph_watch.STUCK_SECONDS, ceph_watch.SLOW_ROUNDS),
+    ],
 )
-def test_a_machine_whose_link_is_full_must_be_slow_for_much_longer(monkeypatch, rate, rounds):
+def test_a_machine_whose_link_is_full_must_be_slow_for_much_longer(
+    monkeypatch, rate, probe, rounds
+):
     admin, fenced, now = FakeMonitor(), [], 0.0
     monkeypatch.setattr(ceph_watch, "time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr(ceph_watch, "_bytes_carried", lambda: rate * now)
@@ -218,7 +225,7 @@ def test_a_machine_whose_link_is_full_must_be_slow_for_much_longer(monkeypatch, 
         now += 1
         traffic.report()
         prober.round()
-    seconds[3], since = 0.9, now
+    seconds[3], since = probe, now
     while not fenced and now < 100:
         now += 1
         traffic.report()

@@ -39,6 +39,9 @@ BUSY_RATE, BUSY_SECONDS, BUSY_SLOW_ROUNDS = 40e6, 5, 30
 """A machine is busy if its link has carried so many bytes in one of the last few seconds. A probe
 then queues behind the machine's own traffic, so its OSD must be slow for many more rounds."""
 
+STUCK_SECONDS = 3.0
+"""No queue on a busy link explains a probe that takes this long. A slow disk does."""
+
 CATCH_UP_SECONDS = 15
 """An OSD may be slow for this long after it starts, unless it has been fenced lately."""
 
@@ -107,16 +110,16 @@ class Prober:
         if time.monotonic() >= self._next_refresh:
             self._peers = self._find_peers()
             self._next_refresh = time.monotonic() + self._refresh_seconds
-        suspect = outlier(self._measure())
+        seconds = self._measure()
+        suspect = outlier(seconds)
         self._rounds = self._rounds + 1 if suspect == self._suspect else 1
         self._suspect = suspect
         if suspect is not None and self._rounds >= SLOW_ROUNDS:
             has_caught_up = time.monotonic() - self._starts[suspect][1] >= CATCH_UP_SECONDS
             if not (has_caught_up or suspect in _fence_lengths(self._admin)):
                 return
-            if self._rounds >= BUSY_SLOW_ROUNDS or not _is_busy(
-                self._admin, self._hosts.get(suspect)
-            ):
+            is_certain = self._rounds >= BUSY_SLOW_ROUNDS or seconds[suspect] >= STUCK_SECONDS
+            if is_certain or not _is_busy(self._admin, self._hosts.get(suspect)):
                 fence(self._admin, suspect)
 
     def _find_peers(self) -> list[int]:
