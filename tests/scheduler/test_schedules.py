@@ -265,6 +265,21 @@ class TestInvert:
                 schedule.on_checkpoint_save_ended(action.incarnation, now)
         assert times == {0: 30, 1: 40, 2: 50, 3: 60}
 
+    @pytest.mark.parametrize(("losses", "saved"), [([60], 0), ([60, 61], 0), ([60, 120], 4)])
+    def test_checkpoints_come_sooner_once_faults_keep_coming(self, losses, saved) -> None:
+        schedule = inverting()
+        grid(schedule, G1)
+        deliver(schedule, A, B)
+        facets = set()
+        for now in range(130):
+            if now in losses:
+                schedule.worker_lost(Worker(f"lost at {now}", "elsewhere", GIB), now)
+            schedule.tick(now)
+            for action in taken(schedule, SaveCheckpointOrder):
+                facets.add(action.incarnation.facet)
+                schedule.on_checkpoint_save_ended(action.incarnation, now)
+        assert len(facets) == saved
+
     def test_slow_checkpoints_leave_most_of_the_time_to_the_stream(self) -> None:
         schedule, begun = inverting(100, checkpoint_seconds=1), []
         for now in range(1, 62, 5):  # each save takes one round

@@ -1,11 +1,13 @@
 """A gridder's log gives back exactly what was gridded, or says that it is gone."""
 
+import mmap
 import os
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -102,3 +104,19 @@ def test_logging_takes_only_its_share_of_the_time(log, writer, unit, monkeypatch
     settle(writer)
     assert not log.add(2, unit, 1.0)
     assert log.add(3, unit, 1 / unit_log.MAX_SHARE)
+
+
+def test_blocks_that_the_disk_reserves_do_not_count_against_the_log(monkeypatch):
+    disk = SimpleNamespace(total=250e9, used=30e9, free=23e9)
+    monkeypatch.setattr(unit_log.shutil, "disk_usage", lambda _: disk)
+    assert unit_log.has_room("folder", 10**9)
+    assert not unit_log.has_room("folder", 20 * 10**9)
+
+
+def test_images_that_straddle_the_staging_buffer_come_back_whole(log, writer, unit, monkeypatch):
+    monkeypatch.setattr(unit_log, "STAGING_BYTES", 3 * mmap.PAGESIZE)
+    fresh = extract_contributions(unit, unit.images.__getitem__, [0], 0)
+    for attempt in range(3):
+        assert log.add(attempt, unit, 100.0)
+        settle(writer)
+        assert all(map(np.array_equal, log.cut(attempt, [0], 0).contributions, fresh.contributions))

@@ -7,6 +7,7 @@ A unit that some facet turns out to lack is offered again from its gridder's log
 fails is it gridded again.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
@@ -35,6 +36,9 @@ A facet takes no units while it is folded, so a short interval could otherwise s
 FEW_SAVES = 4
 """So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
 average. If a slow store were asked for all at once, it would finish none for a long time."""
+
+ONE_FAULT_SECONDS = 10.0
+"""Workers that are lost within this long of each other count as one fault."""
 
 
 @dataclass(frozen=True)
@@ -101,6 +105,8 @@ class InvertSchedule(Schedule):
         self._interval = checkpoint_seconds
         stagger = np.linspace(0.5, 1, facet_count)
         self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
+        self._began, self._faults, self._last_fault = now, 0, -math.inf
+        self._save_seconds = 0.5 + plan.facet_bytes / 1e8  # a guess, until one has been timed
         self._saved_at = [now] * facet_count
         self._units_saved = [0] * facet_count
         self._saving: dict[FacetIncarnation, float] = {}  # since when
@@ -310,6 +316,7 @@ class InvertSchedule(Schedule):
         """
         seconds = now - self._saving.pop(incarnation)
         self.counts["saving_seconds"] += round(seconds)
+        self._save_seconds = (self._save_seconds + seconds) / 2
         self._resting[incarnation.host] = now + REST * seconds
         facet = incarnation.facet
         self._saved_at[facet], self._save_due[facet] = now, now + self._interval
@@ -390,9 +397,20 @@ class InvertSchedule(Schedule):
                 self._save(incarnation, now)
 
     def _due(self, facet: int) -> float:
-        return self._save_due[facet]
+        """Return when a facet should next be saved, which is sooner if faults keep coming.
+
+        Young's formula gives the interval that makes saving and redoing cost the least together.
+        A single fault says little about the next, so it is not counted.
+        """
+        if self._faults < 2:
+            return self._save_due[facet]
+        between_faults = (self._last_tick - self._began) / (self._faults - 1)
+        best = math.sqrt(2 * self._save_seconds * between_faults)
+        return min(self._save_due[facet], self._saved_at[facet] + best)
 
     def worker_lost(self, worker: Worker, now: float) -> None:
+        if now >= self._last_fault + ONE_FAULT_SECONDS:
+            self._faults, self._last_fault = self._faults + 1, now
         self._moved -= {incarnation.facet for incarnation in self.facets.on(worker)}
         self._logged = {u: each for u, each in self._logged.items() if each[0].gridder != worker}
         for gridding in list(self._griddings.values()):

@@ -10,6 +10,7 @@ again. Its files have no names, so they vanish with the process.
 
 import _thread
 import logging
+import mmap
 import os
 import shutil
 import tempfile
@@ -18,9 +19,9 @@ import weakref
 from collections.abc import Callable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field, replace
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import numpy as np
 import psutil
@@ -29,7 +30,7 @@ from numpy.typing import NDArray
 from skyfacet.machine import UNIT_LOG
 from skyfacet.operations.base import ContributionMessage, SubgridImages
 from skyfacet.scheduler.messages import WorkAbandonedError
-from skyfacet.store import Bytes, checksum
+from skyfacet.store import checksum
 from skyfacet.workers.unit import extract_contributions
 
 log = logging.getLogger(__name__)
@@ -44,27 +45,52 @@ images are large and quick to make, are therefore logged only in part."""
 FIRST_SECONDS = 0.02
 """The seconds of logging that a pass may do before `MAX_SHARE` applies."""
 
-SEGMENT_BYTES = 256 << 20
+SEGMENT_BYTES, STAGING_BYTES = 256 << 20, 2 << 20
 MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
 """Nothing is logged unless so much of the disk stays free, since the store may be on it too."""
 
 
 class LogSegment:
-    """An append-only file of a gridder's log, which is deleted once nothing refers to it."""
+    """An append-only file of a gridder's log, which is deleted once nothing refers to it.
 
-    def __init__(self, folder: str) -> None:
+    It is written straight to the disk where the file system allows that. Going through the page
+    cache took 3 to 30 times the processor time, and pushed out the cached chunks.
+    """
+
+    def __init__(self, folder: str, staging: memoryview) -> None:
+        """Make the file. Writes pass through `staging`, which must consist of whole pages."""
         file = tempfile.TemporaryFile(buffering=0, dir=folder)  # noqa: SIM115
-        self.size, self._descriptor = 0, file.fileno()
+        self.size, self._staging, self._staged = 0, staging, 0
+        self._descriptor = file.fileno()
+        try:
+            self._direct = os.open(f"/proc/self/fd/{file.fileno()}", os.O_WRONLY | os.O_DIRECT)
+        except OSError:
+            self._direct = os.dup(file.fileno())
         # Closing takes a while if the file is large or its disk is slow, so a thread does it.
         # This way of starting one takes no lock, which the garbage collector might be inside.
-        weakref.finalize(self, _thread.start_new_thread, file.close, ()).atexit = False
+        closing = _close, (self._direct, file)
+        weakref.finalize(self, _thread.start_new_thread, *closing).atexit = False
 
-    def append(self, data: Bytes) -> int:
-        """Write the data, and return their offset. Raises `OSError`."""
-        offset, self.size = self.size, self.size + len(data)
-        if os.pwrite(self._descriptor, data, offset) != len(data):
-            raise OSError("The disk is full.")
+    def append(self, data: memoryview) -> int:
+        """Add the data, and return their offset. They can be read after `flush`.
+
+        Raises `OSError`.
+        """
+        offset = self.size + self._staged
+        while data:
+            part = data[: len(self._staging) - self._staged]
+            self._staging[self._staged : self._staged + len(part)] = part
+            data, self._staged = data[len(part) :], self._staged + len(part)
+            if self._staged == len(self._staging):
+                self.flush()
         return offset
+
+    def flush(self) -> None:
+        """Write what has been added, padded to a whole page. Raises `OSError`."""
+        pages = self._staging[: -(-self._staged // mmap.PAGESIZE) * mmap.PAGESIZE]
+        offset, self.size, self._staged = self.size, self.size + len(pages), 0
+        if os.pwrite(self._direct, pages, offset) != len(pages):
+            raise OSError("The disk is full.")
 
     def read_into(self, buffer: memoryview, offset: int) -> None:
         os.preadv(self._descriptor, [buffer], offset)
@@ -158,6 +184,10 @@ class UnitLog:
             self.remove(attempt)
             raise WorkAbandonedError from None
 
+    @cached_property
+    def _staging(self) -> memoryview:
+        return memoryview(mmap.mmap(-1, STAGING_BYTES))
+
     def _write(self, attempt: int, folder: str) -> None:
         if (entry := self._entries.get(attempt)) is None:
             return None
@@ -167,12 +197,15 @@ class UnitLog:
                 return self.remove(attempt)
             segment = self._segment()
             if segment is None or segment.size >= SEGMENT_BYTES:
-                self._segment = weakref.ref(segment := LogSegment(folder))
+                self._segment = weakref.ref(segment := LogSegment(folder, self._staging))
+            written = []
             while unwritten := entry.unwritten:
                 image = np.ascontiguousarray(unwritten.pop(0))
                 del unwritten  # so that a write which hangs holds on to one image only
                 place = segment, segment.append(_bytes_of(image)), image.shape, image.dtype
-                entry.written.append(_StoredArray(*place, checksum(_bytes_of(image))))
+                written.append(_StoredArray(*place, checksum(_bytes_of(image))))
+            segment.flush()
+            entry.written = written
         except OSError:
             self.remove(attempt)
         finally:
@@ -186,8 +219,8 @@ def log_folder() -> str | None:
 
 
 def has_room(folder: str, size: int) -> bool:
-    disk = shutil.disk_usage(folder)
-    return disk.free - size > max(MIN_FREE_BYTES, MIN_FREE_SHARE * disk.total)
+    disk = shutil.disk_usage(folder)  # its total includes blocks that we may never use
+    return disk.free - size > max(MIN_FREE_BYTES, MIN_FREE_SHARE * (disk.used + disk.free))
 
 
 @cache
@@ -199,6 +232,11 @@ def _is_in_memory(folder: str) -> bool:
     mounts = {Path(each.mountpoint): each.fstype for each in psutil.disk_partitions(all=True)}
     nearest = next((each for each in (path, *path.parents) if each in mounts), None)
     return nearest is not None and mounts[nearest] in ("tmpfs", "ramfs")
+
+
+def _close(descriptor: int, file: IO[bytes]) -> None:
+    os.close(descriptor)
+    file.close()
 
 
 def _read(arrays: list[_StoredArray], index: int) -> NDArray[Any]:
