@@ -40,8 +40,9 @@ def watch(url: str, seconds: float) -> None:
             if (waited := time.monotonic() - began) > LONG_SECONDS:
                 print(f"{stamp} {url} accepted nothing for {waited:.1f} s", flush=True)
             if began > end:
-                return client.abandon(observation.name)
+                break
             time.sleep(0.5)
+        client.abandon(observation.name)
 
 
 def fill() -> None:
