@@ -68,8 +68,8 @@ class LogSegment:
             self._direct = os.dup(file.fileno())
         # Closing takes a while if the file is large or its disk is slow, so a thread does it.
         # This way of starting one takes no lock, which the garbage collector might be inside.
-        closing = _close, (self._direct, file)
-        weakref.finalize(self, _thread.start_new_thread, *closing).atexit = False
+        close = partial(_close, self._direct, file)
+        weakref.finalize(self, _thread.start_new_thread, close, ()).atexit = False
 
     def append(self, data: memoryview) -> int:
         """Add the data, and return their offset. They can be read after `flush`.
