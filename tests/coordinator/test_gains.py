@@ -250,7 +250,7 @@ def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=
     workflow = Calibrate(
         data=documents.dataset(observation, plan_of(LONG)),
         model=documents.image("model", model),
-        solver=Solver(documents.add("solve", encode(solving)), table_bytes=0),
+        solvers=(Solver(documents.add("solve", encode(solving)), table_bytes=0),),
         residual=kind == "image",
         gains=gains and documents.result(gains),
     )

@@ -32,7 +32,7 @@ def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False):
         data += slope * sampling.frequencies / np.ptp(simulation.frequencies) if slope else 0
         data = np.where(flagged, np.nan, data).astype(np.complex64)
         chunk = replace(chunk, visibilities=data, weights=imaging)
-        parts.append(noise_sums(chunk, 40 * weights, np.zeros_like(data), image))
+        parts.append(noise_sums(chunk, 40 * weights, image))
         variance += SIGMA**2 * (imaging**2 / weights).sum()
         weight_sum += float(imaging.sum())
     found = NoiseSums.total(parts).image_noise(weight_sum)

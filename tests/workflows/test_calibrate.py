@@ -10,7 +10,7 @@ from tests.support.workflows import REF, WHOLE, Stepped
 @pytest.mark.parametrize("residual", [False, True])
 @pytest.mark.parametrize(("flagged", "warns"), [(0, False), (0.5, False), (0.51, True), (1, True)])
 def test_it_warns_once_more_than_half_of_the_gains_are_flagged(residual, flagged, warns):
-    workflow = Calibrate(data=WHOLE, model=REF, solver=Solver(REF, 0), residual=residual)
+    workflow = Calibrate(data=WHOLE, model=REF, solvers=(Solver(REF, 0),), residual=residual)
     assert not Stepped(workflow).run.warnings
     ended = Stepped(workflow).end(flagged_fraction=flagged)
     assert ended.over

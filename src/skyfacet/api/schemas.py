@@ -13,7 +13,8 @@ from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
-from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary
+from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary, Refinement
+from skyfacet.science.calibration.chain import Chain
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
     MAX_CYCLES,
@@ -360,7 +361,15 @@ class NewSolve(RequestBody):
     calibration: Calibration = Calibration()
     selection: Selection = EVERYTHING
     residual: bool = Field(default=False, description="Image the data minus the model as well.")
-    gains: Identifier | None = Field(default=None, description="A run whose gains correct that.")
+    gains: Identifier | None = Field(
+        default=None, description="A run whose gains correct that, or are the first to be refined."
+    )
+    refinements: tuple[Refinement, ...] = Field(
+        default=(), max_length=16, description="Further passes, each improving a chain of gains."
+    )
+    outliers: float = Field(
+        default=0, ge=0, le=1e6, description="Reject residuals of this many medians; 0 keeps all."
+    )
     options: RunOptions = Field(default_factory=RunOptions)
 
 
@@ -515,6 +524,7 @@ class GainsInfo(ResponseBody):
     solving: GainSolveSetup
     summary: GainSummary
     amplitudes_applied: bool = Field(description="If not, the table holds phases alone.")
+    chain: Chain | None = Field(default=None, description="If so, the last tile is the bandpass.")
     tiles: int
     direction: tuple[float, float] = Field(description="The phase centre: J2000, in radians.")
 

@@ -6,7 +6,7 @@ from skyfacet.client.api import new_id
 from skyfacet.client.client import Client
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry, Pointing
-from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
@@ -20,6 +20,7 @@ __all__ = [
     "ImageGeometry",
     "Parent",
     "Pointing",
+    "Refinement",
     "RunOptions",
     "RunStatus",
     "Selection",

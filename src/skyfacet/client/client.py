@@ -41,6 +41,7 @@ if TYPE_CHECKING:
     from skyfacet.client.parallel import Progress
     from skyfacet.data.chunks import Chunk
     from skyfacet.formats.sorting import ChunkedFile
+    from skyfacet.science.calibration.gain_table import GainTable
 
 
 class RunEndedError(SkyfacetError):
@@ -224,6 +225,12 @@ class Client(Jobs):
         from skyfacet.client.results import fetch_gains
 
         return fetch_gains(self, run, product)
+
+    def gain_table(self, run: str, product: str | None = None) -> GainTable:
+        """Download one of a run's tables of gains, to evaluate it at any times and frequencies."""
+        from skyfacet.client.results import fetch_gain_table
+
+        return fetch_gain_table(self, run, self.gains_info(run, product))
 
     def visibilities(self, run: str) -> Iterator[Chunk]:
         """Download every chunk of a complete predict run, in order."""

@@ -32,7 +32,7 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.machine import usable_memory
-from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.suggestion import ImageSuggestion, suggest
@@ -232,12 +232,16 @@ class Jobs(Api):
         selection: Selection = EVERYTHING,
         residual: bool = False,
         gains: str | None = None,
+        refinements: Sequence[Refinement] = (),
+        outliers: float = 0.0,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that finds the antennas' gains, taking the model for the true sky.
 
         With `residual`, the same pass images the data minus the model, after correcting them by
-        the `gains` of an earlier run, if one is named.
+        the `gains` of an earlier run, if one is named. Each of `refinements` is one more pass,
+        which improves a whole chain of gains; they begin from `gains`, if those are named.
+        `outliers` is the threshold for rejecting residuals: 3.6 medians is usual, and 0 keeps all.
         """
         options = options or RunOptions()
         with self._model_uploader(name, options, progress, None, selection.centre) as stored:
@@ -248,6 +252,8 @@ class Jobs(Api):
                 calibration=calibration or Calibration(),
                 selection=selection,
                 residual=residual,
+                refinements=tuple(refinements),
+                outliers=outliers,
                 gains=gains,
                 options=options,
             )

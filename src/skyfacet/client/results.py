@@ -12,12 +12,14 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.api.schemas import GainsInfo
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
 from skyfacet.errors import BadInputError, DamagedError
 from skyfacet.formats.output import ImageMetadata
-from skyfacet.science.calibration.gain_table import SOLUTION
+from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import Overlap, overlaps
 from skyfacet.state.pyramids import SIDE
@@ -136,12 +138,22 @@ class RemoteImage:
         return min(_TRANSFERS_AT_ONCE, 1 + _BYTES_AT_ONCE // (side**2 * self._dtype.itemsize))
 
 
+def fetch_gain_table(api: Api, run: str, info: GainsInfo) -> GainTable:
+    fetch, intervals = partial(api.gain_tile, run, product=info.product), info.solving.intervals
+    tiles = list(in_threads(fetch, range(info.tiles), _TRANSFERS_AT_ONCE))
+    antennas = len(intervals.antennas)
+    if not (chain := info.chain):
+        rows = np.frombuffer(bytearray().join(tiles), SOLUTION).reshape(-1, antennas)
+        return GainTable(intervals, rows.__getitem__)
+    bandpass, bins = np.frombuffer(tiles.pop(), "<c8").reshape(antennas, -1), info.solving.bins
+    rows = np.frombuffer(bytearray().join(tiles), chain_dtype(chain.solved)).reshape(-1, antennas)
+    return ChainTable(intervals, rows.__getitem__, BandpassBins(bins), bandpass, chain.directions)
+
+
 def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
     from skyfacet.formats.gains import gain_dataset  # xarray is slow to import
 
     info = api.gains_info(run, product)
-    fetch = partial(api.gain_tile, run, product=info.product)
-    data = bytearray().join(in_threads(fetch, range(info.tiles), _TRANSFERS_AT_ONCE))
     attributes: dict[str, Any] = {
         "run": run,
         "product": info.product,
@@ -153,7 +165,7 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
         "direction": list(info.direction),
     }
     attributes |= api.status(run).provenance.model_dump()
-    return gain_dataset(info.solving.intervals, np.frombuffer(data, SOLUTION), attributes)
+    return gain_dataset(*fetch_gain_table(api, run, info).sampled(), attributes)
 
 
 def fetch_sources(api: Api, run: str) -> "QTable":

@@ -25,6 +25,7 @@ from skyfacet.operations.base import (
     Result,
     Unit,
 )
+from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.weighting import Weighting, factors
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
 from skyfacet.science.weighting.weight_grid import WeightGrid
@@ -55,7 +56,7 @@ class Density(Reduce):
         return data.seconds / 4
 
     def grid(self, unit: Unit) -> Gridding:
-        chunks = map(unit.cached(self._gain_correction), unit.chunks)
+        chunks = map(unit.cached(self._gain_flags), unit.chunks)
         sums = DensityUnit(_grid_of(unit.job), self.weighting, chunks)
         return Gridding.empty(sums.tally).with_terms(sums.cut, sums.nbytes, sums.largest_cut_bytes)
 
@@ -72,8 +73,9 @@ class Density(Reduce):
         density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles)
         return Result(gathered.manifest(density=density), {})
 
-    def _gain_correction(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
-        return gain_correction(self.gains, store)
+    def _gain_flags(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+        table = gain_table(self.gains, store)
+        return table.flag if table else lambda chunk: chunk
 
 
 class _StoredShard(NamedTuple):
@@ -106,10 +108,10 @@ class _ShardSums:
         return self.facet.write(folder, sums.astype("<f4").data.cast("B")) if sums.any() else None
 
 
-def gain_correction(gains: Input | None, store: Store) -> Callable[[Chunk], Chunk]:
-    """Return a function that divides a chunk by these gains, and flags it where they are."""
+def gain_table(gains: Input | None, store: Store) -> GainTable | None:
+    """Open the gains that an input names, if there is one."""
     stored = gains.read(store).gains if gains else None
-    return open_gains(store, stored).correct if stored else lambda chunk: chunk
+    return open_gains(store, stored) if stored else None
 
 
 def open_weighting_factors(

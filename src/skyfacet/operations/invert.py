@@ -23,7 +23,8 @@ from skyfacet.operations.base import (
     Result,
     Unit,
 )
-from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_correction, open_weighting_factors
+from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_table, open_weighting_factors
+from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
@@ -50,6 +51,7 @@ class Invert(Reduce):
     weighting: Weighting = NATURAL
     density: Input | None = None  # from which uniform and Briggs weights are made
     gains: Input | None = None  # by which the data are corrected
+    outliers: float = 0.0  # their threshold, in medians of a row; 0 keeps every sample
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
 
@@ -69,16 +71,18 @@ class Invert(Reduce):
 
         The chunk keeps the tally that it was stored with.
         """
-        correct = gain_correction(self.gains, store)
+        subtraction, weigh = self.subtraction(job, store), self.chunk_weigher(job, store)
+        return lambda stored: weigh(subtraction.residuals(stored, None).chunk)
+
+    def subtraction(self, job: Job, store: Store) -> Subtraction:
+        return Subtraction(job.layout.image, gain_table(self.gains, store), self.outliers)
+
+    def chunk_weigher(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+        """Return a function that gives a chunk its imaging weights, and keeps its tally."""
         if self.weighting == NATURAL:
-            return correct
+            return lambda chunk: chunk
         factors = open_weighting_factors(self.weighting, self.density, job, store)
-
-        def prepare(stored: Chunk) -> Chunk:
-            chunk = correct(stored)
-            return replace(chunk, weights=factors.imaging_weights(chunk), whole=chunk.tally)
-
-        return prepare
+        return lambda own: replace(own, weights=factors.imaging_weights(own), whole=own.tally)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return ImageSums(facet, sums, self)
@@ -111,6 +115,10 @@ class Psf(Invert):
         return unit.invert(
             map(_as_point_source, map(unit.cached(self.chunk_preparer), unit.chunks))
         )
+
+    def chunk_preparer(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+        table, weigh = gain_table(self.gains, store), self.chunk_weigher(job, store)
+        return lambda stored: weigh(table.flag(stored) if table else stored)
 
     def _beam(self, image: StoredImage, store: Store) -> Beam | None:
         return fitted_beam(image, store)

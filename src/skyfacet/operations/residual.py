@@ -1,13 +1,12 @@
 """Residual: the image of the data minus a model, by a predict and an invert in one pass."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
-
-import numpy as np
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.operations.base import Dataset, Gridding, PassResults, Result, Unit, Visibilities
 from skyfacet.operations.invert import Invert
+from skyfacet.science.calibration.subtraction import Residuals
 from skyfacet.science.thermal_noise import NoiseSums, noise_sums
 
 
@@ -19,19 +18,21 @@ class Residual(Invert):
         return 2 * data.seconds
 
     def grid(self, unit: Unit) -> Gridding:
-        return self.grid_data_minus_model(unit, unit.with_model())
+        return self.grid_data_minus_model(unit, unit.cached(self.subtraction).residuals)
 
     def grid_data_minus_model(
-        self, unit: Unit, pairs: Iterable[tuple[Chunk, Visibilities]]
+        self, unit: Unit, subtract: Callable[[Chunk, Visibilities], Residuals]
     ) -> Gridding:
-        """Grid the difference of each stored chunk and its model visibilities."""
-        prepare, noises = unit.cached(self.chunk_preparer), []
+        """Grid what `subtract` makes of each stored chunk and its model visibilities."""
+        weigh, noises = unit.cached(self.chunk_weigher), []
 
         def residuals() -> Iterator[Chunk]:
-            for stored, model in pairs:
-                chunk = prepare(stored).with_gain_factors_applied()
-                noises.append(noise_sums(chunk, stored.weights, model, unit.job.layout.image))
-                yield replace(chunk, visibilities=np.subtract(chunk.visibilities, model, out=model))
+            for stored, model in unit.with_model():
+                found = subtract(stored, model)
+                chunk = weigh(found.chunk)
+                sums = noise_sums(chunk, stored.weights, unit.job.layout.image)
+                noises.append(sums._replace(samples=model.size, outliers=found.rejected))
+                yield chunk
 
         return replace(unit.invert(residuals()), report=NoiseSums.total(noises))
 
@@ -40,9 +41,8 @@ class Residual(Invert):
 
 
 def thermal_noise_of(gathered: PassResults) -> dict[str, float]:
-    """Return the image's thermal noise as a statistic, or nothing if no unit's report
-    has arrived.
-    """
-    weight_sum = float(gathered.counted[0].gridded_weight)
-    thermal = NoiseSums.total(gathered.reports).image_noise(weight_sum) if weight_sum else None
-    return {"thermal_noise": thermal} if thermal else {}
+    """Return the image's thermal noise and its share of outliers, as far as they are known."""
+    weight_sum, sums = float(gathered.counted[0].gridded_weight), NoiseSums.total(gathered.reports)
+    thermal = sums.image_noise(weight_sum) if weight_sum else None
+    rejected = {"rejected_fraction": sums.outliers / sums.samples} if sums.outliers else {}
+    return rejected | ({"thermal_noise": thermal} if thermal else {})

@@ -1,13 +1,13 @@
 """Solve: antenna gains that fit the data to a model, alone or in the same pass as a residual.
 
 Gridders sum the normal equations of each solution interval. The intervals are dealt out among the
-facets, each of which solves its own. See docs/calibration.md.
+facets, each of which solves its own. `refine` has the other way to solve. See docs/calibration.md.
 """
 
 import math
 import threading
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from skyfacet.operations.base import (
     Dataset,
     Facet,
     Gridding,
+    Input,
     Job,
     PassResults,
     Reduce,
@@ -26,10 +27,19 @@ from skyfacet.operations.base import (
     Unit,
     Visibilities,
 )
+from skyfacet.operations.density import gain_table
+from skyfacet.operations.refine import ChainRefinement
 from skyfacet.operations.residual import Residual, thermal_noise_of
-from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary, safeguards
+from skyfacet.science.calibration import (
+    Calibration,
+    GainSolveSetup,
+    GainSummary,
+    Refinement,
+    safeguards,
+)
 from skyfacet.science.calibration.gain_sums import GainShard, UnitGainSums
 from skyfacet.science.calibration.stefcal import SolveStatistics, solve
+from skyfacet.science.calibration.subtraction import Residuals, Subtraction
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import intervals_per_tile
 from skyfacet.state.records import decode
@@ -49,18 +59,28 @@ class Solver:
     pooling: int = 1  # how many of its intervals in time are joined
     model_complete: bool = False  # these two bear on whether amplitudes are applied
     amplitudes_in_use: bool = False
+    refinement: Refinement | None = None
+    """If given, the pass improves its `gains` by one step, and does not solve from the start."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
         solving = decode(GainSolveSetup, read(store, self.solving))
-        return solving.with_joined_intervals(self.pooling) if self.pooling > 1 else solving
+        joins = self.pooling > 1 and not self.refinement
+        return solving.with_joined_intervals(self.pooling) if joins else solving
 
-    def gains(self, gathered: PassResults, shards: list["_SolvedShard"]) -> StoredGains:
-        """Assemble the stored table of gains from the part that each facet has solved."""
-        solving = self.read(gathered.job, gathered.store)
-        summary = SolveStatistics.total(shard.fit for shard in shards).summary()
-        tiles = tuple(tile for shard in shards for tile in shard.tiles)
-        amplitudes = self.applies_amplitudes(solving.calibration, summary)
-        return StoredGains(solving, summary, tiles, amplitudes)
+    def method(
+        self, job: Job, store: Store, model: Input | None, gains: Input | None
+    ) -> "_BaselineSolve | ChainRefinement":
+        """Return the parts of this solve that run on gridders, on facets and on the coordinator."""
+        solving = self.read(job, store)
+        if not self.refinement:
+            return _BaselineSolve(self, solving, job.layout.facet_count)
+        assert model
+        old, calibration = gains.read(store).gains if gains else None, solving.calibration
+        supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
+        amplitudes = calibration.mode == "amplitude" and supported
+        return ChainRefinement(
+            job, store, self.refinement, solving, old, model.image(store), amplitudes
+        )
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:
         """Return whether gains with this summary correct amplitudes, and not only phases."""
@@ -77,21 +97,31 @@ class Solve(Reduce):
     MAKES = ("gains",)
 
     solver: Solver
+    gains: Input | None = None  # those to refine, or by which outliers are recognised
+    outliers: float = 0.0  # as for `Invert`
 
     def result_bytes(self, data: Dataset) -> int:
         return self.solver.table_bytes
 
     def grid(self, unit: Unit) -> Gridding:
-        sums = _new_sums(unit, self.solver)
-        tally = sum((chunk.tally for chunk, _ in _adding_to_sums(unit, sums)), Tally())
-        return _with_sums(Gridding.empty(tally), sums)
+        sums, tally = unit.cached(self._method).unit_sums(unit.cached(self._subtraction)), Tally()
+        for chunk, model in unit.with_model():
+            sums.add(chunk, model)
+            tally += chunk.tally
+        return _with_terms(Gridding.empty(tally), *sums.terms())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        return _GainSums(facet, self.solver, sums)
+        return self._method(facet.job, facet.store).accumulator(facet, sums)
 
     def result(self, gathered: PassResults) -> Result:
-        gains = self.solver.gains(gathered, gathered.parts)
-        return Result(gathered.manifest(gains=gains), _statistics(gains))
+        gains, more = self._method(gathered.job, gathered.store).gains(gathered.parts)
+        return Result(gathered.manifest(gains=gains), _statistics(gains) | more)
+
+    def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
+        return self.solver.method(job, store, self.model, self.gains)
+
+    def _subtraction(self, job: Job, store: Store) -> Subtraction:
+        return Subtraction(job.layout.image, gain_table(self.gains, store), self.outliers)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -106,8 +136,8 @@ class ResidualAndSolve(Residual):
         return super().result_bytes(data) + self.solver.table_bytes
 
     def grid(self, unit: Unit) -> Gridding:
-        sums = _new_sums(unit, self.solver)
-        return _with_sums(self.grid_data_minus_model(unit, _adding_to_sums(unit, sums)), sums)
+        sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction))
+        return _with_terms(self.grid_data_minus_model(unit, sums.residuals), *sums.terms())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels = None
@@ -116,36 +146,74 @@ class ResidualAndSolve(Residual):
             shape[0] *= self.sub_band_count
             pixels, sums = np.split(sums.ravel(), [math.prod(shape)])
             pixels = pixels.reshape(shape)
-        return _ImageAndGainSums(
-            super().accumulator(facet, pixels), _GainSums(facet, self.solver, sums)
-        )
+        gains = self._method(facet.job, facet.store).accumulator(facet, sums)
+        return _ImageAndGainSums(super().accumulator(facet, pixels), gains)
 
     def result(self, gathered: PassResults) -> Result:
         image = self.image_of(gathered, (tile for tile, _ in gathered.parts))
-        gains = self.solver.gains(gathered, [shard for _, shard in gathered.parts])
-        statistics = thermal_noise_of(gathered) | _statistics(gains)
+        method = self._method(gathered.job, gathered.store)
+        gains, more = method.gains([shard for _, shard in gathered.parts])
+        statistics = thermal_noise_of(gathered) | _statistics(gains) | more
         return Result(gathered.manifest(image=image, gains=gains), statistics)
+
+    def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
+        return self.solver.method(job, store, self.model, self.gains)
+
+
+@dataclass(frozen=True)
+class _BaselineSolve:
+    """A solve from the start, by StEFCal, from sums for each baseline."""
+
+    solver: Solver
+    solving: GainSolveSetup
+    shards: int
+
+    def unit_sums(self, subtraction: Subtraction) -> "_UnitSums":
+        return _UnitSums(UnitGainSums(self.solving, self.shards), subtraction)
+
+    def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
+        return _GainSums(facet, self.solving, sums)
+
+    def gains(self, shards: list[Any]) -> tuple[StoredGains, dict[str, float]]:
+        """Assemble the stored table of gains from the part that each facet has solved."""
+        summary = SolveStatistics.total(shard.fit for shard in shards).summary()
+        tiles = tuple(tile for shard in shards for tile in shard.tiles)
+        amplitudes = self.solver.applies_amplitudes(self.solving.calibration, summary)
+        return StoredGains(self.solving, summary, tiles, amplitudes), {}
 
 
 # On a gridder
 
 
-def _new_sums(unit: Unit, solver: Solver) -> UnitGainSums:
-    return UnitGainSums(unit.cached(solver.read), unit.job.layout.facet_count)
+@dataclass(frozen=True)
+class _UnitSums:
+    """One work unit's sums. They are of the data as stored, so new gains replace the old."""
+
+    sums: UnitGainSums
+    subtraction: Subtraction
+
+    def add(self, stored: Chunk, model: Visibilities) -> None:
+        if self.subtraction.outliers:
+            self.residuals(stored, model)
+        else:
+            self.sums.add(stored, model)
+
+    def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
+        """Add a chunk to the sums, without its outliers, and return its residuals."""
+        if not self.subtraction.outliers:
+            self.sums.add(stored, model)
+        found = self.subtraction.residuals(stored, model)
+        if found.outliers is not None:
+            self.sums.add(replace(stored, weights=stored.weights * ~found.outliers), model)
+        return found
+
+    def terms(self) -> tuple[Callable[[int], Any], list[int]]:
+        """Return a function that gives each facet's terms, and their sizes in bytes."""
+        return self.sums.cut, self.sums.cut_bytes
 
 
-def _adding_to_sums(unit: Unit, sums: UnitGainSums) -> Iterator[tuple[Chunk, Visibilities]]:
-    """Yield each chunk with its model visibilities, adding both to the solve's sums on the way.
-
-    The sums are of the data as stored: new gains replace the old, and do not add to them.
-    """
-    for chunk, model in unit.with_model():
-        sums.add(chunk, model)
-        yield chunk, model
-
-
-def _with_sums(gridding: Gridding, sums: UnitGainSums) -> Gridding:
-    return gridding.with_terms(sums.cut, sum(sums.cut_bytes), max(sums.cut_bytes))
+def _with_terms(gridding: Gridding, terms: Callable[[int], Any], sizes: list[int]) -> Gridding:
+    return gridding.with_terms(terms, sum(sizes), max(sizes))
 
 
 # On a facet worker
@@ -159,8 +227,10 @@ class _SolvedShard(NamedTuple):
 class _GainSums:
     """The running sums for the solution intervals that one facet solves."""
 
-    def __init__(self, facet: Facet, solver: Solver, sums: NDArray[np.float64] | None) -> None:
-        self._facet, self._solving = facet, solver.read(facet.job, facet.store)
+    def __init__(
+        self, facet: Facet, solving: GainSolveSetup, sums: NDArray[np.float64] | None
+    ) -> None:
+        self._facet, self._solving = facet, solving
         own = self._solving.intervals.ranges_for_shards(facet.job.layout.facet_count)[facet.index]
         self._shard = GainShard(self._solving, len(own), sums)
 

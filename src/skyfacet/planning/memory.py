@@ -10,8 +10,12 @@ from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Floats, UvBoundingBoxes
-from skyfacet.planning.request import ExtraPassWork, WorkerResources
+from skyfacet.planning.request import ChainSize, ExtraPassWork, WorkerResources
+from skyfacet.science.calibration import MAX_BANDPASS_BINS
+from skyfacet.science.calibration.antenna_sums import blocks_of_shard, columns_for, time_blocks
 from skyfacet.science.calibration.gain_sums import term_dtype
+from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
+from skyfacet.science.calibration.outside import SAMPLE, SAMPLES
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
@@ -29,6 +33,14 @@ IO_BYTES = 128 * MIB
 
 GAIN_CACHE_BYTES = 32 * MIB
 """The memory in which a gridder caches tiles of a table of gains."""
+
+CHAIN_CACHE_BYTES = 512 * MIB
+"""The most for a chain of gains, which is larger by its slopes and its directions."""
+
+SEARCH_BYTES = 192 * MIB
+"""The memory for the coarse image in which sources outside the image are looked for."""
+
+_SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
 
 FOLD_THREADS = 8
 """The number of threads that share a facet worker's FFTs."""
@@ -93,14 +105,37 @@ def tower_bytes(layout: Layout) -> int:
 
 def term_bytes(footprints: NDArray[np.void], duties: ExtraPassWork) -> int:
     """Return the bytes that each row adds to a gridder's output in a gain solve."""
+    refining = 0
+    if duties.chain and duties.refining and _fast_sum_bytes(duties.chain) > _SMALL_SUMS:
+        refining = 2 * (8 + 4 * columns_for(duties.chain.directions))  # each row has two antennas
     if not duties.solving:
-        return 0
+        return refining
     starts, ends = np.transpose(duties.solving.bands)
     breadth = 1.001 * float(footprints["span"].max()) * ends[-1]
     met = starts.searchsorted(ends + breadth, side="right") - np.arange(len(ends))
-    return term_dtype(duties.centring).itemsize * min(
-        int(met.max()), int(footprints["channels"].max())
-    )
+    bands = min(int(met.max()), int(footprints["channels"].max()))
+    return max(term_dtype(duties.centring).itemsize * bands, refining)
+
+
+def _fast_sum_bytes(chain: ChainSize) -> int:
+    """Return the bytes of a unit's sums for a refinement, if it touched every solution."""
+    return chain.intervals.solutions * 4 * columns_for(chain.directions)
+
+
+def _slow_sum_bytes(chain: ChainSize) -> int:
+    return 24 * MAX_BANDPASS_BINS * len(chain.intervals.antennas)
+
+
+def _chain_bytes(chunks: UvBoundingBoxes, duties: ExtraPassWork) -> int:
+    """Return the bytes that a gridder needs for applying a chain of gains, and for refining it."""
+    if not (chain := duties.chain):
+        return 0
+    samples = min(int(chunks.visibilities.max()), BLOCK_SAMPLES)
+    applying = samples * (96 + 16 * chain.directions) + min(chain.table_bytes, CHAIN_CACHE_BYTES)
+    fast, rows = _fast_sum_bytes(chain), int(chunks.rows.max())
+    outbox = 4 * (_slow_sum_bytes(chain) + (fast if fast <= _SMALL_SUMS else 0))
+    along_rows = 4 * columns_for(chain.directions) * (rows + 8 * min(rows, BLOCK_ROWS))
+    return applying + duties.refining * (outbox + along_rows + 4 * chain.intervals.solutions)
 
 
 def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float = 0) -> int:
@@ -142,7 +177,11 @@ def calibration_bytes(chunks: UvBoundingBoxes, duties: ExtraPassWork, term_bytes
     rows = min(int(chunks.rows.max()), samples)
     correcting = 24 * samples + 96 * rows + GAIN_CACHE_BYTES + _INTERVALS
     solving = rows * (2 * term_bytes + 96) + _INTERVALS
-    return duties.correcting * correcting + bool(duties.solving) * solving
+    return (
+        duties.correcting * correcting
+        + bool(duties.solving) * solving
+        + _chain_bytes(chunks, duties)
+    )
 
 
 def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
@@ -186,17 +225,31 @@ def facet_worker_bytes(facets: int, resources: WorkerResources, facet: int, over
 
 def shard_bytes(layout: Layout, duties: ExtraPassWork) -> int:
     """Return the bytes of a facet's sums for gains, with the copy that is being saved or loaded."""
-    if not duties.solving:
-        return 0
-    intervals = math.ceil(len(duties.solving) / layout.facet_count)
-    return 2 * intervals * duties.interval_bytes
+    solving = refining = 0
+    if duties.solving:
+        solving = math.ceil(len(duties.solving) / layout.facet_count) * duties.interval_bytes
+    if (chain := duties.chain) and duties.refining:
+        times = sum(map(len, blocks_of_shard(chain.intervals, 0, layout.facet_count)))
+        each = 2 * _fast_sum_bytes(chain) // len(chain.intervals)
+        refining = (times + len(time_blocks(chain.intervals)) // layout.facet_count) * each
+    return 2 * max(solving, refining)
 
 
 def solver_bytes(duties: ExtraPassWork) -> int:
-    """Return the bytes that a facet worker needs to solve for one interval's gains."""
-    if not duties.solving:
-        return 0
-    return _SOLUTIONS + _INTERVALS + (2 + 2 * duties.centring) * duties.interval_bytes
+    """Return the bytes that a facet worker needs to solve for one interval's gains.
+
+    For a refinement it is one block of intervals, with what only the last facet holds.
+    """
+    solving = refining = 0
+    if duties.solving:
+        solving = _SOLUTIONS + _INTERVALS + (2 + 2 * duties.centring) * duties.interval_bytes
+    if (chain := duties.chain) and duties.refining:
+        solutions = len(time_blocks(chain.intervals)[-1]) * len(chain.intervals.antennas)
+        fitting = solutions * (2000 + 500 * chain.directions) + 12 * _slow_sum_bytes(chain)
+        searching = bool(chain.directions) * (SEARCH_BYTES + 6 * SAMPLES * SAMPLE.itemsize)
+        old = min(chain.table_bytes, 2 * solutions * chain_dtype(chain.directions).itemsize)
+        refining = _INTERVALS + max(fitting, searching) + old
+    return max(solving, refining)
 
 
 def pixel_bytes(layout: Layout) -> int:

@@ -1,9 +1,17 @@
 """The inputs of planning: the workers, the accuracy, and the extra work that a pass does."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Self
 
-from skyfacet.science.calibration import SolutionIntervals
+from skyfacet.science.calibration import (
+    MAX_BANDPASS_BINS,
+    MAX_OUTSIDE,
+    Refinement,
+    SolutionIntervals,
+)
 from skyfacet.science.calibration.gain_sums import interval_bytes
+from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.transform.sub_bands import SUB_BAND_STORES
 
 
@@ -15,6 +23,37 @@ class WorkerResources:
     facet_workers: int
     gridder_memory: int
     facet_memory: int
+
+
+@dataclass(frozen=True)
+class ChainSize:
+    """The dimensions of a chain of gains, which set the memory for applying and refining it."""
+
+    intervals: SolutionIntervals
+    directions: int  # the most that it may come to have, inside and outside the image
+
+    @classmethod
+    def of(
+        cls,
+        intervals: SolutionIntervals,
+        refinements: Iterable[Refinement],
+        start: Self | None = None,
+    ) -> Self:
+        """Return the size that a chain can reach by these refinements, from one of size `start`."""
+        refinements = list(refinements)
+        inside = max((each.directions for each in refinements), default=0)
+        regions = len({region.name for each in refinements for region in each.regions})
+        searches = regions or any(each.search for each in refinements)
+        return cls(
+            intervals,
+            (start.directions if start else 0) + inside + regions + bool(searches) * MAX_OUTSIDE,
+        )
+
+    @property
+    def table_bytes(self) -> int:
+        """The most bytes of the stored table, with its bandpass."""
+        bandpass = 8 * MAX_BANDPASS_BINS * len(self.intervals.antennas)
+        return self.intervals.solutions * chain_dtype(self.directions).itemsize + bandpass
 
 
 @dataclass(frozen=True)
@@ -30,6 +69,8 @@ class ExtraPassWork:
     imaging: bool = True  # False if it only solves
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
     centring: bool = False  # the sky, as it solves
+    chain: ChainSize | None = None  # of the gains that it applies, if they are a whole chain
+    refining: bool = False  # that chain
     terms: int = 1  # of the model's spectrum
     sub_bands: int = 1  # that it images apart
 

@@ -45,6 +45,8 @@ class NoiseSums(NamedTuple):
     importance_squares: float = 0.0
     variances: float = 0.0  # sum W^2 / w
     weights: float = 0.0  # sum W
+    samples: float = 0.0
+    outliers: float = 0.0  # of those
 
     @classmethod
     def total(cls, parts: Iterable["NoiseSums"]) -> "NoiseSums":
@@ -64,17 +66,14 @@ class NoiseSums(NamedTuple):
         return math.sqrt(variance) if 0 < variance < math.inf else None
 
 
-def noise_sums(
-    chunk: Chunk, data_weights: NDArray[np.float32], model: NDArray, image: ImageGeometry
-) -> NoiseSums:
+def noise_sums(chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry) -> NoiseSums:
     """Measure the noise in some of a chunk's baselines, and scale the sums to the whole chunk.
 
     Differences are between channels, or between times if the chunk has under three channels.
 
     Args:
-        chunk: Visibilities in Jy, corrected by any gains, with their imaging weights.
+        chunk: Residual visibilities in Jy, with their imaging weights.
         data_weights: The weights as they are stored, [row, channel] or [row, 1].
-        model: The model's visibilities in Jy, [row, channel].
         image: The image that is being made.
     """
     sampling, (row_count, channels) = chunk.sampling, chunk.sampling.shape
@@ -85,7 +84,7 @@ def noise_sums(
     imaging = chunk.weights[rows].astype(np.float64) * on_grid
     used = imaging > 0
     weights = data_weights[rows].astype(np.float64) * used
-    residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex) - model[rows]
+    residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex)
     variances = _safe_divide(imaging**2, weights)
 
     width = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED)

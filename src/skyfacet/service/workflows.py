@@ -13,7 +13,7 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.operations.solve import Solver
-from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
+from skyfacet.planning import ChainSize, ExtraPassWork, Plan, WorkerResources
 from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.science.calibration import Calibration, GainSolveSetup, common_antennas, safeguards
 from skyfacet.science.calibration.gain_table import solution_dtype
@@ -91,11 +91,10 @@ class WorkflowBuilder:
             return self._selfcal_workflow(new, inputs)
         model = self._find_model(new.subtract, new.image) if new.subtract else None
         gains = self._find_gains(new.gains)
+        duties = replace(duties_of(new), chain=self._chain_size(gains))
         if new.cleaning:
-            return self._clean_workflow(new, inputs, duties_of(new), [new.cleaning], model, gains)[
-                0
-            ]
-        return self._image(new, inputs, model, gains)
+            return self._clean_workflow(new, inputs, duties, [new.cleaning], model, gains)[0]
+        return self._image(new, inputs, duties, model, gains)
 
     def _predict_workflow(self, new: NewPredict) -> Prediction:
         observation = self._context.observations.get(new.observation)
@@ -122,7 +121,9 @@ class WorkflowBuilder:
         )
         whole = InvertInputs(self._context, request).whole
         self.observation = whole.observation
-        if new.gains and not new.residual:
+        if new.refinements and new.calibration.bands > 1:
+            raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
+        if new.gains and not (new.residual or new.refinements):
             raise BadInputError(
                 "A solve applies earlier gains only to its residual: ask for that too."
             )
@@ -133,19 +134,34 @@ class WorkflowBuilder:
             solving=solving.intervals,
             imaging=new.residual,
             terms=term_count(model),
+            chain=self._chain_size(gains),
         )
+        solver, refiners = self._solver(solving), []
+        if new.refinements:
+            size = ChainSize.of(solving.intervals, new.refinements, duties.chain)
+            duties = replace(duties, correcting=True, chain=size, refining=True)
+            refiners = [
+                replace(solver, refinement=each, table_bytes=size.table_bytes)
+                for each in new.refinements
+            ]
         return Calibrate(
             data=self._dataset(whole, model.geometry, duties),
             model=self.documents.image("model", model),
-            solver=self._solver(solving),
+            solvers=tuple(refiners if gains and refiners else [solver, *refiners]),
+            outliers=new.outliers,
             residual=new.residual,
             gains=gains,
         )
 
     def _image(
-        self, new: NewInvert, inputs: InvertInputs, model: StoredImage | None, gains: Input | None
+        self,
+        new: NewInvert,
+        inputs: InvertInputs,
+        duties: ExtraPassWork,
+        model: StoredImage | None,
+        gains: Input | None,
     ) -> Image:
-        selections, duties = inputs.sub_bands(), replace(duties_of(new), terms=term_count(model))
+        selections, duties = inputs.sub_bands(), replace(duties, terms=term_count(model))
         names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
         bands, plans = [], dict[str, list[Plan]]()
         for number, selection in enumerate(selections):
@@ -409,6 +425,13 @@ class WorkflowBuilder:
         assert manifest
         self.fingerprints["gains"] = manifest.checksum
         return self.documents.result(manifest)
+
+    def _chain_size(self, gains: Input | None) -> ChainSize | None:
+        """Return the dimensions of some gains, if they are a whole chain."""
+        stored = gains.read(self._context.store).gains if gains else None
+        if not (stored and stored.chain):
+            return None
+        return ChainSize(stored.solving.intervals, len(stored.chain.directions))
 
     def _solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""

@@ -16,6 +16,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
+from skyfacet.science.calibration.chain import Chain
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities"]
@@ -97,12 +98,16 @@ class StoredDensity:
 
 @dataclass(frozen=True)
 class StoredGains:
-    """A stored table of gains, in tiles that are each an [interval, antenna] array of solutions."""
+    """A stored table of gains, in tiles that are each an [interval, antenna] array of solutions.
+
+    A chain has one more tile at the end: its bandpass's logarithm, as complex64 [antenna, bin].
+    """
 
     solving: GainSolveSetup
     summary: GainSummary
     tiles: tuple[Ref, ...]
     amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone
+    chain: Chain | None = None
 
 
 class ChunkRange(NamedTuple):

@@ -8,10 +8,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.errors import NotFoundError
-from skyfacet.planning.memory import GAIN_CACHE_BYTES
+from skyfacet.planning.memory import CHAIN_CACHE_BYTES, GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.science.calibration.centring import gains_for_shifted_model
-from skyfacet.science.calibration.gain_table import SOLUTION, GainTable, solution_dtype
+from skyfacet.science.calibration.chain import BandpassBins, Chain
+from skyfacet.science.calibration.gain_table import (
+    SOLUTION,
+    ChainTable,
+    GainTable,
+    chain_dtype,
+    solution_dtype,
+)
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -45,8 +52,11 @@ def _row_bytes(solving: GainSolveSetup) -> int:
 def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:
     """Read one tile of a stored table of gains, as [interval, antenna].
 
-    Gains are normalised and centred here, because that takes the fit of every shard.
+    Gains are normalised and centred here, because that takes the fit of every shard. The last tile
+    of a chain is its bandpass, as [antenna, bin].
     """
+    if stored.chain:
+        return _read_chain_tile(store, stored, stored.chain, index)
     solved = np.frombuffer(read(store, stored.tiles[index]), solution_dtype(stored.solving.centred))
     solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)
     if stored.solving.centred:
@@ -61,12 +71,29 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     return solutions.reshape(-1, len(stored.solving.intervals.antennas))
 
 
+def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int) -> NDArray:
+    data, antennas = read(store, stored.tiles[index]), len(stored.solving.intervals.antennas)
+    if index == len(stored.tiles) - 1:
+        return np.frombuffer(data, "<c8").reshape(antennas, -1)
+    solutions = np.frombuffer(bytearray(data), chain_dtype(chain.solved))
+    good, offsets = solutions["flag"] == Flag.GOOD, np.array(chain.offsets, np.float32)
+    solutions["gain"][good] /= np.exp(offsets[0, 0])
+    solutions["slopes"][good] -= offsets[0, 1:]
+    if chain.solved:
+        solutions["directions"][good] -= offsets[1:]
+    return solutions.reshape(-1, antennas)
+
+
 def open_gains(store: Store, stored: StoredGains) -> GainTable:
     """Open a stored table of gains, whose tiles are read on demand and cached."""
-    intervals, row_bytes = stored.solving.intervals, _row_bytes(stored.solving)
-    starts = [0, *accumulate(tile.size // row_bytes for tile in stored.tiles)]
+    intervals, chain = stored.solving.intervals, stored.chain
+    row_bytes, refs, room = _row_bytes(stored.solving), stored.tiles, GAIN_CACHE_BYTES
+    if chain:
+        row_bytes = len(intervals.antennas) * chain_dtype(chain.solved).itemsize
+        refs, room = refs[:-1], CHAIN_CACHE_BYTES
+    starts = [0, *accumulate(tile.size // row_bytes for tile in refs)]
 
-    @lru_cache(GAIN_CACHE_BYTES // stored.tiles[0].size)
+    @lru_cache(room // refs[0].size)
     def tile(index: int) -> NDArray[np.void]:
         return read_gain_tile(store, stored, index)
 
@@ -74,4 +101,7 @@ def open_gains(store: Store, stored: StoredGains) -> GainTable:
         index = bisect_right(starts, interval) - 1
         return tile(index)[interval - starts[index]]
 
-    return GainTable(intervals, row)
+    if not chain:
+        return GainTable(intervals, row)
+    bandpass = _read_chain_tile(store, stored, chain, len(refs))
+    return ChainTable(intervals, row, BandpassBins(stored.solving.bins), bandpass, chain.directions)

@@ -18,16 +18,18 @@ class Calibrate(Workflow):
 
     data: Dataset
     model: Input
-    solver: Solver
-    residual: bool = False
-    gains: Input | None = None  # which correct the residual
+    solvers: tuple[Solver, ...]  # one for each pass; later ones refine the gains of the one before
+    residual: bool = False  # in the last pass, with the gains that it begins with
+    gains: Input | None = None  # for the first pass
+    outliers: float = 0.0
 
     def steps(self, history: StepHistory) -> None:
-        if self.residual:
-            both = ResidualAndSolve(model=self.model, solver=self.solver, gains=self.gains)
-            solve = history.run("image", both, self.data)
-        else:
-            solve = history.run("gains", Solve(model=self.model, solver=self.solver), self.data)
+        gains, kind = self.gains, ResidualAndSolve if self.residual else Solve
+        for number, solver in enumerate(self.solvers[:-1], 1):
+            earlier = Solve(model=self.model, solver=solver, gains=gains, outliers=self.outliers)
+            gains = history.run(f"gains-{number}", earlier, self.data).result
+        last = kind(model=self.model, solver=self.solvers[-1], gains=gains, outliers=self.outliers)
+        solve = history.run("image" if self.residual else "gains", last, self.data)
         if solve.finished and not has_enough_unflagged_gains(solve.statistics):
             advice = (
                 f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}."

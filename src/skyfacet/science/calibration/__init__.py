@@ -4,7 +4,7 @@ See docs/calibration.md.
 """
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum
@@ -21,6 +21,9 @@ Span = tuple[float, float]
 """A range of time or frequency, as its first and its last value, both included."""
 
 MAX_INTERVALS = 2**17
+MAX_BANDPASS_BINS = 256
+MAX_DIRECTIONS = 32
+MAX_OUTSIDE = 12  # sources that a search may add to those
 _JITTER = 1e-3  # of an interval: a dump this near its end begins the next
 _GAPS = 1e-1, 1e-2, 1e-3, 1e-4  # seconds between times that might part one dump from the next
 _WIDEST_DUMP = 0.5  # seconds, from its first time to its last
@@ -61,6 +64,30 @@ class Calibration:
             raise BadInputError("Solve in at least one band.")
         if self.min_baselines < 2:
             raise BadInputError("An antenna's gain needs at least 2 baselines: ask for more.")
+
+
+@dataclass(frozen=True)
+class SkyCircle:
+    """A named circle on the sky, in direction cosines from the phase centre."""
+
+    name: str
+    l: float
+    m: float
+    radius: float
+
+
+@dataclass(frozen=True)
+class Refinement:
+    """The settings of a solve that improves a whole chain of gains by one step: see `chain`."""
+
+    bandpass: bool = True
+    directions: int = 0  # this many of the model's brightest sources get gains of their own
+    regions: tuple[SkyCircle, ...] = ()  # and so do the sources in each of these
+    search: bool = False  # for bright sources outside the image
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.directions <= MAX_DIRECTIONS - len(self.regions):
+            raise BadInputError(f"Ask for at most {MAX_DIRECTIONS} directions and regions in all.")
 
 
 class Flag(IntEnum):
@@ -115,6 +142,7 @@ class GainSolveSetup:
     calibration: Calibration
     intervals: SolutionIntervals
     centred: bool = False  # the model need not lie where the sky does: see `centring`
+    bins: tuple[tuple[Span, ...], ...] = ()  # of a bandpass, in Hz, for each spectral window
 
     @classmethod
     def of(
@@ -136,7 +164,7 @@ class GainSolveSetup:
         )
         if len(intervals) > MAX_INTERVALS:
             raise _too_many_intervals_error()
-        return cls(calibration, intervals)
+        return cls(calibration, intervals, bins=_bandpass_bins(contents, selection))
 
     def with_joined_intervals(self, count: int) -> Self:
         """Return this solve with about `count` solution intervals in time joined into each."""
@@ -182,6 +210,30 @@ def common_antennas(contents: Sequence[Contents]) -> tuple[str, ...]:
     if any(each.antennas != contents[0].antennas for each in contents):
         raise BadInputError("These observations list different antennas: calibrate each by itself.")
     return contents[0].antennas
+
+
+def _bandpass_bins(
+    contents: Sequence[Contents], selection: Selection
+) -> tuple[tuple[Span, ...], ...]:
+    """Group the selected channels into the bins of a bandpass, window by window.
+
+    A bandpass may jump between windows, so no bin crosses a window's edge. Windows that overlap are
+    cut wherever one of them begins or ends.
+    """
+    channels = sorted({middle for each in contents for middle, _ in selection.channels_of(each)})
+    windows = [window.frequencies for each in contents for window in each.windows]
+    cuts = {bisect_left(channels, min(each)) for each in windows}
+    cuts |= {bisect_right(channels, max(each)) for each in windows}
+    if len(cuts) > MAX_BANDPASS_BINS // 2:
+        cuts = {0, len(channels)}
+    bins, spare = [], MAX_BANDPASS_BINS - len(cuts) + 2
+    for first, stop in pairwise(sorted(cuts)):
+        count = stop - first
+        if len(channels) > MAX_BANDPASS_BINS:
+            count = math.ceil(count * spare / len(channels))
+        edges = pairwise(first + (stop - first) * index // count for index in range(count + 1))
+        bins.append(tuple((channels[low], channels[high - 1]) for low, high in edges))
+    return tuple(bins)
 
 
 def _all_within_spans(values: Iterable[float], spans: Sequence[Span]) -> bool:

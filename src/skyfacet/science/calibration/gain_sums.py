@@ -73,18 +73,19 @@ class IntervalLocator:
 
     def times(self, sampling: Sampling) -> NDArray[np.intp]:
         assert sampling.times is not None, "admission refuses data that have no times"
-        return _find_spans(self._times, sampling.times)
+        return find_spans(self._times, sampling.times)
 
     def bands(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
         """Yield each solution band that a chunk has channels in, with the slice of
         those channels.
         """
-        bands = _find_spans(self._bands, sampling.frequencies)
+        bands = find_spans(self._bands, sampling.frequencies)
         for start, stop in pairwise([0, *np.flatnonzero(np.diff(bands)) + 1, len(bands)]):
             yield int(bands[start]), slice(start, stop)
 
 
-def _find_spans(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np.intp]:
+def find_spans(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArray[np.intp]:
+    """Return which of the [(first, last), span] holds each value, or -1 if none does."""
     found = spans[0].searchsorted(values, side="right") - 1
     return np.where(values <= spans[1].take(found), found, -1)
 

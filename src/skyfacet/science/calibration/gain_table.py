@@ -1,21 +1,34 @@
 """A table of gains, and the correction of data by it: V / (g_p conj(g_q))."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.science.calibration import Flag, SolutionIntervals
-from skyfacet.science.calibration.gain_sums import IntervalLocator
+from skyfacet.science.calibration.chain import (
+    FAST_TERMS,
+    BandpassBins,
+    Direction,
+    Floats,
+    Visibilities,
+    fast_basis,
+    fast_gains,
+)
+from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 """The record of one antenna's gain, signal to noise and flag in one interval. A flagged gain is
 1."""
 
 _SOLUTIONS_AT_ONCE = 2**18
+BLOCK_SAMPLES = 2**17
+BLOCK_ROWS = 2**13
+_FREQUENCIES_WITHOUT_BANDPASS = 17
 
 _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
 
@@ -28,8 +41,50 @@ def solution_dtype(centred: bool) -> np.dtype[np.void]:
     return _PLACED if centred else SOLUTION
 
 
+def chain_dtype(directions: int) -> np.dtype[np.void]:
+    """Return the dtype of one antenna's fast terms in one interval of a chain.
+
+    `slopes` are the second and third coefficients of G, whose first is the logarithm of `gain`.
+    """
+    slopes, own = ("slopes", "<c8", (FAST_TERMS - 1,)), ("<c8", (directions, FAST_TERMS))
+    return np.dtype([*SOLUTION.descr, slopes, *([("directions", *own)] if directions else [])])
+
+
+def logarithms_of(solutions: NDArray[np.void], directions: int) -> NDArray[np.complex64]:
+    """Return the coefficients of G and of each E, as [..., 1 + directions, term].
+
+    Those that the solutions lack are 0.
+    """
+    out = np.zeros((*solutions.shape, 1 + directions, FAST_TERMS), np.complex64)
+    gains, names = solutions["gain"], solutions.dtype.names or ()
+    out[..., 0, 0].real, out[..., 0, 0].imag = np.log(np.abs(gains)), np.angle(gains)
+    if "slopes" in names:
+        out[..., 0, 1:] = solutions["slopes"]
+    if directions and "directions" in names:
+        out[..., 1 : 1 + solutions["directions"].shape[-2], :] = solutions["directions"]
+    return out
+
+
+def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:
+    """Cut a chunk's rows into even blocks whose temporary arrays stay in the cache."""
+    rows, channels = shape
+    count = min(max(-(-rows * channels // BLOCK_SAMPLES), -(-rows // BLOCK_ROWS)), rows)
+    return (slice(rows * index // count, rows * (index + 1) // count) for index in range(count))
+
+
+class CorrectedRows(NamedTuple):
+    """Some rows after correction by a chain of gains, with what was subtracted from them."""
+
+    visibilities: Visibilities  # [row, channel]; a flagged gain is taken to be 1
+    good: NDArray[np.bool_]  # [row, 2], whether each antenna's gain is unflagged
+    sources: list[Visibilities]  # S for each direction
+    seen: list[Visibilities]  # E_p conj(E_q) S
+
+
 class GainTable:
     """A table of antenna gains that corrects chunks, loading only the intervals that it needs."""
+
+    directions: Sequence[Direction] = ()
 
     def __init__(
         self, intervals: SolutionIntervals, row: Callable[[int], NDArray[np.void]]
@@ -39,6 +94,47 @@ class GainTable:
         self._locator = IntervalLocator(intervals)
         kept = max(1, _SOLUTIONS_AT_ONCE // len(intervals.antennas))
         self._inverses = lru_cache(kept)(self._reciprocal_gains)
+
+    @property
+    def frequencies(self) -> Floats:
+        """Frequencies in Hz, ascending, that sample the gains well."""
+        return np.mean(self.intervals.bands, axis=1)
+
+    def evaluate(
+        self, times: Floats, frequencies: Floats, direction: int | None = None
+    ) -> NDArray[np.complex64]:
+        """Return the gains as [time, frequency, antenna], and 0 where flagged or not covered.
+
+        Args:
+            times: [time], seconds since MJD 0.
+            frequencies: [frequency], Hz.
+            direction: The place of one of `directions`, for the whole gain towards it.
+        """
+        frequencies, intervals = np.asarray(frequencies, float), self.intervals
+        out = np.zeros((len(times), len(frequencies), len(intervals.antennas)), np.complex64)
+        places = find_spans(np.transpose(intervals.times), np.asarray(times, float))
+        bands = find_spans(np.transpose(intervals.bands), frequencies)
+        for band in np.unique(bands[bands >= 0]).tolist():
+            channels = np.flatnonzero(bands == band)
+            for place in np.unique(places[places >= 0]).tolist():
+                solutions = self.row(band * len(intervals.times) + place)
+                gains = self._gains(solutions, frequencies[channels], direction)
+                out[np.ix_(places == place, channels)] = gains.T * (solutions["flag"] == Flag.GOOD)
+        return out
+
+    def sampled(self) -> tuple[SolutionIntervals, NDArray[np.void]]:
+        """Return the gains at `frequencies` as a plain table: its axes, and [interval, antenna]."""
+        return self.intervals, np.stack([self.row(each) for each in range(len(self.intervals))])
+
+    def _gains(
+        self, solutions: NDArray[np.void], frequencies: Floats, direction: int | None
+    ) -> NDArray[np.complex64]:
+        """Return one interval's gains, as [antenna, channel] or [antenna, 1]."""
+        return solutions["gain"][:, None]
+
+    def flag(self, chunk: Chunk) -> Chunk:
+        """Return a chunk with the weights that `correct` would give it, and any visibilities."""
+        return self.correct(chunk)
 
     def correct(self, chunk: Chunk) -> Chunk:
         """Divide a chunk's visibilities by the gains.
@@ -88,3 +184,111 @@ class GainTable:
         """
         solutions = self.row(interval)
         return (solutions["flag"] == Flag.GOOD) / solutions["gain"].astype(np.complex128)
+
+
+class ChainTable(GainTable):
+    """A whole chain of gains, in one band. A plain table's solutions also make one.
+
+    Args:
+        intervals: The fast terms' axes.
+        row: Loads one interval's solutions.
+        bins: Those of the bandpass.
+        bandpass: [antenna, bin], its logarithm, or None if it is 1.
+        directions: The sources that have gains of their own.
+    """
+
+    def __init__(
+        self,
+        intervals: SolutionIntervals,
+        row: Callable[[int], NDArray[np.void]],
+        bins: BandpassBins,
+        bandpass: NDArray[np.complex64] | None = None,
+        directions: Sequence[Direction] = (),
+    ) -> None:
+        super().__init__(intervals, row)
+        [self.band] = intervals.bands
+        self.bins, self.directions = bins, directions
+        self.bandpass = bandpass if bandpass is not None and bandpass.any() else None
+
+    @property
+    def frequencies(self) -> Floats:
+        if self.bandpass is not None:
+            return self.bins.middles
+        return np.unique(np.linspace(*self.band, _FREQUENCIES_WITHOUT_BANDPASS))
+
+    def sampled(self) -> tuple[SolutionIntervals, NDArray[np.void]]:
+        frequencies, intervals = self.frequencies, self.intervals
+        table = np.empty((len(frequencies), len(intervals), len(intervals.antennas)), SOLUTION)
+        for time in range(len(intervals)):
+            row, own = self.row(time), table[:, time]
+            own["gain"] = np.where(row["flag"], 1, self._gains(row, frequencies, None).T)
+            own["snr"], own["flag"] = row["snr"], row["flag"]
+        bands = tuple((each, each) for each in frequencies.tolist())
+        return replace(intervals, bands=bands), table.reshape(-1, len(intervals.antennas))
+
+    def _gains(
+        self, solutions: NDArray[np.void], frequencies: Floats, direction: int | None
+    ) -> NDArray[np.complex64]:
+        logarithms = logarithms_of(solutions, len(self.directions))
+        own = 0 if direction is None else logarithms[:, 1 + direction]
+        gains = fast_gains(logarithms[:, 0] + own, fast_basis(self.band, frequencies))
+        if self.bandpass is not None:
+            gains *= self.bins.evaluate(self.bandpass, frequencies)
+        return gains
+
+    def flag(self, chunk: Chunk) -> Chunk:
+        blocks = (chunk.sampling.take(rows) for rows in row_blocks(chunk.sampling.shape))
+        good = [self._solutions(each)["flag"] == Flag.GOOD for each in blocks]
+        return without_flagged_rows(chunk, np.concatenate(good))
+
+    def correct(self, chunk: Chunk) -> Chunk:
+        """Divide a chunk by the gains, and subtract what the directions add to the model."""
+        visibilities, good = np.empty(chunk.sampling.shape, np.complex64), []
+        for rows in row_blocks(chunk.sampling.shape):
+            corrected = self.correct_rows(chunk.take(rows))
+            visibilities[rows] = corrected.visibilities
+            good.append(corrected.good)
+        return replace(without_flagged_rows(chunk, np.concatenate(good)), visibilities=visibilities)
+
+    def correct_rows(self, block: Chunk) -> CorrectedRows:
+        """Correct one of a chunk's `row_blocks`."""
+        sampling, basis = block.sampling, fast_basis(self.band, block.sampling.frequencies)
+        assert sampling.antennas is not None
+        solutions = self._solutions(sampling)
+        logarithms = logarithms_of(solutions, len(self.directions))
+        products = logarithms[:, 0] + logarithms[:, 1].conj()
+        values = fast_gains(-products[:, 0], basis)
+        if self.bandpass is not None:
+            antennas, places = np.unique(sampling.antennas, return_inverse=True)
+            inverses = self.bins.evaluate(-self.bandpass[antennas], sampling.frequencies)
+            values *= inverses[places[:, 0]]
+            values *= inverses.conj()[places[:, 1]]
+        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
+            values *= block.visibilities
+        sources, seen = [each.visibilities(self.band, sampling) for each in self.directions], []
+        for place, (direction, source) in enumerate(zip(self.directions, sources, strict=True), 1):
+            own = products[:, place]
+            seen.append(source * fast_gains(own, basis) if own.any() else source)
+            if own.any() or not direction.inside:
+                values -= seen[-1] - source if direction.inside else seen[-1]
+        return CorrectedRows(values, solutions["flag"] == Flag.GOOD, sources, seen)
+
+    def _solutions(self, sampling: Sampling) -> NDArray[np.void]:
+        """Look up the solutions of each row's two antennas, as [row, 2]."""
+        assert sampling.antennas is not None
+        times = self._locator.times(sampling)
+        order = np.argsort(times, kind="stable")
+        distinct, starts = np.unique(times[order], return_index=True)
+        pairs = np.split(sampling.antennas[order], starts[1:])
+        rows = [self.row(max(time, 0)) for time in distinct.tolist()]
+        as_bytes = np.dtype((np.void, rows[0].itemsize))  # records are copied field by field
+        parts = [row.view(as_bytes).take(own) for row, own in zip(rows, pairs, strict=True)]
+        solutions = np.concatenate(parts).take(np.argsort(order), axis=0).view(rows[0].dtype)
+        solutions["flag"][times < 0] = Flag.NO_DATA
+        return solutions
+
+
+def without_flagged_rows(chunk: Chunk, good: NDArray[np.bool_]) -> Chunk:
+    """Give weight 0 to rows unless both antennas are `good`, [row, 2]. The tally stays."""
+    weights = chunk.weights if good.all() else chunk.weights * good.all(axis=1, keepdims=True)
+    return replace(chunk, weights=weights, whole=chunk.tally)

@@ -27,6 +27,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
         solving=gains.solving,
         summary=gains.summary,
         amplitudes_applied=gains.amplitudes_applied,
+        chain=gains.chain,
         tiles=len(gains.tiles),
         direction=run.observation.pointing.direction,
     )
@@ -36,7 +37,9 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
 def get_gain_tile(context: Shared, id: Identifier, index: Index, product: Table = None) -> Response:
     """Get one tile of a run's gains, as little-endian (complex64 gain, float32 SNR, uint8 flag).
 
-    All the tiles together are a [band, time, antenna] array.
+    All the tiles together are a [band, time, antenna] array. In a chain, each record goes on with
+    two complex64 slopes and three coefficients for each solved direction, and the last tile is the
+    logarithm of the bandpass, as complex64 [antenna, bin].
     """
     _, gains = gains_of(context.runs, context.runs.get(id), product)
     if index >= len(gains.tiles):

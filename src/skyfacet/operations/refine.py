@@ -1,0 +1,341 @@
+"""The refinement of a chain of gains, as part of a `Solve` or a `ResidualAndSolve`.
+
+Gridders sum the residuals for each antenna. Blocks of intervals are dealt out among the facets,
+from the first on, and each fits its own. The last facet has whatever spans all times: the bandpass,
+the spectra of sources outside the image, and the sample in which those are looked for. Every facet
+also fits the bright patches of its own part of the model. See docs/calibration.md.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet import imaging
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Facet, Job, Visibilities
+from skyfacet.planning import PlanOptions
+from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES, SEARCH_BYTES
+from skyfacet.science.calibration import MAX_OUTSIDE, GainSolveSetup, Refinement, SkyCircle, outside
+from skyfacet.science.calibration.antenna_sums import (
+    FastTerms,
+    SlowSums,
+    UnitAntennaSums,
+    blocks_of_shard,
+    columns_for,
+)
+from skyfacet.science.calibration.chain import BandpassBins, Chain, Direction, Floats
+from skyfacet.science.calibration.gain_sums import find_spans
+from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
+from skyfacet.science.calibration.patches import Patch, PatchFitter, Place, new_directions
+from skyfacet.science.calibration.refinement import (
+    RefinementStatistics,
+    refine_bandpass,
+    refine_fast_terms,
+    refine_spectrum,
+)
+from skyfacet.science.calibration.subtraction import ResidualRows, Residuals, Subtraction
+from skyfacet.state.artifacts import StoredGains, StoredImage
+from skyfacet.state.gains import TILE_BYTES, open_gains
+from skyfacet.store import Ref, Store
+from skyfacet.transform import Subgrid
+
+MIN_DIRECTION_SNR = 3.0
+"""A source is chosen as a direction only if one antenna sees it this well in one interval."""
+
+
+class _Terms(NamedTuple):
+    """What one unit adds to one facet."""
+
+    fast: FastTerms
+    slow: Floats | None = None
+    sample: outside.Samples | None = None
+
+
+class _RefinedShard(NamedTuple):
+    """What one facet has found."""
+
+    tiles: list[Ref]
+    statistics: list[RefinementStatistics]
+    refitted: list[Patch]  # of the directions that there were
+    offered: list[Patch]  # for new ones
+    bandpass: Ref | None = None  # these two come from the last facet
+    outside: tuple[Direction, ...] = ()
+
+
+class ChainRefinement:
+    """One refinement of a chain of gains, as a worker or the coordinator sees it.
+
+    Args:
+        settings: What to solve for.
+        solving: The intervals and bins of the new table.
+        old: The table to improve, if there is one.
+        model: The image whose visibilities are subtracted.
+        amplitudes: Whether amplitudes may change.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        store: Store,
+        settings: Refinement,
+        solving: GainSolveSetup,
+        old: StoredGains | None,
+        model: StoredImage,
+        amplitudes: bool,
+    ) -> None:
+        if any(
+            len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
+        ):
+            raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
+        self.job, self.settings, self.solving, self.model = job, settings, solving, model
+        self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
+        self._had_amplitudes = bool(old and old.amplitudes_applied)
+        self.table = _as_chain(store, old, solving)
+        self.bins = BandpassBins(solving.bins)
+        self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
+        names = {each.name for each in self.table.directions}
+        self.new_regions = [each for each in settings.regions if each.name not in names]
+        room = sum(not each.inside for each in self.table.directions) < MAX_OUTSIDE
+        self.searches = (settings.search and room) or any(map(self.is_outside, self.new_regions))
+
+    def is_outside(self, region: SkyCircle) -> bool:
+        return outside.is_outside(self.job.layout.image, region.l, region.m)
+
+    def unit_sums(self, subtraction: Subtraction) -> "_UnitSums":
+        return _UnitSums(self, replace(subtraction, gains=self.table))
+
+    def accumulator(self, facet: Facet, sums: Floats | None) -> "_FacetSums":
+        return _FacetSums(self, facet, sums)
+
+    def gains(self, shards: list[Any]) -> tuple[StoredGains, dict[str, float]]:
+        """Assemble the new table from what the facets have found, with some statistics."""
+        total = RefinementStatistics.total(each for shard in shards for each in shard.statistics)
+        good, last = total.good or 1, shards[-1]
+        refitted = {patch.place: patch.points for shard in shards for patch in shard.refitted}
+        from_outside = iter(last.outside)
+        directions = [
+            replace(each, points=sum((refitted[place] for place in each.patches), ()))
+            if each.inside
+            else next(from_outside)
+            for each in self.table.directions
+        ]
+        offered = [patch for shard in shards for patch in shard.offered]
+        faintest = MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
+        image, wanted = self.job.layout.image, self.settings.directions
+        directions += [*new_directions(offered, directions, wanted, faintest, image), *from_outside]
+        offsets = total.offsets
+        if not self.solving.calibration.normalise:
+            offsets[0] = 0
+        chain = Chain(
+            tuple(directions),
+            len(self.table.directions),
+            tuple(map(tuple, offsets.tolist())),
+            total.typical_power,
+        )
+        assert last.bandpass
+        tiles = (*(tile for shard in shards for tile in shard.tiles), last.bandpass)
+        amplitudes = self.amplitudes or self._had_amplitudes
+        return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
+            "change": float(np.sqrt(total.change_squares / good)),
+            "change_significance": total.change_chi_squares / good / (1 + chain.solved),
+            "directions": len(directions),
+            "new_directions": len(directions) - chain.solved,
+            "outside_sources": sum(not each.inside for each in directions),
+        }
+
+
+def _as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) -> ChainTable:
+    """Open any table of one band as a chain. No table at all is a chain of ones."""
+    if stored is None:
+        ones = np.zeros(len(solving.intervals.antennas), SOLUTION)
+        ones["gain"] = 1
+        return ChainTable(solving.intervals, lambda _: ones, BandpassBins(()))
+    table = open_gains(store, stored)
+    if not isinstance(table, ChainTable):
+        return ChainTable(
+            replace(table.intervals, bands=solving.intervals.bands), table.row, BandpassBins(())
+        )
+    if (stored.solving.bins, table.band) != (solving.bins, solving.intervals.bands[0]):
+        raise BadInputError("A chain of gains can be refined only with the channels that it has.")
+    return table
+
+
+# On a gridder
+
+
+class _UnitSums:
+    """The sums of one work unit, which it makes while it subtracts the model."""
+
+    def __init__(self, refinement: ChainRefinement, subtraction: Subtraction) -> None:
+        self._refinement, self._subtraction = refinement, subtraction
+        power, bins = refinement.chain.typical_power, refinement.solved_bins
+        self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
+        self._samples = [np.empty(0, outside.SAMPLE)]
+
+    def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
+        return self._subtraction.residuals(stored, model, self._add)
+
+    def add(self, stored: Chunk, model: Visibilities) -> None:
+        self.residuals(stored, model)
+
+    def _add(self, rows: ResidualRows) -> None:
+        self._sums.add(rows)
+        if self._refinement.searches:
+            job, weights = self._refinement.job, rows.weights
+            weights = weights * rows.corrected.good.all(axis=1, keepdims=True)
+            count = job.observation.accepted.visibilities
+            drawn = outside.draw_sample(
+                rows.sampling, rows.residuals, weights, job.layout.image, count
+            )
+            self._samples.append(drawn)
+
+    def terms(self) -> tuple[Callable[[int], Any], list[int]]:
+        fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
+        count, terms = self._refinement.job.layout.facet_count, []
+        for facet in range(count):
+            own = _times_of(blocks_of_shard(intervals, facet, count))
+            first, stop = np.multiply([own.start, own.stop], len(intervals.antennas))
+            part = slice(*fast.solutions.searchsorted([first, stop]))
+            terms.append(_Terms(FastTerms(fast.solutions[part] - first, fast.sums[part])))
+        slow, sample = self._sums.slow.flat, np.concatenate(self._samples)
+        terms[-1] = terms[-1]._replace(slow=slow, sample=sample)
+        sizes = [each.fast.solutions.nbytes + each.fast.sums.nbytes for each in terms]
+        sizes[-1] += slow.nbytes + sample.nbytes
+        return terms.__getitem__, sizes
+
+
+def _times_of(blocks: list[range]) -> range:
+    return range(blocks[0].start, blocks[-1].stop) if blocks else range(0)
+
+
+# On a facet worker
+
+
+class _FacetSums:
+    """One facet's running sums. A checkpoint holds the fast sums, the slow ones and the sample."""
+
+    def __init__(self, refinement: ChainRefinement, facet: Facet, sums: Floats | None) -> None:
+        self._refinement, self._facet, self._table = refinement, facet, refinement.table
+        intervals, count = refinement.solving.intervals, facet.job.layout.facet_count
+        self._blocks = blocks_of_shard(intervals, facet.index, count)
+        self._is_last = facet.index == count - 1
+        antennas, directions = len(intervals.antennas), len(self._table.directions)
+        self._fast = np.zeros((len(_times_of(self._blocks)), antennas, columns_for(directions)))
+        self._slow = SlowSums(antennas * self._is_last, len(refinement.solved_bins), directions)
+        self._samples = [np.empty(0, outside.SAMPLE)]
+        if sums is not None:
+            ends = np.cumsum([self._fast.size, self._slow.flat.size])
+            fast, self._slow.flat[:], sample = np.split(sums.ravel(), ends)
+            self._fast[:] = fast.reshape(self._fast.shape)
+            self._samples = [sample.copy().view(outside.SAMPLE)]
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        terms: _Terms = contributions[-1]
+        self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
+        if terms.slow is not None and terms.sample is not None:
+            self._slow.flat += terms.slow
+            self._samples += [terms.sample.copy()] if len(terms.sample) else []
+            if sum(map(len, self._samples)) > 3 * outside.SAMPLES:
+                self._samples = [self._sample()]
+
+    def _sample(self) -> outside.Samples:
+        return outside.trim_sample(np.concatenate(self._samples), self._facet.job.layout.image)
+
+    def snapshot(self) -> Floats:
+        parts = self._fast.ravel(), self._slow.flat, self._sample().view(np.float64)
+        return np.concatenate(parts)[None]
+
+    def finish(self, tally: Tally) -> _RefinedShard:
+        tiles, statistics = [], []
+        for block in self._blocks:
+            solutions, found = self._refine_block(block)
+            step = max(TILE_BYTES // solutions[0].nbytes, 1)
+            for first in range(0, len(block), step):
+                tiles.append(self._facet.write("gains", solutions[first : first + step].tobytes()))
+            statistics.append(found)
+        shard = _RefinedShard(tiles, statistics, *self._patches())
+        if not self._is_last:
+            return shard
+        bandpass = self._facet.write("gains", self._bandpass().astype("<c8").tobytes())
+        return shard._replace(bandpass=bandpass, outside=self._outside_sources())
+
+    def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
+        table, first = self._table, block.start - self._blocks[0].start
+        times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
+        places = find_spans(np.transpose(table.intervals.times), times[:, 0])
+        old = np.stack([table.row(place) for place in places.clip(0).tolist()])
+        inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
+        return refine_fast_terms(sums, old, table.band, inside, self._refinement.amplitudes)
+
+    def _bandpass(self) -> NDArray[np.complex64]:
+        refinement, table = self._refinement, self._table
+        shape = len(table.intervals.antennas), len(refinement.bins)
+        old = np.zeros(shape, np.complex64) if table.bandpass is None else table.bandpass
+        if not refinement.settings.bandpass:
+            return old
+        return refine_bandpass(self._slow, old, refinement.bins, table.band, refinement.amplitudes)
+
+    def _outside_sources(self) -> tuple[Direction, ...]:
+        """Return the known sources outside the image with better spectra, and then any new ones."""
+        refinement, known = self._refinement, self._table.directions
+        pairs = zip(known, self._slow.spectra, strict=True)
+        sources = [refine_spectrum(each, sums) for each, sums in pairs if not each.inside]
+        if refinement.searches:
+            image, band, regions = (
+                self._facet.job.layout.image,
+                self._table.band,
+                refinement.new_regions,
+            )
+            sources += outside.find_outside_sources(
+                self._sample(), image, band, known, regions, _coarse_image
+            )
+        return tuple(sources)
+
+    def _patches(self) -> tuple[list[Patch], list[Patch]]:
+        """Fit this facet's patches of the known directions again, and offer some for new ones."""
+        refinement, facet, model = self._refinement, self._facet, self._refinement.model
+        rows, columns = region = facet.job.layout.facet_region(facet.index)
+        reference = model.terms.reference if model.terms else 1.0
+        fitter = PatchFitter(model.geometry, self._read_model, self._table.band, reference)
+        known = [place for each in self._table.directions for place in each.patches]
+        band = self._table.band
+        fluxes = [float(each.flux(band, np.array(band)).mean()) for each in self._table.directions]
+        refitted = [
+            fitter.fit((y, x), brightest=max(fluxes))
+            for y, x in known
+            if rows.start <= y < rows.stop and columns.start <= x < columns.stop
+        ]
+        wanted = refinement.settings.directions - sum(
+            d.is_automatic for d in self._table.directions
+        )
+        regions = [each for each in refinement.new_regions if not refinement.is_outside(each)]
+        if wanted <= 0 and not regions:
+            return refitted, []
+        pixels, corner = facet.read(model, region, "model"), (rows.start, columns.start)
+        offered = [patch for each in regions for patch in fitter.in_region(pixels, corner, each)]
+        wanted += len(offered) * (wanted > 0)
+        return refitted, offered + fitter.brightest(pixels, corner, max(wanted, 0), known)
+
+    def _read_model(self, place: Place, reach: int) -> Floats:
+        model = self._refinement.model
+        size = model.geometry.size
+        y, x = (slice(max(each - reach, 0), min(each + reach + 1, size)) for each in place)
+        planes = [
+            self._facet.read(model, (y, x), "model", each) for each in (0, *model.term_planes)
+        ]
+        margins = [(max(reach - each, 0), max(each + reach + 1 - size, 0)) for each in place]
+        return np.pad(np.array(planes, float), [(0, 0), *margins])
+
+
+def _coarse_image(
+    uvw: Floats, values: Visibilities, weights: Floats, image: ImageGeometry
+) -> NDArray[np.floating]:
+    """Make a rough dirty image of samples whose uvw are in wavelengths."""
+    weights, options = (weights / weights.max())[:, None], PlanOptions(accuracy=1e-2)
+    memory = 2 * (PROCESS_BYTES + IO_BYTES + SEARCH_BYTES)  # it plans for two idle processes too
+    return imaging.invert(uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, options, memory)

@@ -1,0 +1,323 @@
+"""The sums over the residuals R from which a chain of gains is refined: a few for each antenna.
+
+For each part J of the sky that has gains of its own, and the functions b of `fast_basis`,
+
+    cross_k = sum W R conj(J) b_k        power_kl = sum W |J|^2 b_k b_l
+
+over the baselines and channels of one antenna in one interval. The bandpass has the same two sums
+for each antenna and bin, over all times. Nothing here grows with the number of baselines.
+"""
+
+import math
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import sparse
+
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals
+from skyfacet.science.calibration.chain import (
+    FAST_TERMS,
+    SPECTRUM_TERMS,
+    BandpassBins,
+    Floats,
+    Visibilities,
+    band_position,
+    fast_basis,
+)
+from skyfacet.science.calibration.gain_sums import IntervalLocator
+from skyfacet.science.calibration.gain_table import ChainTable
+from skyfacet.science.calibration.subtraction import ResidualRows
+
+BLOCK_SOLUTIONS = 2**16
+"""The most antennas times intervals that are fitted together, on one facet."""
+
+PAIRS = np.triu_indices(FAST_TERMS)
+
+# The columns of one part of the sky. The last two are sums over rows of |cross_0|^2 and power_00^2,
+# from which the noise is judged.
+REAL, IMAGINARY, POWER, SCATTER, POWER_SQUARES, PART_COLUMNS = (
+    slice(0, 3),
+    slice(3, 6),
+    slice(6, 12),
+    12,
+    13,
+    14,
+)
+# The columns that follow those of all the parts: sums over rows of 1, u, v, W and log |M|^2.
+ROWS, PLACE, WEIGHT, LOG_POWER, SHARED_COLUMNS = -5, slice(-4, -2), -2, -1, 5
+
+_MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
+_MIN_ROWS_FOR_MEDIAN = 16
+_BALANCE = 2.0  # a row counts for no more than one with this many times the typical power
+
+
+def columns_for(directions: int) -> int:
+    """Count the columns. The parts are the rest of the sky, any directions, and then their sum."""
+    return (1 + directions + bool(directions)) * PART_COLUMNS + SHARED_COLUMNS
+
+
+def time_blocks(intervals: SolutionIntervals) -> list[range]:
+    """Divide the intervals into the blocks that are fitted together, whatever the facets are."""
+    times = len(intervals.times)
+    count = min(math.ceil(intervals.solutions / BLOCK_SOLUTIONS), times)
+    return [range(*ends) for ends in pairwise(times * each // count for each in range(count + 1))]
+
+
+def blocks_of_shard(intervals: SolutionIntervals, shard: int, shards: int) -> list[range]:
+    blocks = time_blocks(intervals)
+    each = math.ceil(len(blocks) / shards)
+    return blocks[shard * each : (shard + 1) * each]
+
+
+class FastTerms(NamedTuple):
+    """A unit's sums for some solutions of the fast terms."""
+
+    solutions: NDArray[np.int64]  # interval x antennas + antenna, ascending and distinct
+    sums: NDArray[np.float32]  # [solution, column]; sums of squares are held as their roots
+
+    def in_full(self) -> Floats:
+        sums = self.sums.astype(np.float64)
+        parts_of(sums)[..., SCATTER:] **= 2
+        return sums
+
+
+class _SparseSums:
+    """Running sums for only those solutions that a unit touches, in the form of `FastTerms`."""
+
+    def __init__(self, solutions: int, columns: int) -> None:
+        self._slots, self._count = np.zeros(solutions, np.int32), 0  # from 1; 0 is none yet
+        self._pool = np.zeros((1, columns), np.float32)
+
+    def add(self, solutions: NDArray[np.int64], sums: Floats) -> None:
+        """Add [solution, column] sums for some distinct solutions. The array is changed."""
+        new = solutions[self._slots[solutions] == 0]
+        self._slots[new] = self._count + 1 + np.arange(len(new))
+        self._count += len(new)
+        if self._count >= len(self._pool):
+            self._pool.resize((self._count * 9 // 8 + 1, sums.shape[1]), refcheck=False)
+        slots = self._slots[solutions]
+        sums += FastTerms(solutions, self._pool[slots]).in_full()
+        parts_of(sums)[..., SCATTER:] **= 0.5
+        self._pool[slots] = sums
+
+    def terms(self) -> FastTerms:
+        solutions = np.flatnonzero(self._slots)
+        return FastTerms(solutions, self._pool[self._slots[solutions]])
+
+
+def parts_of(sums: NDArray) -> NDArray:
+    """View [..., column] sums as [..., part of the sky, column of that part]."""
+    count = sums.shape[-1] // PART_COLUMNS
+    return sums[..., :-SHARED_COLUMNS].reshape(*sums.shape[:-1], count, PART_COLUMNS)
+
+
+class SlowSums:
+    """The sums over all times, as views of one flat array.
+
+    Attributes:
+        cross: [antenna, bin], for the bandpass.
+        power: Likewise.
+        scatter: The sums over rows and bins of |cross|^2 and of power.
+        spectra: [direction, 3 SPECTRUM_TERMS - 1], for sources outside the image: the sums of
+            Re(R conj(J)) / flux, and of |J|^2 / flux^2, times W and each power of `band_position`.
+    """
+
+    def __init__(self, antennas: int, bins: int, directions: int, flat: Floats | None = None):
+        cells, moments = antennas * bins, 3 * SPECTRUM_TERMS - 1
+        self.flat = np.zeros(3 * cells + 2 + directions * moments) if flat is None else flat
+        cross, power, self.scatter, spectra = np.split(self.flat, np.cumsum([2 * cells, cells, 2]))
+        self.cross = cross.view(complex).reshape(antennas, bins)
+        self.power = power.reshape(antennas, bins)
+        self.spectra = spectra.reshape(directions, moments)
+
+
+@dataclass
+class _OpenRows:
+    """The sums along some rows, whose other channels may be in the next chunk."""
+
+    sampling: Sampling
+    good: NDArray[np.bool_]  # [row, 2]
+    parts: NDArray[np.float32]  # [row, part, column], without the squares
+    shared: Floats  # [row, (W, W |M|^2)]
+
+
+class UnitAntennaSums:
+    """One work unit's contributions to the sums of a refinement.
+
+    Args:
+        solving: The settings and intervals of the new table.
+        table: The gains by which the residuals have been corrected.
+        bins: Those of the bandpass to be solved, which may be none.
+        typical_power: That of the model in Jy^2, to balance the rows, or 0 if it is not known.
+    """
+
+    def __init__(
+        self, solving: GainSolveSetup, table: ChainTable, bins: BandpassBins, typical_power: float
+    ) -> None:
+        self._solving, self._table, self._bins = solving, table, bins
+        self._locator, self._antennas = (
+            IntervalLocator(solving.intervals),
+            len(solving.intervals.antennas),
+        )
+        self._max_power = _BALANCE * typical_power * solving.calibration.balanced
+        self.slow = SlowSums(self._antennas, len(bins), len(table.directions))
+        self._open: dict[int, _OpenRows] = {}
+        self._fast = _SparseSums(solving.intervals.solutions, columns_for(len(table.directions)))
+
+    def add(self, rows: ResidualRows) -> None:
+        """Add one block of a chunk. Rows that go on from the chunk before keep their sums."""
+        block, sampling, residuals, weights, model, corrected = rows
+        earlier = self._open.get(block)
+        if earlier and not _same_rows(earlier.sampling, sampling):
+            self._close_rows(self._open.pop(block))
+        if least := self._solving.calibration.min_uv:
+            lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies)
+            weights = weights * (lengths >= least * SPEED_OF_LIGHT)
+        rest, whole = model, model
+        for direction, source, seen in zip(
+            self._table.directions, corrected.sources, corrected.seen, strict=True
+        ):
+            rest = rest - source if direction.inside else rest
+            whole = whole + (seen - source if direction.inside else seen)
+        shared = np.column_stack([weights.sum(axis=1), np.vecdot(_squared(rest), weights)])
+        weighted = residuals * weights
+        basis = fast_basis(self._solving.intervals.bands[0], sampling.frequencies)
+        skies = [rest, *corrected.seen, whole] if corrected.seen else [rest]
+        parts = np.stack([_along_rows(weighted, weights, each, basis) for each in skies], axis=1)
+        if block in self._open:
+            self._open[block].parts += parts
+            self._open[block].shared += shared
+        else:
+            self._open[block] = _OpenRows(sampling, corrected.good, parts, shared.astype(float))
+        used = np.asarray(corrected.good.all(axis=1), np.float32)
+        if len(self._bins):
+            self._add_bandpass(sampling, weighted, weights, whole, used * self._balance(shared))
+        self._add_spectra(sampling, weighted, weights, corrected.seen, used)
+
+    def fast_terms(self) -> FastTerms:
+        """Return the sums of everything that has been added."""
+        while self._open:
+            self._close_rows(self._open.popitem()[1])
+        return self._fast.terms()
+
+    def _balance(self, shared: NDArray) -> NDArray:
+        """Return each row's factor, which keeps those of an extended sky from ruling the fit."""
+        weight, power = shared.T
+        most = self._max_power * weight
+        return np.divide(most, power, out=np.ones_like(most), where=(power > most) & (most > 0))
+
+    def _add_bandpass(
+        self,
+        sampling: Sampling,
+        weighted: Visibilities,
+        weights: NDArray[np.float32],
+        model: Visibilities,
+        factors: NDArray[np.float32],
+    ) -> None:
+        assert sampling.antennas is not None
+        cross, power = weighted * model.conj(), _squared(model) * weights
+        bins = self._bins.of(sampling.frequencies)
+        starts = np.flatnonzero(np.diff(bins, prepend=-1))
+        if len(starts) < len(bins):
+            cross, power = (np.add.reduceat(each, starts, axis=1) for each in (cross, power))
+        sizes = np.linalg.norm(cross.astype(complex), axis=1) * factors
+        self.slow.scatter += sizes @ sizes, float(power.sum(axis=1) @ factors)
+        for side, antennas in enumerate(sampling.antennas.T):
+            distinct, adding = _summing_matrix(antennas, factors)
+            sums = (adding @ cross.view(np.float32)).view(np.complex64)
+            cells = np.ix_(distinct, bins[starts])
+            np.add.at(self.slow.cross, cells, sums.astype(complex).conj() if side else sums + 0j)
+            np.add.at(self.slow.power, cells, (adding @ power).astype(float))
+
+    def _add_spectra(
+        self,
+        sampling: Sampling,
+        weighted: Visibilities,
+        weights: NDArray[np.float32],
+        seen: list[Visibilities],
+        used: NDArray[np.float32],
+    ) -> None:
+        band, frequencies = self._table.band, sampling.frequencies
+        powers = np.vander(band_position(band, frequencies), 2 * SPECTRUM_TERMS - 1, True)
+        for sums, direction, sky in zip(
+            self.slow.spectra, self._table.directions, seen, strict=True
+        ):
+            if not direction.inside:
+                flux = direction.flux(band, frequencies)
+                inverse = np.divide(1, flux, out=np.zeros_like(flux), where=flux != 0)
+                cross = (used @ (weighted * sky.conj())).real * inverse
+                sums[:SPECTRUM_TERMS] += cross @ powers[:, :SPECTRUM_TERMS]
+                sums[SPECTRUM_TERMS:] += (used @ (_squared(sky) * weights) * inverse**2) @ powers
+
+    def _close_rows(self, each: _OpenRows) -> None:
+        """Add the sums along some rows to both of their antennas."""
+        sampling, (weight, power) = each.sampling, each.shared.T
+        assert sampling.antennas is not None
+        times = self._locator.times(sampling)
+        wanted = (times >= 0) & (weight > 0) & np.not_equal(*sampling.antennas.T)
+        sums = np.zeros((len(times), columns_for(len(self._table.directions))))
+        parts = parts_of(sums)
+        parts[..., :SCATTER] = each.parts
+        parts *= _robust_factors(parts, wanted & each.good.all(axis=1))[..., None]
+        parts[:, 0] *= self._balance(each.shared)[:, None]
+        parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
+        parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
+        sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
+        np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
+        for side, antennas in enumerate(sampling.antennas.T):
+            # A flagged antenna learns from the others, but they do not learn from it.
+            used = wanted & (each.good[:, 1 - side] | ~each.good[:, side])
+            solutions, adding = _summing_matrix(
+                times.clip(0) * np.int64(self._antennas) + antennas, used.astype(float)
+            )
+            totals = adding @ sums
+            if side:
+                parts_of(totals)[..., IMAGINARY] *= -1
+                totals[:, PLACE] *= -1
+            self._fast.add(solutions, totals)
+
+
+def _robust_factors(parts: Floats, usual: NDArray[np.bool_]) -> Floats:
+    """Return [row, part] factors that let no row's misfit count for far more than the median.
+
+    Such a row holds interference or sky that the model lacks. If its antenna's gain is at fault
+    then the antenna's other rows are weighted down alike, and the fit is the same.
+    """
+    squares = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
+    misfits = squares / parts[..., POWER.start].clip(1e-300)
+    if np.count_nonzero(usual) < _MIN_ROWS_FOR_MEDIAN:
+        return np.ones_like(misfits)
+    most = _MAX_MISFIT * np.median(misfits[usual], axis=0)
+    return np.divide(most, misfits, out=np.ones_like(misfits), where=(misfits > most) & (most > 0))
+
+
+def _same_rows(one: Sampling, other: Sampling) -> bool:
+    names = "times", "antennas", "uvw"
+    return all(np.array_equal(getattr(one, name), getattr(other, name)) for name in names)
+
+
+def _along_rows(
+    weighted: Visibilities, weights: NDArray[np.float32], sky: Visibilities, basis: Floats
+) -> NDArray[np.float32]:
+    """Sum one part of the sky over the channels, as [row, column]."""
+    products = (basis[PAIRS[0]] * basis[PAIRS[1]]).T.astype(np.float32)
+    interleaved = np.zeros((basis.shape[1], 2, 2, FAST_TERMS), np.float32)
+    interleaved[:, 0, 0] = interleaved[:, 1, 1] = basis.T
+    cross = (weighted * sky.conj()).view(np.float32) @ interleaved.reshape(-1, 2 * FAST_TERMS)
+    return np.hstack([cross, (_squared(sky) * weights) @ products])
+
+
+def _squared(values: Visibilities) -> NDArray[np.float32]:
+    return np.square(np.abs(values))
+
+
+def _summing_matrix(keys: NDArray, factors: NDArray) -> tuple[NDArray, sparse.csc_array]:
+    """Return the distinct keys, and a matrix that sums the rows of each, times their factors."""
+    distinct, places = np.unique(keys, return_inverse=True)
+    shape = len(distinct), len(keys)
+    return distinct, sparse.csc_array((factors, places, np.arange(len(keys) + 1)), shape)

@@ -1,0 +1,162 @@
+"""The form of a chain of gains: a fast term, a slow bandpass, and a fast term for each direction.
+
+    V_pq = g_p conj(g_q) [M_pq + sum_d (E_pd conj(E_qd) - inside_d) S_d,pq]
+    g_p(t, f) = G_p(t, f) B_p(f)
+
+M is the model image's visibility and S_d that of one bright source. A source inside the image is
+in M already, so only the effect of its own gains E is added. The logarithm of a fast term, G or E,
+has three complex coefficients in each solution interval: see `fast_basis`. Real parts are
+amplitudes and imaginary parts are phases. See docs/calibration.md.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration import Span
+
+AUTOMATIC_PREFIX = "source-"
+FAST_TERMS = 3
+SPECTRUM_TERMS = 6
+"""The terms in the spectrum of a source outside the image, which the primary beam bends sharply."""
+
+Floats = NDArray[np.float64]
+Visibilities = NDArray[np.complex64]
+
+
+@dataclass(frozen=True)
+class PointSource:
+    """A point source, whose flux in Jy is a polynomial in `band_position`."""
+
+    l: float
+    m: float
+    spectrum: tuple[float, ...]  # lowest power first
+
+
+@dataclass(frozen=True)
+class Direction:
+    """A bright source, or a group of them, that has gains of its own."""
+
+    name: str
+    l: float
+    m: float
+    points: tuple[PointSource, ...]
+    patches: tuple[tuple[int, int], ...] = ()
+    """The (y, x) of the patches of the model image that the points stand for. A source outside the
+    image has none."""
+
+    @property
+    def inside(self) -> bool:
+        return bool(self.patches)
+
+    @property
+    def is_automatic(self) -> bool:
+        """Whether it was chosen for its brightness in the model, and not by a user's region."""
+        return self.name.startswith(AUTOMATIC_PREFIX)
+
+    def flux(self, band: Span, frequencies: Floats) -> Floats:
+        """Return the apparent flux in Jy at some frequencies in Hz, within the gains' `band`."""
+        x = band_position(band, frequencies)
+        return np.sum([0 * x, *(np.polyval(point.spectrum[::-1], x) for point in self.points)], 0)
+
+    def visibilities(self, band: Span, sampling: Sampling) -> Visibilities:
+        """Predict the points' visibilities by direct sum, as [row, channel] in Jy."""
+        total, x = np.zeros(sampling.shape, np.complex64), band_position(band, sampling.frequencies)
+        for point in self.points:
+            paths = sampling.uvw @ towards(point.l, point.m)
+            values = phasors(np.outer(paths, sampling.frequencies / SPEED_OF_LIGHT))
+            values *= np.polyval(point.spectrum[::-1], x).astype(np.float32)
+            total += values
+        return total
+
+
+@dataclass(frozen=True)
+class Chain:
+    """What a table with a whole chain of gains holds besides its tiles."""
+
+    directions: tuple[Direction, ...] = ()
+    solved: int = 0  # the first so many directions have gains in the tiles; the others' are 1
+    offsets: tuple[tuple[float, ...], ...] = ()
+    """[1 + solved, term], the mean log amplitudes of G and each E, which reading takes out. So the
+    sky keeps its flux scale and its spectrum."""
+    typical_power: float = 0.0  # the geometric mean of |M|^2 over the rows, in Jy^2
+
+
+def band_position(band: Span, frequencies: Floats) -> Floats:
+    """Return each frequency's place in a band, from -1 at its lowest to 1 at its highest."""
+    low, high = band
+    return (2 * frequencies - low - high) / ((high - low) or math.inf)
+
+
+def fast_basis(band: Span, frequencies: Floats) -> Floats:
+    """Return the three functions of frequency that make a fast term, as [term, channel].
+
+    They are 1, x and x^2 f_middle / f, for x = `band_position`. Together they make any mixture of a
+    constant, a clock's delay (f) and the ionosphere's dispersion (1 / f), exactly.
+    """
+    x = band_position(band, frequencies)
+    return np.array([np.ones_like(x), x, x * x * sum(band) / 2 / frequencies])
+
+
+def towards(l: float, m: float) -> Floats:
+    """Return (l, m, n - 1), whose product with uvw is a source's path difference."""
+    squared = l * l + m * m
+    return np.array([l, m, -squared / (1 + math.sqrt(max(1 - squared, 0)))])
+
+
+def phasors(turns: Floats) -> Visibilities:
+    """Return exp(2 pi i turns). Whole turns are dropped first, so single precision is enough."""
+    return _from_polar(((turns - np.rint(turns)) * math.tau).astype(np.float32))
+
+
+def fast_gains(logarithms: NDArray[np.complex64], basis: Floats) -> Visibilities:
+    """Evaluate fast terms from their [..., term] coefficients, as [..., channel]."""
+    single = basis.astype(np.float32)
+    gains = _from_polar(np.ascontiguousarray(logarithms.imag) @ single)
+    if logarithms.real.any():
+        gains *= np.exp(np.ascontiguousarray(logarithms.real) @ single)
+    return gains
+
+
+def _from_polar(angles: NDArray[np.float32]) -> Visibilities:
+    """Return exp(i angles), ten times as fast as NumPy's complex exponential."""
+    out = np.empty(angles.shape, np.complex64)
+    out.real, out.imag = np.cos(angles), np.sin(angles)
+    return out
+
+
+class BandpassBins:
+    """The bins of channels in which a bandpass is solved, numbered across all spectral windows."""
+
+    def __init__(self, windows: tuple[tuple[Span, ...], ...]) -> None:
+        self._spans = np.reshape([span for window in windows for span in window], (-1, 2))
+        self.middles: Floats = self._spans.mean(axis=1)
+        counts, own = [len(window) for window in windows], np.arange(len(self._spans))
+        ends = np.cumsum(counts, dtype=int)
+        self._below = np.maximum(own - 1, np.repeat(ends - counts, counts))
+        self._above = np.minimum(own + 1, np.repeat(ends - 1, counts))
+
+    def __len__(self) -> int:
+        return len(self._spans)
+
+    def of(self, frequencies: Floats) -> NDArray[np.intp]:
+        """Return the bin that holds each frequency, or else the nearest."""
+        return np.searchsorted((self._spans[:-1, 1] + self._spans[1:, 0]) / 2, frequencies)
+
+    def evaluate(self, logarithms: NDArray[np.complex64], frequencies: Floats) -> Visibilities:
+        """Evaluate a bandpass from its [antenna, bin] logarithms, as [antenna, channel].
+
+        Within a bin it follows the slope between the neighbouring bins of the same window.
+        """
+        bins = self.of(frequencies)
+        values, below, above = logarithms[:, bins], self._below[bins], self._above[bins]
+        offsets = frequencies.clip(*self._spans[bins].T) - self.middles[bins]
+        if offsets.any():
+            shares = offsets / np.maximum(self.middles[above] - self.middles[below], 1e-30)
+            shares = np.where(above > below, shares, 0).astype(np.float32)
+            values += (logarithms[:, above] - logarithms[:, below]) * shares
+        return _from_polar(values.imag) * np.exp(values.real)

@@ -1,0 +1,78 @@
+"""Outliers among residual visibilities, such as interference that nobody has flagged.
+
+An outlier's residual is set to 0, as though the sample agreed with the model, and its weight stays.
+So the PSF, the density and the counts are those of the stored weights, exactly. The decision
+depends only on one block of one chunk and its model, so a unit that is gridded twice gives the same
+result. See docs/calibration.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage
+from scipy.spatial import KDTree
+
+USUAL_THRESHOLD = 3.6
+"""In medians of |residual|. Gaussian noise passes this in one sample of 8,000."""
+
+_NEIGHBOURS = 31  # rows of nearly the same length, which see about as much unmodelled sky
+_CHANNELS_FOR_MEDIAN = 128
+
+_NEAREST = 7  # rows in the uv plane, which a ridge of real sky would raise too
+
+_TOO_LARGE_FOR_GAINS = 2.5
+"""A wrong gain can leave a row's residual at twice the model. Gains must be solved from such a row,
+although an image is better without it."""
+
+
+class Outliers(NamedTuple):
+    """The outliers in a block of rows."""
+
+    samples: NDArray[np.bool_]  # [row, channel], left out of both gains and images
+    rows: NDArray[np.bool_]  # [row], left out of images as well
+
+
+def find_outliers(
+    residuals: NDArray[np.complex64],
+    weights: NDArray[np.float32],
+    model: NDArray[np.complex64] | None,
+    uvw: NDArray[np.float64],
+    threshold: float,
+) -> Outliers:
+    """Find samples that stand out from their row, and rows that stand out from their neighbours.
+
+    Args:
+        residuals: [row, channel], Jy, all finite.
+        weights: [row, channel]. A sample of weight 0 is never an outlier.
+        model: [row, channel], Jy. Without one, whole rows are not judged.
+        uvw: [row, 3], metres.
+        threshold: In medians of |residual| sqrt(weight).
+    """
+    sizes = np.abs(residuals) * np.sqrt(weights)
+    stride = -(-sizes.shape[1] // _CHANNELS_FOR_MEDIAN)
+    medians = _row_medians(sizes[:, ::stride], weights[:, ::stride] > 0)
+    typical, high = np.full((2, len(sizes)), np.inf, np.float32)
+    order = np.flatnonzero(medians > 0)
+    if len(order):
+        order = order[np.argsort(np.hypot(*uvw[order, :2].T), kind="stable")]
+        for levels, percentile in ((typical, 50), (high, 75)):
+            levels[order] = ndimage.percentile_filter(medians[order], percentile, _NEIGHBOURS)
+    samples = sizes > threshold * np.maximum(medians, typical)[:, None]
+    rows = (medians > threshold * high) & (model is not None)
+    if model is not None and len(suspects := np.flatnonzero(rows)):
+        places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
+        count = min(_NEAREST, len(order))
+        _, nearest = KDTree(places[order]).query(places[suspects], range(1, count + 1))
+        rows[suspects] = medians[suspects] > threshold * np.median(medians[order][nearest], axis=1)
+        used = weights[suspects] > 0
+        powers = (np.abs(model[suspects]) ** 2 * weights[suspects]).sum(axis=1) / used.sum(axis=1)
+        too_large = rows[suspects] & (medians[suspects] > _TOO_LARGE_FOR_GAINS * np.sqrt(powers))
+        samples[suspects] |= used & too_large[:, None]
+    return Outliers(samples, rows)
+
+
+def _row_medians(values: NDArray[np.float32], used: NDArray[np.bool_]) -> NDArray[np.float32]:
+    """Return the median of each row's used values, or 0 if it has none. The others must be 0."""
+    middles = values.shape[1] - 1 - (np.maximum(np.count_nonzero(used, axis=1), 1) - 1) // 2
+    return np.sort(values, axis=1)[np.arange(len(values)), middles]

@@ -1,0 +1,202 @@
+"""The bright sources of a model image, as a few points each, so that a direct sum can predict them.
+
+A source stays in the model, and the points only carry the effect of its own gains. So they need
+match it to no better than a fraction of a percent.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.polynomial import Polynomial
+from numpy.typing import NDArray
+from scipy import optimize
+
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.science.calibration import SkyCircle, Span
+from skyfacet.science.calibration.chain import AUTOMATIC_PREFIX, Direction, Floats, PointSource
+
+REACH = 6
+"""A patch is this many pixels to each side of its middle."""
+
+MAX_PATCHES = 8
+"""The most patches that share the gains of one region."""
+
+_MAX_SURROUNDINGS = 0.25  # of a patch's flux: with more around it, it is part of a larger source
+_FAINTEST_IN_REGION = 0.02  # of the region's brightest patch
+_MAX_POINTS = 6
+_TOLERANCE = 0.01  # of the norm of a patch
+_SMOOTHING = 1.2  # pixels: a model means nothing on finer scales, which no baseline sees
+_MAX_TRIALS = 12
+_PIXELS_TO_SEARCH = 20_000
+
+Place = tuple[int, int]
+Reader = Callable[[Place, int], Floats]
+"""A function that reads the model within some reach of a (y, x), as [1 + term, y, x]. The first
+plane is the whole band's."""
+
+
+class Patch(NamedTuple):
+    """A patch of the model that might be given gains of its own."""
+
+    flux: float  # Jy
+    place: Place
+    points: tuple[PointSource, ...]
+    region: str = ""  # the name of the user's region that it lies in
+
+
+class PatchFitter:
+    """A fitter of point sources to patches of one model.
+
+    Args:
+        image: The model's pixels.
+        read: Reads them.
+        band: That of the gains, in Hz.
+        reference: The frequency of the model's terms, in Hz.
+    """
+
+    def __init__(self, image: ImageGeometry, read: Reader, band: Span, reference: float) -> None:
+        self._image, self._read = image, read
+        self._offset = Polynomial([sum(band) / 2 / reference - 1, np.ptp(band) / 2 / reference])
+
+    def fit(self, place: Place, region: str = "", brightest: float = 0.0) -> Patch:
+        """Fit one patch. The fainter it is than the `brightest` source, the fewer points it needs."""
+        planes = self._read(place, REACH)
+        flux = float(planes[0].sum())
+        offsets, fluxes = _fit_points(
+            planes, _TOLERANCE * np.clip(brightest / (abs(flux) or 1), 1, 30)
+        )
+        points = tuple(
+            PointSource(
+                *cosines_of(self._image, place[0] + float(y), place[1] + float(x)),
+                tuple(Polynomial(terms)(self._offset).coef.tolist()),
+            )
+            for (y, x), terms in zip(offsets, fluxes[:, 1:], strict=True)
+        )
+        return Patch(flux, place, points, region)
+
+    def brightest(
+        self, pixels: NDArray, corner: Place, count: int, taken: Sequence[Place]
+    ) -> list[Patch]:
+        """Fit the brightest compact sources in some [y, x] pixels, except those that are taken."""
+        found = []
+        for place in _peaks(pixels, corner, 3 * count, taken, lambda y, x: True):
+            around = self._read(place, 2 * REACH)[0]
+            flux = around[REACH:-REACH, REACH:-REACH].sum()
+            if abs(around.sum() - flux) < _MAX_SURROUNDINGS * flux:
+                found.append((-flux, place))
+        return [self.fit(place) for _, place in sorted(found)[:count]]
+
+    def in_region(self, pixels: NDArray, corner: Place, region: SkyCircle) -> list[Patch]:
+        """Fit the brightest sources of a region that lie in some [y, x] pixels."""
+
+        def within(y: NDArray, x: NDArray) -> NDArray[np.bool_]:
+            l, m = cosines_of(self._image, y, x)
+            return np.hypot(l - region.l, m - region.m) <= max(region.radius, 2 * self._image.pixel)
+
+        places = _peaks(pixels, corner, MAX_PATCHES, (), within)
+        return [self.fit(place, region.name) for place in places]
+
+
+def cosines_of(image: ImageGeometry, y: Any, x: Any) -> tuple[Any, Any]:
+    """Return the (l, m) of pixels, which need not be whole numbers."""
+    return (image.size / 2 - x) * image.pixel, (y - image.size / 2) * image.pixel
+
+
+def new_directions(
+    patches: list[Patch],
+    known: Sequence[Direction],
+    wanted: int,
+    faintest: float,
+    image: ImageGeometry,
+) -> list[Direction]:
+    """Choose directions from the patches that all the facets offer.
+
+    Args:
+        patches: Those in regions, and the brightest.
+        known: The directions that there are already.
+        wanted: How many there should be that no region names.
+        faintest: The least flux of those, in Jy.
+        image: The model's pixels.
+    """
+    taken = [place for each in known for place in each.patches]
+    regions: dict[str, list[Patch]] = {}
+    count = sum(each.is_automatic for each in known)
+    for patch in sorted(patches, key=lambda each: (not each.region, -each.flux, each.place)):
+        others = regions.get(patch.region, [])
+        if patch.region:
+            least = _FAINTEST_IN_REGION * others[0].flux if others else 0
+            fits = len(others) < MAX_PATCHES and patch.flux > least
+        else:
+            fits = count < wanted and patch.flux > faintest
+        if fits and not _overlaps(patch.place, taken):
+            count += not patch.region
+            regions.setdefault(patch.region or f"{AUTOMATIC_PREFIX}{count}", []).append(patch)
+            taken.append(patch.place)
+    return [
+        Direction(
+            name,
+            *cosines_of(image, *own[0].place),
+            tuple(point for patch in own for point in patch.points),
+            tuple(patch.place for patch in own),
+        )
+        for name, own in regions.items()
+    ]
+
+
+def _overlaps(place: Place, others: Sequence[Place]) -> bool:
+    return any(max(abs(place[0] - y), abs(place[1] - x)) <= 2 * REACH for y, x in others)
+
+
+def _peaks(
+    pixels: NDArray, corner: Place, count: int, taken: Sequence[Place], allowed: Callable
+) -> Iterator[Place]:
+    """Yield the places of the brightest pixels whose patches do not overlap, in the whole image."""
+    y, x = np.nonzero(pixels > 0)
+    values, y, x = pixels[y, x], y + corner[0], x + corner[1]
+    order = np.flatnonzero(np.broadcast_to(allowed(y, x), y.shape))
+    order = order[np.argsort(-values[order], kind="stable")[:_PIXELS_TO_SEARCH]]
+    y, x = y[order], x[order]
+    for index in range(len(taken) + count):
+        if not len(y):
+            return
+        place = taken[index] if index < len(taken) else (int(y[0]), int(x[0]))
+        if index >= len(taken):
+            yield place
+        apart = np.maximum(abs(y - place[0]), abs(x - place[1])) > 2 * REACH
+        y, x = y[apart], x[apart]
+
+
+def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:
+    """Fit as few points as will do to a patch's [plane, y, x] pixels, after smoothing both.
+
+    Returns:
+        Their offsets from the middle as [point, (y, x)], and their fluxes as [point, plane].
+    """
+    grid, pixels = np.arange(-REACH - 2, REACH + 3), np.arange(-REACH, REACH + 1)
+
+    def blurred(places: NDArray) -> Floats:
+        return np.exp(-0.5 * ((grid[:, None] - places) / _SMOOTHING) ** 2)
+
+    def shapes(offsets: Floats) -> Floats:
+        y, x = offsets.reshape(-1, 2).T
+        return (blurred(y)[:, None] * blurred(x)).reshape(len(grid) ** 2, -1)
+
+    def fluxes(offsets: Floats, targets: Floats) -> NDArray:
+        own = shapes(offsets)  # the ridge keeps close points from cancelling each other
+        return np.linalg.solve(own.T @ own + 1e-3 * np.eye(own.shape[1]), own.T @ targets)
+
+    def left(offsets: Floats) -> Floats:
+        return target - shapes(offsets) @ fluxes(offsets, target)
+
+    smooth = (blurred(pixels) @ planes @ blurred(pixels).T).reshape(len(planes), -1).T
+    target = smooth[:, 0] / (np.linalg.norm(smooth[:, 0]) or 1)
+    offsets, rest = np.empty(0), target
+    while len(offsets) < 2 * _MAX_POINTS and np.linalg.norm(rest) > tolerance:
+        peak = grid[list(divmod(int(np.abs(rest).argmax()), len(grid)))]
+        start = np.r_[offsets, peak.clip(-REACH, REACH) + 0.01]
+        fit = optimize.least_squares(
+            left, start, bounds=(-REACH - 1, REACH + 1), max_nfev=_MAX_TRIALS, ftol=1e-3, xtol=1e-4
+        )
+        offsets, rest = fit.x, fit.fun
+    return offsets.reshape(-1, 2), fluxes(offsets, smooth) if len(offsets) else smooth[:0]

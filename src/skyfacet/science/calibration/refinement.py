@@ -1,0 +1,412 @@
+"""One step of Newton's method for a chain of gains, from the sums of `antenna_sums`.
+
+Each antenna is fitted with the others held still. Their errors average out over its baselines, so
+one step leaves about 1 / sqrt(antennas) of the error, and the major cycles repeat it. What the sky
+can do just as well is left to the sky: its flux scale, its smooth spectrum and its position. Every
+term is then shrunk by its significance. See docs/calibration.md.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.science.calibration import Flag, GainSummary, Span
+from skyfacet.science.calibration import antenna_sums as columns
+from skyfacet.science.calibration.antenna_sums import SlowSums, parts_of
+from skyfacet.science.calibration.chain import (
+    FAST_TERMS,
+    SPECTRUM_TERMS,
+    BandpassBins,
+    Direction,
+    Floats,
+    band_position,
+    fast_basis,
+)
+from skyfacet.science.calibration.gain_table import chain_dtype, logarithms_of
+from skyfacet.science.calibration.shrinkage import shrink, times
+from skyfacet.science.calibration.stefcal import WEAKEST
+
+SMOOTH_TERMS = 5
+"""The terms of the polynomial in frequency that belongs to the sky, and not to the bandpass."""
+
+_RIDGE = 1e-5  # keeps a fit to one or two channels solvable
+_BAND_SAMPLES = 17
+_RELIABLE_VARIANCE = 0.04  # of a step across the band, below which its logarithm can be taken
+_COHERENT_VARIANCE = 0.2  # of the phases' steps, in square radians: more would lower the amplitudes
+_MIN_AMPLITUDE_RATIO = 0.2  # in one step
+_MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
+_SIGNIFICANT_SIGMAS = 3.0
+
+Complex = NDArray[np.complex128]
+_BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
+
+
+class RefinementStatistics(NamedTuple):
+    """Statistics of a refinement, as sums that add across blocks of intervals."""
+
+    solutions: float  # that have data
+    good: float
+    amplitudes: Floats  # [1 + direction, term], the real parts of the coefficients
+    phase_squares: float
+    amplitude_squares: float
+    phase_chi_squares: float
+    amplitude_chi_squares: float
+    snrs: float
+    snrs_per_jansky: float
+    change_squares: float  # of the logarithm of G across the band
+    change_chi_squares: float  # of all the fast terms' changes
+    scatter: float
+    explained: float
+    power_squares: float
+    log_powers: float
+    rows: float
+
+    @classmethod
+    def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
+        return cls._make(map(sum, zip(*parts, strict=True)))
+
+    @property
+    def offsets(self) -> Floats:
+        return self.amplitudes / (self.good or 1)
+
+    @property
+    def typical_power(self) -> float:
+        return math.exp(self.log_powers / self.rows) if self.rows else 0.0
+
+    def summary(self) -> GainSummary:
+        good, mean, power = self.good or 1, float(self.offsets[0, 0]), self.power_squares or 1
+        return GainSummary(
+            solutions=int(self.solutions),
+            flagged=int(self.solutions - self.good),
+            misfit_before=self.scatter / power,
+            misfit_after=max(self.scatter - 2 * self.explained, 0) / power,
+            phase_rms=math.degrees(math.sqrt(self.phase_squares / good)),
+            amplitude_rms=math.sqrt(max(self.amplitude_squares / good - mean**2, 0)),
+            mean_amplitude=math.exp(mean),
+            snr=self.snrs / good,
+            phase_significance=self.phase_chi_squares / good,
+            amplitude_significance=self.amplitude_chi_squares / good,
+        )
+
+
+class _Step(NamedTuple):
+    """The change that one part of the sky asks of its gains, in a block of intervals."""
+
+    linear: Complex  # [interval, antenna, term], of the gain and not of its logarithm
+    precisions: Floats  # [interval, antenna, term, term], of the real and of the imaginary parts
+    noise: float  # the variance of a sum `cross`, over its `power`
+    explained: float
+
+
+def refine_fast_terms(
+    sums: Floats, old: NDArray[np.void], band: Span, inside: list[bool], amplitudes: bool
+) -> tuple[NDArray[np.void], RefinementStatistics]:
+    """Improve the fast terms in one block of intervals.
+
+    Args:
+        sums: [interval, antenna, column], of the residuals that the old gains leave.
+        old: [interval, antenna], the old solutions.
+        band: The lowest and highest frequency, in Hz.
+        inside: For each direction, whether it is inside the image.
+        amplitudes: Whether amplitudes may change. Those of sources outside the image always may.
+
+    Returns:
+        The new solutions, as [interval, antenna], and their statistics.
+    """
+    logarithms = np.moveaxis(logarithms_of(old, len(inside)), 2, 0).astype(complex)
+    parts, trusted = np.moveaxis(parts_of(sums), 2, 0), old["flag"] == Flag.GOOD
+    steps = [_newton_step(each, trusted) for each in parts]
+    whole = steps.pop() if inside else steps[0]
+    for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
+        step.linear[~trusted] = whole.linear[~trusted]
+    flags = _flags(whole, logarithms[0, ..., 0].real)
+    good = flags == Flag.GOOD
+    precisions = [step.precisions * good[..., None, None] for step in steps]
+    basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
+    shifts = _shift_patterns(sums, band)
+    changes: list[Complex] = []
+    for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
+        change = _for_all_antennas(_as_logarithm(step, basis), own)
+        if in_image:
+            change -= 1j * _fitted_patterns(change.imag, own, shifts)
+        changes.append(change if amplitudes or not in_image else 1j * change.imag)
+
+    before = _referred_to_mean_phase(logarithms[0], good & trusted)
+    offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
+    asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
+    change = _common_change([each.real for each in asked], precisions, (0, 1))
+    change = change + 1j * _common_change([each.imag for each in asked], precisions, 1)
+    estimate = _centred(before + change, combined)
+    new = [_shrunk(estimate, combined, None if amplitudes else before)]
+    for own, precision, in_image, was in zip(
+        offered, precisions[1:], inside, logarithms[1:], strict=True
+    ):
+        own = _centred(own + before - new[0], precision)
+        new.append(_shrunk(own, precision, None if amplitudes or not in_image else was))
+    fitted = np.where(good[..., None], new, 0)
+
+    solutions = np.zeros(old.shape, chain_dtype(len(inside)))
+    solutions["gain"], solutions["slopes"] = np.exp(fitted[0, ..., 0]), fitted[0, ..., 1:]
+    solutions["snr"], solutions["flag"] = np.sqrt(combined[..., 0, 0]), flags
+    if inside:
+        solutions["directions"] = np.moveaxis(fitted[1:], 0, 2)
+    moved = [
+        _centred(now - was, own, static_amplitude=False)
+        for now, was, own in zip(fitted, [before, *logarithms[1:]], precisions, strict=True)
+    ]
+    about_mean = _centred(estimate, combined, static_amplitude=False)[..., 0]
+    return solutions, RefinementStatistics(
+        solutions=float((flags != Flag.NO_DATA).sum()),
+        good=float(good.sum()),
+        amplitudes=fitted.real.sum(axis=(1, 2)),
+        phase_squares=float((fitted[0, ..., 0].imag ** 2).sum()),
+        amplitude_squares=float((fitted[0, ..., 0].real ** 2).sum()),
+        phase_chi_squares=float((about_mean.imag**2 * combined[..., 0, 0]).sum()),
+        amplitude_chi_squares=float((about_mean.real**2 * combined[..., 0, 0]).sum()),
+        snrs=float(solutions["snr"].sum(dtype=float)),
+        snrs_per_jansky=float(np.sqrt(sums[good, columns.WEIGHT] / steps[0].noise).sum()),
+        change_squares=float((np.abs(moved[0][good] @ basis) ** 2).mean(axis=-1).sum()),
+        change_chi_squares=float(sum(map(np.sum, map(_chi_squares, moved, precisions)))),
+        scatter=float(parts[0, ..., columns.SCATTER].sum()),
+        explained=steps[0].explained,
+        power_squares=float(parts[0, ..., columns.POWER_SQUARES].sum()),
+        log_powers=float(sums[..., columns.LOG_POWER].sum()),
+        rows=float(sums[..., columns.ROWS].sum()),
+    )
+
+
+def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
+    """Solve one part's normal equations, and judge the noise from the scatter of the baselines.
+
+    So weights need only be relative, and sky that the model lacks counts as noise.
+    """
+    cross = sums[..., columns.REAL] + 1j * sums[..., columns.IMAGINARY]
+    power, (rows, others) = sums[..., columns.POWER.start], columns.PAIRS
+    present, normal = power > 0, np.zeros((*power.shape, FAST_TERMS, FAST_TERMS))
+    normal[..., rows, others] = normal[..., others, rows] = sums[..., columns.POWER]
+    normal += np.diag([0, _RIDGE, _RIDGE]) * power[..., None, None]
+    linear = np.zeros_like(cross)
+    linear[present] = times(np.linalg.inv(normal[present]), cross[present])
+
+    used = present & trusted if (present & trusted).any() else present
+    shares = sums[used, columns.POWER_SQUARES] / power[used] ** 2  # 1 / the number of baselines
+    explained, scatter = shares @ np.abs(cross[used, 0]) ** 2, sums[used, columns.SCATTER].sum()
+    freedom = 2 * power[used] @ (1 - shares)
+    # An exact model leaves the rounding of single precision.
+    left = max(
+        scatter - explained,
+        _MIN_UNEXPLAINED * scatter,
+        1e-14 * sums[used, columns.POWER_SQUARES].sum(),
+    )
+    noise = left / freedom if freedom > 1e-3 * power[used].sum() else math.inf
+    return _Step(linear, normal / noise, noise, float(explained))
+
+
+def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
+    """Flag the antennas that have no data, and those that are dead or nearly so.
+
+    Power is measured without regard to phase. An antenna that is too faint to judge in one interval
+    is judged by all of them together.
+    """
+    precision = step.precisions[..., 0, 0]
+    present = precision > 0
+    flags = np.where(present, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
+    if not present.any():
+        return flags
+    freedom, unity = 2 * FAST_TERMS, np.eye(FAST_TERMS)[0]
+    found = _chi_squares(step.linear + unity, step.precisions) - freedom
+    expected = precision * np.exp(-2 * log_amplitudes)
+    typical = np.median(found[present] / expected[present])
+    weakest = WEAKEST**2 * max(typical, 0) * expected
+    doubt = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
+    excess = (found - weakest) * present
+    always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
+    flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
+    return flags
+
+
+def _as_logarithm(step: _Step, basis: Floats) -> Complex:
+    """Turn large linear steps into changes of the logarithm, where the noise allows it."""
+    change = step.linear.copy()
+    large = (np.abs(change).sum(axis=-1) > 0.02) & (step.precisions[..., 0, 0] > 0)
+    gram = basis @ basis.T / basis.shape[1]
+    variances = (np.linalg.inv(step.precisions[large]) * gram).sum(axis=(1, 2))
+    ratios = 1 + change[large] @ basis
+    phases = np.unwrap(np.angle(ratios))
+    phases -= math.tau * np.rint(phases[:, basis.shape[1] // 2, None] / math.tau)
+    exact = (np.log(np.abs(ratios).clip(_MIN_AMPLITUDE_RATIO)) + 1j * phases) @ np.linalg.pinv(
+        basis
+    )
+    change[large] += (exact - change[large]) / (1 + (variances / _RELIABLE_VARIANCE) ** 2)[:, None]
+    return change
+
+
+def _for_all_antennas(change: Complex, precisions: Floats) -> Complex:
+    """Correct steps that each held the other antennas still, for all being taken at once.
+
+    A common error of amplitude is seen at both ends of a baseline, and a common phase at neither.
+    """
+    common, power = _mean(change, precisions, 1), precisions[..., 0, 0]
+    count = np.maximum((power > 0).sum(axis=1), 1)[:, None]
+    phases = (change - common).imag * (1 - 1 / count)[..., None]
+    excess = (_chi_squares(phases, precisions) - FAST_TERMS * (power > 0)).sum(axis=1).clip(0)
+    coherence = np.exp(-excess / power.sum(axis=1).clip(1e-300) / _COHERENT_VARIANCE)
+    return (change - common / 2).real * coherence[:, None, None] + 1j * phases
+
+
+def _shift_patterns(sums: Floats, band: Span) -> Floats:
+    """Return the phases, [(l, m), interval, antenna, term], that would move the sky."""
+    places = sums[..., columns.PLACE] / sums[..., columns.ROWS, None].clip(1)
+    low, high = band
+    return np.moveaxis(places, -1, 0)[..., None] * [1, (high - low) / (high + low), 0]
+
+
+def _fitted_patterns(values: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the mixture of some patterns that fits the values best."""
+    patterns = np.array([each - _mean(each, precisions, 1) for each in patterns])
+    pulls = times(precisions, patterns).reshape(len(patterns), -1)
+    normal = pulls @ patterns.reshape(pulls.shape).T
+    return np.tensordot(np.linalg.lstsq(normal, pulls @ values.ravel(), rcond=1e-6)[0], patterns, 1)
+
+
+def _common_change(
+    asked: list[Floats], precisions: list[Floats], free: int | tuple[int, ...]
+) -> Floats:
+    """Find the change of G's amplitudes or phases, from every part of the sky that agrees with it.
+
+    A bright source measures G best, unless it has gains of its own. So each counts for as much as
+    its difference from the others allows.
+
+    Args:
+        asked: [interval, antenna, term] for the rest of the sky, and then for each direction.
+        precisions: Likewise.
+        free: The axes over which a mean difference says nothing about the gains.
+    """
+    if len(asked) == 1:
+        return asked[0]
+    rest, total, pulls = asked[0], precisions[0].copy(), times(precisions[0], asked[0])
+    means = []
+    for own, its in zip(asked, precisions, strict=True):
+        power = its[..., 0, 0]
+        means.append((times(its, own - _mean(own, its, free))[..., 0] / power.clip(1e-300), power))
+    for place, (own, its) in enumerate(zip(asked[1:], precisions[1:], strict=True), 1):
+        variance = _own_variance(means[place], means[0], means[1:place] + means[place + 1 :])
+        shares = 1 / (1 + variance * its[..., :1, 0])
+        total += shares[..., None] * its
+        pulls += shares * times(its, own - _mean(own, its, free) + _mean(rest, precisions[0], free))
+    present, combined = total[..., 0, 0] > 0, np.zeros_like(rest)
+    combined[present] = times(np.linalg.inv(total[present]), pulls[present])
+    return combined
+
+
+def _own_variance(own: _BandMean, rest: _BandMean, others: list[_BandMean]) -> float:
+    """Estimate the variance of a direction's own gains, from every part's means.
+
+    The rest of the sky is often too faint to show it, but then agreeing with any other direction
+    sets a limit.
+    """
+
+    def difference(other: _BandMean) -> tuple[float, float]:
+        """Return the variance of a difference beyond its noise, and that of the noise."""
+        weights = own[1] * other[1] / (own[1] + other[1]).clip(1e-300)
+        if not weights.any():
+            return 0.0, math.inf
+        noise = np.count_nonzero(weights) / weights.sum()
+        return np.average(np.abs(own[0] - other[0]) ** 2, weights=weights) - noise, noise
+
+    pairs = [difference(each) for each in (rest, *others)]
+    at_most = min(max(excess, noise / 4) for excess, noise in pairs)
+    at_least = pairs[0][0] - _SIGNIFICANT_SIGMAS * pairs[0][1]
+    return max(at_most, at_least) if at_most < math.inf else 0.0
+
+
+def _referred_to_mean_phase(logarithms: Complex, used: NDArray[np.bool_]) -> Complex:
+    """Turn each interval's phases so that their mean is 0, and wrap them about that."""
+    phasors = np.exp(1j * logarithms[..., 0].imag)
+    out = logarithms.copy()
+    out[..., 0].imag = np.angle(phasors / np.exp(1j * np.angle((phasors * used).sum(1)))[:, None])
+    return out
+
+
+def _centred(values: Complex, precisions: Floats, static_amplitude: bool = True) -> Complex:
+    """Take out each interval's mean phase, and the mean amplitude of all unless it is wanted."""
+    values = values - 1j * _mean(values.imag, precisions, 1)
+    return values if static_amplitude else values - _mean(values.real, precisions, (0, 1))
+
+
+def _shrunk(values: Complex, precisions: Floats, amplitudes_of: Complex | None) -> Complex:
+    """Shrink phases towards 0, and amplitudes towards their mean unless others are to be kept."""
+    phases = 1j * shrink(values.imag, precisions)
+    if amplitudes_of is not None:
+        return amplitudes_of.real + phases
+    mean = _mean(values.real, precisions, (0, 1))
+    return mean + shrink(values.real - mean, precisions) + phases
+
+
+def _mean(values: NDArray, precisions: Floats, axis: int | tuple[int, ...]) -> NDArray:
+    """Return the weighted mean of [interval, antenna, term] values, keeping their dimensions."""
+    inverses = np.linalg.pinv(precisions.sum(axis, keepdims=True), hermitian=True)
+    return times(inverses, times(precisions, values).sum(axis, keepdims=True))
+
+
+def _chi_squares(values: NDArray, precisions: Floats) -> Floats:
+    return (values.conj() * times(precisions, values)).real.sum(axis=-1)
+
+
+def refine_bandpass(
+    sums: SlowSums, old: NDArray[np.complex64], bins: BandpassBins, band: Span, amplitudes: bool
+) -> NDArray[np.complex64]:
+    """Improve the logarithm of the bandpass, [antenna, bin], by one step.
+
+    Whatever a fast term can fit is left to it, since it takes its step from the same residuals.
+    """
+    power, present = sums.power, sums.power > 0
+    if not (present.any() and sums.scatter[0]):
+        return old
+    precision = power * 2 * sums.scatter[1] / sums.scatter[0]
+    change = np.divide(sums.cross, power, out=np.zeros_like(sums.cross), where=present)
+    reliable = 1 / (1 + (precision * _RELIABLE_VARIANCE + 1e-30) ** -2)
+    exact = np.log(np.abs(1 + change).clip(_MIN_AMPLITUDE_RATIO)) + 1j * np.angle(1 + change)
+    change += reliable * (exact - change)
+    common = (change * power).sum(axis=0) / power.sum(axis=0).clip(1e-300)
+    change = (change - common / 2).real + 1j * (change - common).imag
+
+    basis = fast_basis(band, bins.middles)
+    normals = np.einsum("ab,kb,lb->akl", power, basis, basis)
+    inverses = np.linalg.pinv(normals, rcond=1e-9, hermitian=True)
+    estimate = old + change - times(inverses, (change * power) @ basis.T) @ basis
+
+    def shrunk(values: Floats) -> Floats:
+        return shrink(values.T[..., None], precision.T[..., None, None])[..., 0].T
+
+    mean = (estimate * power).sum(axis=0) / power.sum(axis=0).clip(1e-300)
+    phases = 1j * shrunk((estimate - mean).imag)
+    if not amplitudes:
+        return (old.real + phases).astype(np.complex64)
+    fitted = shrunk(estimate.real - _smooth_part(estimate.real, present, bins, band))
+    return (fitted - _smooth_part(fitted, present, bins, band) + phases).astype(np.complex64)
+
+
+def _smooth_part(
+    amplitudes: Floats, present: NDArray[np.bool_], bins: BandpassBins, band: Span
+) -> Floats:
+    """Fit a polynomial in frequency to the mean of the antennas' log amplitudes."""
+    powers = np.vander(band_position(band, bins.middles), SMOOTH_TERMS)
+    counts, totals = present.sum(axis=0), (amplitudes * present).sum(axis=0)
+    return powers @ np.linalg.lstsq(powers.T * counts @ powers, totals @ powers, rcond=1e-9)[0]
+
+
+def refine_spectrum(direction: Direction, sums: Floats) -> Direction:
+    """Improve the spectrum of a source outside the image, from its row of `SlowSums.spectra`."""
+    if direction.inside:
+        return direction
+    powers = np.arange(SPECTRUM_TERMS)
+    normal = sums[SPECTRUM_TERMS:][powers[:, None] + powers]
+    change = np.linalg.lstsq(normal, sums[:SPECTRUM_TERMS], rcond=1e-7)[0]
+    [point] = direction.points
+    spectrum = tuple((point.spectrum + change).tolist())
+    return replace(direction, points=(replace(point, spectrum=spectrum),))

@@ -1,0 +1,104 @@
+"""From a stored chunk to its residual: correct it, subtract the sky, and reject outliers."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.science.calibration.chain import Visibilities
+from skyfacet.science.calibration.gain_table import (
+    ChainTable,
+    CorrectedRows,
+    GainTable,
+    row_blocks,
+    without_flagged_rows,
+)
+from skyfacet.science.calibration.outliers import find_outliers
+
+
+class ResidualRows(NamedTuple):
+    """One block of a chunk's residuals, as a solver wants them. Arrays are [row, channel]."""
+
+    number: int  # among the chunk's blocks
+    sampling: Sampling
+    residuals: Visibilities  # all finite
+    weights: NDArray[np.float32]  # 0 off the grid and for outliers, but not for flagged gains
+    model: Visibilities
+    corrected: CorrectedRows
+
+
+class Residuals(NamedTuple):
+    """A chunk's residuals, with its stored weights except where a gain is flagged."""
+
+    chunk: Chunk
+    outliers: NDArray[np.bool_] | None = None  # [row, channel], which a solver must leave out
+    rejected: int = 0  # samples whose residual was set to 0
+
+
+@dataclass(frozen=True)
+class Subtraction:
+    """The steps that turn a pass's stored chunks into residuals."""
+
+    image: ImageGeometry
+    gains: GainTable | None = None
+    outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
+
+    def residuals(
+        self,
+        stored: Chunk,
+        model: Visibilities | None,
+        observe: Callable[[ResidualRows], None] | None = None,
+    ) -> Residuals:
+        """Return the corrected data minus the model.
+
+        Args:
+            stored: The chunk, whose tally the result keeps.
+            model: [row, channel], Jy. It is overwritten, unless there are outliers to look for.
+            observe: Is given each block of rows, if the gains are a chain.
+        """
+        chain = self.gains if isinstance(self.gains, ChainTable) else None
+        chunk = self.gains.correct(stored) if self.gains and not chain else stored
+        if not (chain or self.outliers):
+            if model is None:
+                return Residuals(chunk)
+            chunk = chunk.with_gain_factors_applied()
+            difference = np.subtract(chunk.visibilities, model, out=model)
+            return Residuals(replace(chunk, visibilities=difference))
+
+        chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0
+        out, good = np.empty(shape, np.complex64), np.ones((shape[0], 2), bool)
+        outliers = np.zeros(shape, bool) if self.outliers else None
+        for number, rows in enumerate(row_blocks(shape)):
+            block, residuals = chunk.take(rows), out[rows]
+            sky = None if model is None else model[rows]
+            corrected = CorrectedRows(block.visibilities, good[rows], [], [])
+            corrected = chain.correct_rows(block) if chain else corrected
+            good[rows], weights = corrected.good, self._weights_on_grid(block)
+            np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
+            if not np.isfinite(residuals.view(np.float32)).all():
+                residuals[weights == 0] = 0
+            found = None
+            if outliers is not None:
+                found = find_outliers(residuals, weights, sky, block.sampling.uvw, self.outliers)
+                outliers[rows], weights = found.samples, weights * ~found.samples
+            if observe and sky is not None:
+                observe(ResidualRows(number, block.sampling, residuals, weights, sky, corrected))
+            if found:
+                residuals[found.samples], residuals[found.rows] = 0, 0
+                counts = found.samples.sum(axis=1)
+                counts[found.rows] += np.count_nonzero(weights[found.rows], axis=1)
+                rejected += int(counts @ corrected.good.all(axis=1))
+        chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
+        return Residuals(chunk, outliers, rejected)
+
+    def _weights_on_grid(self, block: Chunk) -> NDArray[np.float32]:
+        """Return [row, channel] weights that are 0 off the grid, where there is no model."""
+        sampling = block.sampling
+        reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (self.image.pixel / SPEED_OF_LIGHT)
+        if reach.max() * sampling.frequencies.max() >= 0.5:
+            return block.weights * (np.outer(reach, sampling.frequencies) < 0.5)
+        return np.ascontiguousarray(np.broadcast_to(block.weights, sampling.shape))

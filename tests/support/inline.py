@@ -1,0 +1,143 @@
+"""Real operations, one after another in this process: a cluster's steps without its messages."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from skyfacet.catalog.memory import MemoryCatalog
+from skyfacet.data.chunks import Chunk
+from skyfacet.operations.base import Input, Job, Operation, PassResults, PerFacet, Reduce
+from skyfacet.operations.solve import Solver
+from skyfacet.science.calibration import Calibration, GainSolveSetup
+from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.state.artifacts import Manifest, StoredImage
+from skyfacet.state.gains import open_gains
+from skyfacet.state.images import read_region, write_tile
+from skyfacet.state.records import SimulationSpec, encode
+from skyfacet.store import write
+from skyfacet.store.memory import MemoryStore
+from skyfacet.transform import FacetModel, Workspace, join_contributions
+from skyfacet.transform.sub_bands import SubBandUnit
+from skyfacet.workers.facet import WorkerFacet
+from skyfacet.workers.resident import ResidentFacet
+from skyfacet.workers.unit import GridderUnit
+from tests.support.plans import observe, plan_of, simulation_of
+
+WHOLE = slice(None), slice(None)
+
+
+@dataclass
+class _Unit(GridderUnit):
+    models: list[list[FacetModel]] = field(default_factory=list)  # [term][facet]
+
+    def with_model(self) -> Iterator[tuple[Chunk, np.ndarray]]:
+        whole = self._transform
+        transform = whole.model if isinstance(whole, SubBandUnit) else whole
+        images = (
+            join_contributions(
+                self.job.layout, each, [f.extract([each])[0] for f in self.models[each.image_plane]]
+            )
+            for each in transform.model_subgrids
+        )
+        for predicted, chunk in zip(transform.predict(images), self.chunks, strict=True):
+            yield chunk, predicted
+
+
+class InlineCluster:
+    """Runs operations on a simulation's chunks, which a test may replace with others."""
+
+    def __init__(
+        self, recipe: SimulationSpec, facets: int = 1, units: int = 1, chunks: Sequence[Chunk] = ()
+    ) -> None:
+        self.simulation, self.store = simulation_of(recipe), MemoryStore()
+        self.plan = plan_of(recipe, units, facets)
+        self.observation = observe(MemoryCatalog(), self.store, recipe)
+        self.chunks = list(chunks or map(self.simulation.chunk, range(self.simulation.chunk_count)))
+        self.statistics: dict[str, float] = {}
+        """Those of the last step."""
+        self._workspace, self._steps = Workspace(), 0
+
+    def solver(self, calibration: Calibration, **fields) -> Solver:
+        solving = GainSolveSetup.of(calibration, [self.simulation.contents])
+        return Solver(self._write(solving), 0, **fields)
+
+    def model(self, pixels: np.ndarray) -> Input:
+        """Store [y, x] pixels as a flat model."""
+        tile = write_tile(self.store, "models", pixels, len(pixels), "float32")
+        parts = self.simulation.image, self.observation.pointing, len(pixels), "float32", (tile,)
+        return Input(
+            None, self._write(Manifest(self.observation.accepted, (), StoredImage(*parts)))
+        )
+
+    def pixels(self, result: Input) -> np.ndarray:
+        return read_region(self.store, result.image(self.store), *WHOLE)
+
+    def gains(self, result: Input) -> GainTable:
+        return open_gains(self.store, result.read(self.store).gains)
+
+    def run(self, operation: Operation, restarts: bool = False) -> Input:
+        """Run one step. With `restarts`, every facet is loaded from a checkpoint after each unit."""
+        plan = self.plan
+        job = Job(
+            "job",
+            "run",
+            self.observation,
+            plan.layout,
+            plan.slots,
+            plan.unit_count,
+            0,
+            0,
+            operation,
+        )
+        if isinstance(operation, Reduce):
+            terms = operation.model.image(self.store).terms if operation.model else None
+            gathered = self._reduce(replace(job, terms=terms), restarts)
+        else:
+            gathered = self._per_facet(job, operation)
+        manifest, self.statistics = operation.result(gathered)
+        return Input(None, self._write(manifest))
+
+    def _write(self, value: object):
+        self._steps += 1
+        return write(self.store, f"documents/{self._steps}", encode(value))
+
+    def _facets(self, job: Job) -> list[WorkerFacet]:
+        return [WorkerFacet(self.store, job, index) for index in range(job.layout.facet_count)]
+
+    def _per_facet(self, job: Job, operation: PerFacet) -> PassResults:
+        facets, materials = self._facets(job), operation.prepare(job, self.store)
+        states, reports = zip(*(operation.survey(each, materials) for each in facets), strict=True)
+        orders = operation.decide(job, materials, list(reports))
+        parts = [operation.finish(*pair, orders) for pair in zip(facets, states, strict=True)]
+        return PassResults(job, self.store, parts, list(reports), materials=materials)
+
+    def _reduce(self, job: Job, restarts: bool) -> PassResults:
+        facets, models, reports, cache = self._facets(job), [], [], {}
+        if job.operation.model:
+            image, layout = job.operation.model.image(self.store), job.layout
+            for plane in image.term_planes:
+                tiles = (
+                    f.read(image, layout.facet_region(f.index), "model", plane) for f in facets
+                )
+                models.append([FacetModel(layout, *each, job.slots) for each in enumerate(tiles)])
+        resident = [ResidentFacet(each, None) for each in facets]
+        for index in range(job.unit_count):
+            chunks = [self.chunks[member] for member in self.plan.unit(index)]
+            samplings, hosts = [each.sampling for each in chunks], {None: []} if models else {}
+            means = self._workspace, lambda: None, self.store, cache
+            gridding = job.operation.grid(
+                _Unit(job, iter(chunks), samplings, hosts, *means, models=models)
+            )
+            reports.append(gridding.report)
+            for facet, own in enumerate(resident):
+                pieces = [gridding.cut([facet], 0)]
+                while not pieces[-1].last:
+                    pieces.append(gridding.cut([facet], sum(len(p.subgrids) for p in pieces)))
+                subgrids = [each for piece in pieces for each in piece.subgrids]
+                terms = [each[0] for piece in pieces for each in piece.contributions]
+                own.apply(index, gridding.tally, subgrids, terms)
+                if restarts:
+                    resident[facet] = ResidentFacet(facets[facet], own.snapshot().save()[0][0])
+        parts, tallies = zip(*(each.finish() for each in resident), strict=True)
+        return PassResults(job, self.store, list(parts), reports, tallies)
