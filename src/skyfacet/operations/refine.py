@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet import imaging
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
+from skyfacet.imaging import invert
 from skyfacet.operations.base import Facet, Job, Visibilities
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES, SEARCH_BYTES
@@ -76,6 +76,7 @@ class ChainRefinement:
         old: The table to improve, if there is one.
         model: The image whose visibilities are subtracted.
         amplitudes: Whether amplitudes may change.
+        imaging: Whether the pass also images its residuals.
     """
 
     def __init__(
@@ -87,6 +88,7 @@ class ChainRefinement:
         old: StoredGains | None,
         model: StoredImage,
         amplitudes: bool,
+        imaging: bool,
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -94,6 +96,7 @@ class ChainRefinement:
             raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
+        self.imaging = imaging
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self.table = _as_chain(store, old, solving)
         self.bins = BandpassBins(solving.bins)
@@ -270,7 +273,8 @@ class _FacetSums:
         places = find_spans(np.transpose(table.intervals.times), times[:, 0])
         old = np.stack([table.row(place) for place in places.clip(0).tolist()])
         inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
-        return refine_fast_terms(sums, old, table.band, inside, self._refinement.amplitudes)
+        freedoms = self._refinement.amplitudes, self._refinement.imaging
+        return refine_fast_terms(sums, old, table.band, inside, *freedoms)
 
     def _bandpass(self) -> NDArray[np.complex64]:
         refinement, table = self._refinement, self._table
@@ -278,7 +282,8 @@ class _FacetSums:
         old = np.zeros(shape, np.complex64) if table.bandpass is None else table.bandpass
         if not refinement.settings.bandpass:
             return old
-        return refine_bandpass(self._slow, old, refinement.bins, table.band, refinement.amplitudes)
+        freedoms = refinement.amplitudes, refinement.solving.calibration.normalise
+        return refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)
 
     def _outside_sources(self) -> tuple[Direction, ...]:
         """Return the known sources outside the image with better spectra, and then any new ones."""
@@ -286,13 +291,10 @@ class _FacetSums:
         pairs = zip(known, self._slow.spectra, strict=True)
         sources = [refine_spectrum(each, sums) for each, sums in pairs if not each.inside]
         if refinement.searches:
-            image, band, regions = (
-                self._facet.job.layout.image,
-                self._table.band,
-                refinement.new_regions,
-            )
+            image, band = self._facet.job.layout.image, self._table.band
+            wanted = known, refinement.chain.solved, refinement.new_regions
             sources += outside.find_outside_sources(
-                self._sample(), image, band, known, regions, _coarse_image
+                self._sample(), image, band, *wanted, _coarse_image
             )
         return tuple(sources)
 
@@ -338,4 +340,4 @@ def _coarse_image(
     """Make a rough dirty image of samples whose uvw are in wavelengths."""
     weights, options = (weights / weights.max())[:, None], PlanOptions(accuracy=1e-2)
     memory = 2 * (PROCESS_BYTES + IO_BYTES + SEARCH_BYTES)  # it plans for two idle processes too
-    return imaging.invert(uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, options, memory)
+    return invert(uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, options, memory)

@@ -78,8 +78,9 @@ class Solver:
         old, calibration = gains.read(store).gains if gains else None, solving.calibration
         supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
         amplitudes = calibration.mode == "amplitude" and supported
+        imaging = "image" in job.operation.makes
         return ChainRefinement(
-            job, store, self.refinement, solving, old, model.image(store), amplitudes
+            job, store, self.refinement, solving, old, model.image(store), amplitudes, imaging
         )
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:

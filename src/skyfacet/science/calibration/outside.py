@@ -43,6 +43,7 @@ _SHORT = 0.3  # cycles for each pixel of the search: the longest baseline that i
 _MIN_SIGMAS = 8.0
 _MIN_SIGMAS_IN_REGION = 5.0
 _MAX_SIDELOBE = 0.1  # a peak below this fraction of the brightest that remains may be its sidelobe
+_MAX_ARTEFACT = 0.03  # of a source that was subtracted without gains of its own
 _KEEP_AWAY = 8  # pixels of the search, around a source that is known
 _ROUNDS = 3
 _STEPS = 4  # of a fit, with the baselines up to one length
@@ -115,6 +116,7 @@ def find_outside_sources(
     image: ImageGeometry,
     band: Span,
     known: Sequence[Direction],
+    solved: int,
     regions: Sequence[SkyCircle],
     invert: Imager,
 ) -> list[Direction]:
@@ -125,6 +127,7 @@ def find_outside_sources(
         image: The image of the pass.
         band: That of the gains, in Hz.
         known: The directions that there are already.
+        solved: How many of those had gains of their own when they were subtracted.
         regions: Where the user expects sources, which then get the regions' names.
         invert: Makes the coarse image.
     """
@@ -134,10 +137,12 @@ def find_outside_sources(
         return []
     samples["weight"] = _even_weights(samples, search)
     uvw, weights = samples["uvw"][short], samples["weight"][short]
+    fluxes = (each.flux(band, np.array(band)).mean() for each in known[solved:] if not each.inside)
+    unsolved = float(max(fluxes, default=0))
     for _ in range(_ROUNDS):
         pixels = invert(uvw, samples["value"][short].astype(np.complex64), weights, search)
         noise, before = 1.4826 * float(np.median(np.abs(pixels))), len(found)
-        floor, brightest = 0.0, float(pixels.max())
+        floor, brightest = _MAX_ARTEFACT * unsolved, float(pixels.max())
         for l, m, height in _peaks(pixels, search, _MIN_SIGMAS_IN_REGION * noise):
             count = sum(not each.inside for each in found)
             named = (

@@ -2,7 +2,7 @@
 
 Each antenna is fitted with the others held still. Their errors average out over its baselines, so
 one step leaves about 1 / sqrt(antennas) of the error, and the major cycles repeat it. What the sky
-can do just as well is left to the sky: its flux scale, its smooth spectrum and its position. Every
+can do just as well is left to the sky: its flux scale and its smooth spectrum. Every
 term is then shrunk by its significance. See docs/calibration.md.
 """
 
@@ -103,7 +103,12 @@ class _Step(NamedTuple):
 
 
 def refine_fast_terms(
-    sums: Floats, old: NDArray[np.void], band: Span, inside: list[bool], amplitudes: bool
+    sums: Floats,
+    old: NDArray[np.void],
+    band: Span,
+    inside: list[bool],
+    amplitudes: bool,
+    model_moves: bool,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -113,6 +118,8 @@ def refine_fast_terms(
         band: The lowest and highest frequency, in Hz.
         inside: For each direction, whether it is inside the image.
         amplitudes: Whether amplitudes may change. Those of sources outside the image always may.
+        model_moves: Whether the same residuals will be cleaned. A shift of the sky is then left to
+            the model, since if both took it the result would swing to and fro.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -131,7 +138,7 @@ def refine_fast_terms(
     changes: list[Complex] = []
     for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
         change = _for_all_antennas(_as_logarithm(step, basis), own)
-        if in_image:
+        if in_image and model_moves:
             change -= 1j * _fitted_patterns(change.imag, own, shifts)
         changes.append(change if amplitudes or not in_image else 1j * change.imag)
 
@@ -358,11 +365,17 @@ def _chi_squares(values: NDArray, precisions: Floats) -> Floats:
 
 
 def refine_bandpass(
-    sums: SlowSums, old: NDArray[np.complex64], bins: BandpassBins, band: Span, amplitudes: bool
+    sums: SlowSums,
+    old: NDArray[np.complex64],
+    bins: BandpassBins,
+    band: Span,
+    amplitudes: bool,
+    normalise: bool,
 ) -> NDArray[np.complex64]:
     """Improve the logarithm of the bandpass, [antenna, bin], by one step.
 
     Whatever a fast term can fit is left to it, since it takes its step from the same residuals.
+    With `normalise`, the antennas' common smooth amplitude stays 1, and the sky keeps its spectrum.
     """
     power, present = sums.power, sums.power > 0
     if not (present.any() and sums.scatter[0]):
@@ -387,8 +400,10 @@ def refine_bandpass(
     phases = 1j * shrunk((estimate - mean).imag)
     if not amplitudes:
         return (old.real + phases).astype(np.complex64)
-    fitted = shrunk(estimate.real - _smooth_part(estimate.real, present, bins, band))
-    return (fitted - _smooth_part(fitted, present, bins, band) + phases).astype(np.complex64)
+    smooth = _smooth_part(estimate.real, present, bins, band)
+    fitted = shrunk(estimate.real - smooth)
+    fitted += -_smooth_part(fitted, present, bins, band) if normalise else smooth
+    return (fitted + phases).astype(np.complex64)
 
 
 def _smooth_part(

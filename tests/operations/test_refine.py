@@ -1,0 +1,255 @@
+"""Refining a chain of gains against a known sky, judged by the errors that were put in."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.errors import BadInputError
+from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve
+from skyfacet.science.calibration import Calibration, Refinement, SkyCircle, antenna_sums
+from skyfacet.state.records import SimulationSpec
+from tests.support.inline import WHOLE, InlineCluster
+
+SMALL = {"antennas": 24, "dumps": 8, "channels": 48, "size": 128, "extended": 0, "bandwidth": 0.5}
+ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1, "delay": 0.3, "ripple": 0.03}
+AMPLITUDES = Calibration("amplitude")
+ABSOLUTE = Calibration("amplitude", normalise=False)
+CHAIN = Refinement()
+
+
+def cluster_of(facets: int = 1, units: int = 1, **options: float) -> InlineCluster:
+    return InlineCluster(SimulationSpec("standin", 3, SMALL | options), facets, units)
+
+
+def refined(
+    cluster,
+    *refinements,
+    gains=None,
+    calibration=AMPLITUDES,
+    scale=1.0,
+    outliers=0.0,
+    restarts=False,
+):
+    model = cluster.model(scale * cluster.simulation.model(*WHOLE))
+    for each in refinements:
+        solver = cluster.solver(calibration, refinement=each)
+        solve = Solve(model=model, solver=solver, gains=gains, outliers=outliers)
+        gains = cluster.run(solve, restarts)
+    return gains
+
+
+def values_of(cluster, gains, direction=None) -> np.ndarray:
+    simulation = cluster.simulation
+    times = np.array(simulation.contents.dumps)
+    return cluster.gains(gains).evaluate(times, simulation.frequencies, direction)
+
+
+def rms_error(found: np.ndarray, true: np.ndarray) -> float:
+    """Of [time, frequency, antenna] gains, without the phase that all antennas share."""
+    ratios = found / true
+    return float(np.std(ratios / np.exp(1j * np.angle(ratios.sum(axis=-1, keepdims=True)))))
+
+
+def residual_over_noise(cluster, gains, outliers=0.0) -> float:
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    pixels = cluster.pixels(cluster.run(Residual(model=model, gains=gains, outliers=outliers)))
+    weights = sum(chunk.weight_sum for chunk in cluster.chunks)
+    return float(pixels.std() * np.sqrt(weights) / cluster.simulation.preset.noise)
+
+
+def pinned(true: np.ndarray, frequencies: np.ndarray) -> np.ndarray:
+    """Return the gains without the antennas' common smooth amplitude, which belongs to the sky."""
+    common = np.log(np.abs(true)).mean(axis=(0, 2))
+    return true / np.exp(np.polynomial.Polynomial.fit(frequencies, common, 4)(frequencies))[:, None]
+
+
+@pytest.mark.parametrize("layout", [{}, {"windows": 3, "scans": 2}, {"channels": 600}])
+def test_a_chain_finds_drifts_delays_and_a_bandpass_from_nothing(layout) -> None:
+    cluster = cluster_of(noise=0.01, **ERRORS, **layout)
+    true = cluster.simulation.gains()
+    assert rms_error(np.ones_like(true), true) > 0.5
+    gains = refined(cluster, *[CHAIN] * 5, calibration=ABSOLUTE)
+    assert rms_error(values_of(cluster, gains), true) < 1e-3
+
+
+def test_the_sky_keeps_its_flux_scale_and_spectrum() -> None:
+    cluster = cluster_of(noise=0.01, **ERRORS)
+    frequencies = cluster.simulation.frequencies
+    cluster.chunks = [
+        replace(c, visibilities=c.visibilities * np.float32(c.sampling.frequencies / 1e9) ** -0.7)
+        for c in cluster.chunks
+    ]
+    found = values_of(cluster, refined(cluster, *[CHAIN] * 5, scale=0.8))
+    expected = np.log(np.abs(pinned(cluster.simulation.gains(), frequencies))).mean(axis=(0, 2))
+    drift = np.log(np.abs(found)).mean(axis=(0, 2)) - expected
+    assert np.abs(np.polynomial.Polynomial.fit(frequencies, drift, 2)(frequencies)).max() < 1e-3
+
+
+def test_gains_from_a_sixth_of_the_channels_serve_for_all() -> None:
+    cluster = cluster_of(noise=0.01, **ERRORS | {"channels": 96, "antennas": 64})
+    for place, chunk in enumerate(cluster.chunks):
+        rows, channels = chunk.sampling.shape
+        blocks = (chunk.sampling.first_channel + np.arange(channels)) // 8
+        kept = (blocks + np.random.default_rng(place).integers(6, size=(rows, 1))) % 6 == 0
+        cluster.chunks[place] = replace(chunk, weights=chunk.weights * kept)
+    gains = refined(cluster, *[CHAIN] * 7, calibration=ABSOLUTE)
+    assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < 2e-3
+
+
+@pytest.mark.parametrize("channels", [1, 2, 48])
+def test_data_without_errors_get_gains_of_exactly_one(channels) -> None:
+    cluster = cluster_of(noise=3, channels=channels)
+    gains = refined(cluster, *[Refinement(directions=2, search=True)] * 3, outliers=3.6)
+    np.testing.assert_allclose(values_of(cluster, gains), 1, atol=1e-6)
+    assert cluster.statistics["outside_sources"] == 0
+
+
+def test_a_constant_error_is_found_where_no_single_dump_could_see_it() -> None:
+    cluster = cluster_of(noise=30, dumps=200, channels=4, gain_phase=20, gain_seconds=1e7)
+    found, true = values_of(cluster, refined(cluster, *[CHAIN] * 3)), cluster.simulation.gains()
+    assert cluster.statistics["snr"] < 1.5
+    assert rms_error(found, true) < 0.4 * rms_error(np.ones_like(true), true)
+
+
+def test_a_dead_antenna_is_flagged_and_one_that_was_wrongly_flagged_comes_back() -> None:
+    cluster = cluster_of(noise=0.1, dead=1, **ERRORS)
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    first = cluster.run(Solve(model=model, solver=cluster.solver(Calibration(min_snr=0))))
+    least = float(np.quantile(cluster.gains(first).sampled()[1]["snr"], 0.2))
+    first = cluster.run(Solve(model=model, solver=cluster.solver(Calibration(min_snr=least))))
+    assert cluster.statistics["flagged_fraction"] > 0.15
+    for start in (first, None):
+        gains = refined(cluster, *[Refinement(directions=2)] * 5, gains=start, outliers=3.6)
+        dead = np.isin(np.arange(24), cluster.simulation.dead_antennas)
+        assert ((values_of(cluster, gains) == 0) == dead).all()
+
+
+def test_outliers_are_rejected_and_the_weights_stay() -> None:
+    cluster = cluster_of(noise=0.1, interference=0.01)
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    assert residual_over_noise(cluster, None) > 2
+    assert residual_over_noise(cluster, None, 3.6) == pytest.approx(1, abs=0.08)
+    assert 0.008 < cluster.statistics["rejected_fraction"] < 0.012
+    plain, rejecting = (cluster.run(Residual(model=model, outliers=each)) for each in (0, 3.6))
+    assert plain.read(cluster.store).counted == rejecting.read(cluster.store).counted
+
+
+@pytest.mark.parametrize("refinement", [None, CHAIN])
+def test_outliers_stay_out_of_the_gains(refinement) -> None:
+    cluster = cluster_of(noise=0.1, interference=0.02, gain_phase=1)
+    model, true = cluster.model(cluster.simulation.model(*WHOLE)), cluster.simulation.gains()
+    solver = cluster.solver(Calibration(), refinement=refinement and Refinement(bandpass=False))
+    kept, rejected = (
+        rms_error(
+            values_of(cluster, cluster.run(Solve(model=model, solver=solver, outliers=n))), true
+        )
+        for n in (0, 3.6)
+    )
+    assert rejected < 0.7 * kept
+
+
+def add_source(cluster, l, m, flux, phases, replacing=False) -> None:
+    """Add a point with [dump, antenna] phases that fall with frequency, as the ionosphere's do."""
+    dumps, middle = np.array(cluster.simulation.contents.dumps), cluster.simulation.preset.frequency
+    for place, chunk in enumerate(cluster.chunks):
+        sampling, ratios = chunk.sampling, chunk.sampling.frequencies / middle
+        paths = sampling.uvw @ [l, m, np.sqrt(1 - l * l - m * m) - 1]
+        sky = flux(ratios) * np.exp(
+            2j * np.pi * np.outer(paths, sampling.frequencies) / SPEED_OF_LIGHT
+        )
+        first, second = phases[dumps.searchsorted(sampling.times), sampling.antennas.T]
+        sky *= np.exp(1j * np.outer(first - second, 1 / ratios)) - replacing
+        visibilities = (chunk.visibilities + sky).astype(np.complex64)
+        cluster.chunks[place] = Chunk(sampling, visibilities, chunk.weights)
+
+
+def with_own_gains(facets: int = 1, units: int = 1):
+    """Return a cluster whose brightest source has phases of its own, and which has two bright
+    sources outside its image. With it come the (l, m) of those three, and the first one's phases."""
+    cluster, random = cluster_of(facets, units, noise=0.02, antennas=30), np.random.default_rng(1)
+    pixels, image = cluster.simulation.model(*WHOLE), cluster.simulation.image
+    y, x = np.unravel_index(pixels.argmax(), pixels.shape)
+    places = image.pixel * np.array([(64 - x, y - 64), (100.3, -37.6), (-20.2, 121.7)])
+    phases = random.normal(0, 0.2, (3, 8, 30))
+    phases -= phases.mean(axis=-1, keepdims=True)
+    add_source(cluster, *places[0], lambda _: pixels.max(), phases[0], replacing=True)
+    add_source(cluster, *places[1], lambda ratios: 3 * ratios**-4, phases[1])
+    add_source(cluster, *places[2], lambda ratios: 0.5 + 0 * ratios, 0 * phases[2])
+    return cluster, places, phases[0]
+
+
+def test_directions_are_found_fitted_and_subtracted() -> None:
+    cluster, places, phases = with_own_gains()
+    assert residual_over_noise(cluster, refined(cluster, *[CHAIN] * 3)) > 20
+    gains = refined(cluster, *[Refinement(directions=1, search=True)] * 8)
+    assert residual_over_noise(cluster, gains) < 1.2
+    table, pixel = cluster.gains(gains), cluster.simulation.image.pixel
+    assert [each.name for each in table.directions] == ["source-1", "outside-1", "outside-2"]
+    found = [(each.l, each.m) for each in table.directions]
+    np.testing.assert_allclose(found, places, atol=0.1 * pixel)
+    ratios = cluster.simulation.frequencies / cluster.simulation.preset.frequency
+    for direction, true in zip(table.directions[1:], (3 * ratios**-4, 0.5), strict=True):
+        fitted = direction.flux(table.band, cluster.simulation.frequencies)
+        np.testing.assert_allclose(fitted, true, rtol=0.02)
+    true = np.exp(1j * phases[:, None] / ratios[:, None])
+    assert rms_error(values_of(cluster, gains, 0), true) < 0.15 * phases.std()
+
+
+def test_regions_choose_the_directions() -> None:
+    cluster, places, _ = with_own_gains()
+    radius = 3 * cluster.simulation.image.pixel
+    regions = tuple(
+        SkyCircle(n, *(p + radius / 3), radius) for n, p in zip("ab", places, strict=False)
+    )
+    gains = refined(cluster, *[Refinement(regions=regions)] * 2)
+    directions = {each.name: each for each in cluster.gains(gains).directions}
+    for name, place in zip("ab", places, strict=False):
+        assert np.hypot(*(place - (directions[name].l, directions[name].m))) < radius / 6
+    assert directions["a"].inside and not directions["b"].inside
+
+
+def test_an_image_is_of_the_data_as_the_table_corrects_them() -> None:
+    cluster = cluster_of(noise=0.1, dead=1, **ERRORS)
+    gains, simulation = refined(cluster, CHAIN, CHAIN, CHAIN), cluster.simulation
+    table, blocks = cluster.gains(gains), []
+    for chunk in cluster.chunks:
+        sampling, rows = chunk.sampling, np.arange(chunk.sampling.shape[0])
+        values = table.evaluate(sampling.times, sampling.frequencies).astype(complex)
+        first, second = (values[rows, :, antennas] for antennas in sampling.antennas.T)
+        products = first * second.conj()
+        corrected = chunk.visibilities / np.where(products == 0, 1, products)
+        blocks.append(
+            (sampling.uvw, sampling.frequencies, corrected, chunk.weights * (products != 0))
+        )
+    ones = [(uvw, frequencies, np.ones_like(v), w) for uvw, frequencies, v, w in blocks]
+    for operation, data in ((Invert, blocks), (Psf, ones)):
+        right = reference.invert_blocks(data, simulation.image.size, simulation.image.pixel)
+        assert reference.error(cluster.pixels(cluster.run(operation(gains=gains))), right) <= 1e-6
+
+
+def test_facets_and_checkpoints_change_nothing(monkeypatch) -> None:
+    monkeypatch.setattr(antenna_sums, "BLOCK_SOLUTIONS", 90)
+    everything, found = Refinement(directions=1, search=True), []
+    for facets, restarts in ((1, False), (4, True)):
+        cluster = with_own_gains(facets, units=3)[0]
+        model = cluster.model(cluster.simulation.model(*WHOLE))
+        solver, gains = cluster.solver(AMPLITUDES, refinement=everything), None
+        for _ in range(2):
+            gains = cluster.run(
+                ResidualAndSolve(model=model, solver=solver, gains=gains, outliers=3.6), restarts
+            )
+        assert len(gains.read(cluster.store).gains.tiles) == 3 + 1
+        found.append([values_of(cluster, gains, each) for each in (None, 0, 1)])
+    np.testing.assert_allclose(*found, atol=1e-4)
+
+
+def test_a_table_with_bands_cannot_be_refined() -> None:
+    cluster = cluster_of()
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    banded = cluster.run(Solve(model=model, solver=cluster.solver(Calibration(bands=2))))
+    with pytest.raises(BadInputError, match="one band"):
+        refined(cluster, CHAIN, gains=banded)
