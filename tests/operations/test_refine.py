@@ -169,7 +169,7 @@ def add_source(cluster, l, m, flux, phases, replacing=False) -> None:
 
 def with_own_gains(facets: int = 1, units: int = 1):
     """Return a cluster whose brightest source has phases of its own, and which has two bright
-    sources outside its image. With it come the (l, m) of those three, and the first one's phases."""
+    sources outside its image. With it come their three (l, m), and the first one's phases."""
     cluster, random = cluster_of(facets, units, noise=0.02, antennas=30), np.random.default_rng(1)
     pixels, image = cluster.simulation.model(*WHOLE), cluster.simulation.image
     y, x = np.unravel_index(pixels.argmax(), pixels.shape)

@@ -77,7 +77,7 @@ class InlineCluster:
         return open_gains(self.store, result.read(self.store).gains)
 
     def run(self, operation: Operation, restarts: bool = False) -> Input:
-        """Run one step. With `restarts`, every facet is loaded from a checkpoint after each unit."""
+        """Run one step. With `restarts`, facets are loaded from a checkpoint after each unit."""
         plan = self.plan
         job = Job(
             "job",

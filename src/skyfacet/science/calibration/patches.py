@@ -60,7 +60,7 @@ class PatchFitter:
         self._offset = Polynomial([sum(band) / 2 / reference - 1, np.ptp(band) / 2 / reference])
 
     def fit(self, place: Place, region: str = "", brightest: float = 0.0) -> Patch:
-        """Fit one patch. The fainter it is than the `brightest` source, the fewer points it needs."""
+        """Fit one patch. The fainter it is than the `brightest` source, the fewer its points."""
         planes = self._read(place, REACH)
         flux = float(planes[0].sum())
         offsets, fluxes = _fit_points(
@@ -69,7 +69,7 @@ class PatchFitter:
         points = tuple(
             PointSource(
                 *cosines_of(self._image, place[0] + float(y), place[1] + float(x)),
-                tuple(Polynomial(terms)(self._offset).coef.tolist()),
+                tuple(np.array(Polynomial(terms)(self._offset).coef, float).tolist()),
             )
             for (y, x), terms in zip(offsets, fluxes[:, 1:], strict=True)
         )

@@ -135,7 +135,7 @@ def refine_fast_terms(
     precisions = [step.precisions * good[..., None, None] for step in steps]
     basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
     shifts = _shift_patterns(sums, band)
-    changes: list[Complex] = []
+    changes: list[NDArray] = []
     for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
         change = _for_all_antennas(_as_logarithm(step, basis), own)
         if in_image and model_moves:
@@ -145,9 +145,9 @@ def refine_fast_terms(
     before = _referred_to_mean_phase(logarithms[0], good & trusted)
     offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
     asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
-    change = _common_change([each.real for each in asked], precisions, (0, 1))
-    change = change + 1j * _common_change([each.imag for each in asked], precisions, 1)
-    estimate = _centred(before + change, combined)
+    estimate = before + _common_change([each.real for each in asked], precisions, (0, 1))
+    estimate += 1j * _common_change([each.imag for each in asked], precisions, 1)
+    estimate = _centred(estimate, combined)
     new = [_shrunk(estimate, combined, None if amplitudes else before)]
     for own, precision, in_image, was in zip(
         offered, precisions[1:], inside, logarithms[1:], strict=True
