@@ -15,6 +15,14 @@ PRODUCTS = ("dirty", "psf", "model", "residual")
 Mask = Annotated[
     str | None, typer.Option(metavar="MASK.fits", help="Clean only where this is not 0.")
 ]
+PrimaryBeam = Annotated[
+    str,
+    typer.Option(
+        metavar="BEAM",
+        help="For IMAGE-pb.fits: meerkat, airy, airy:13.5m, a FITS cube or none. "
+        "By default it is chosen from the data.",
+    ),
+]
 
 
 def beside(image: Path, product: str, suffix: str | None = None) -> Path:
@@ -26,7 +34,7 @@ def beside(image: Path, product: str, suffix: str | None = None) -> Path:
 def check_outputs(image: Path, calibrated: bool = False) -> None:
     from skyfacet.formats.output import check_destination
 
-    for path in (image, *(beside(image, product) for product in PRODUCTS)):
+    for path in (image, *(beside(image, product) for product in (*PRODUCTS, "pb"))):
         outputs.check_image_output(path)
     for path in _source_files(image):
         check_destination(path, replace=True)
@@ -35,19 +43,33 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
         gains.check_outputs(None if _is_gain_table(table) else table, plot)
 
 
-def write_outputs(client: Client, run: str, image: Path) -> None:
+def check_beam(client: Client, observation: str, primary_beam: str) -> None:
+    """Refuse a primary beam that could not be used, before any work is done."""
+    if primary_beam != "auto":
+        from skyfacet.client.primary_beam import beam_named
+
+        beam_named(client, observation, primary_beam)
+
+
+def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "auto") -> None:
     """Write a cleaned run's restored image, and its other images and source lists beside it."""
+    from skyfacet.client.primary_beam import beam_named
     from skyfacet.formats.sources import write_catalogue
 
+    beam = beam_named(client, client.status(run).observation, primary_beam)
     outputs.write_image(client, run, image)
     for product in PRODUCTS:
         outputs.write_image(client, run, beside(image, product), product)
-    for name, product in _spectral_products(client, run).items():
+    spectral = _spectral_products(client, run)
+    for name, product in spectral.items():
         outputs.write_image(client, run, beside(image, name), product)
+    for name in ("pb", "alpha-pb")[: 1 + ("alpha" in spectral)] if beam else ():
+        client.export_beam_corrected(run, beside(image, name), primary_beam, name != "pb")
+        print(f"Wrote {beside(image, name)}, for the primary beam {beam and beam[0]}.")
     components, catalogue = _source_files(image)
     client.export_components(run, components)
     print(f"Wrote {components}.")
-    write_catalogue(catalogue, client.sources(run))
+    write_catalogue(catalogue, client.sources(run, primary_beam))
     print(f"Wrote {catalogue}.")
     if client.status(run).chief_gains:
         table, plot = _gain_files(image)

@@ -68,6 +68,7 @@ def invert(
     applied: gains.Applied = None,
     clean: AnyCleaning,
     mask: cleaning.Mask = None,
+    primary_beam: cleaning.PrimaryBeam = "auto",
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
     with_psf: Annotated[
@@ -93,7 +94,7 @@ def invert(
     sizing.check(size, scale)
     names = files.observation_names(names, column, field, stokes)
     with connect_with_workers() as (client, ensure_workers):
-        client.find(names, stokes)
+        cleaning.check_beam(client, client.find(names, stokes)[0].name, primary_beam)
         image = sizing.geometry(client, names, size, scale, stokes, height)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
@@ -121,7 +122,7 @@ def invert(
         if not output:
             say_how_to_export(run, "its image", "-o IMAGE.fits")
         if clean and output:
-            cleaning.write_outputs(client, run, places.pop("image"))
+            cleaning.write_outputs(client, run, places.pop("image"), primary_beam)
         for product, path in places.items():
             outputs.write_image(client, run, path, product)
 

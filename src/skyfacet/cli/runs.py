@@ -134,6 +134,7 @@ def export(
     table: gains.Table = None,
     plot: gains.Plot = None,
     product: outputs.Product = None,
+    primary_beam: cleaning.PrimaryBeam = "auto",
 ) -> None:
     """Write a complete run's image or gains to files, or its visibilities to a Measurement Set.
 
@@ -153,7 +154,7 @@ def export(
             client.gains_info(run, product)  # to be refused before any image is written
         if output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
-            cleaning.write_outputs(client, run, output)
+            cleaning.write_outputs(client, run, output, primary_beam)
         elif output:
             outputs.write_image(client, run, output, product or "image")
         gains.write_outputs(client, run, table, plot, product)

@@ -38,6 +38,7 @@ def selfcal(
     solving: SolvingInCycles,
     final: FinalCleaning,
     mask: cleaning.Mask = None,
+    primary_beam: cleaning.PrimaryBeam = "auto",
     detach: jobs.Detach = False,
     options: Running,
     _file: settings.File = None,
@@ -54,7 +55,7 @@ def selfcal(
     sizing.check(size, scale)
     names = files.observation_names(names, column, field)
     with connect_with_workers() as (client, ensure_workers):
-        client.find(names)
+        cleaning.check_beam(client, client.find(names)[0].name, primary_beam)
         parent = cycles.parent_named(client, origin) if origin else None
         chosen = cycles.cycles(count, final, solving, cycle or (), parent.cycle if parent else 0)
         if parent:
@@ -78,6 +79,6 @@ def selfcal(
             return
         follow(client, run, ensure_workers)
         if output:
-            cleaning.write_outputs(client, run, output)
+            cleaning.write_outputs(client, run, output, primary_beam)
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")

@@ -36,6 +36,8 @@ if TYPE_CHECKING:
     import numpy as np
     import xarray
     from astropy.table import QTable
+
+    from skyfacet.client.primary_beam import BeamCorrected
     from numpy.typing import NDArray
 
     from skyfacet.client.parallel import Progress
@@ -238,11 +240,17 @@ class Client(Jobs):
 
         return all_predicted(self, run, range(require_visibilities(self, run)))
 
-    def sources(self, run: str) -> QTable:
-        """Download the catalogue of sources of a run that has cleaned, brightest first."""
+    def sources(self, run: str, primary_beam: str = "none") -> QTable:
+        """Download the catalogue of sources of a run that has cleaned, brightest first.
+
+        With a `primary_beam`, such as "auto", it has corrected fluxes and indices too.
+        """
         from skyfacet.client.results import fetch_sources
 
-        return fetch_sources(self, run)
+        table = fetch_sources(self, run)
+        if corrected := self._beam_corrected(run, primary_beam):
+            corrected.add_columns(table)
+        return table
 
     def export_image(
         self, run: str, path: str | Path, progress: Progress | None = None, product: str = "image"
@@ -253,20 +261,29 @@ class Client(Jobs):
         """
         from skyfacet.client.parallel import reporting
         from skyfacet.client.results import RemoteImage
-        from skyfacet.formats import fits
-        from skyfacet.formats.output import image_format
 
         image = RemoteImage(self, run, product)
-        info, label = image.info, image.label()
-        pieces = reporting(image.pieces(), len(info.tiles), progress)
-        if image_format(path) == "zarr":
-            from skyfacet.formats import zarr
+        image.write(path, reporting(image.pieces(), len(image.info.tiles), progress), image.label())
 
-            zarr.write_image(
-                path, info.geometry, info.pointing, pieces, info.dtype, info.tile, label
-            )
-        else:
-            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype, label)
+    def export_beam_corrected(
+        self, run: str, path: str | Path, primary_beam: str = "auto", indices: bool = False
+    ) -> None:
+        """Write a cleaned run's image, or its spectral indices, corrected for the primary beam.
+
+        The beam may be "meerkat", "airy", "airy:13.5m" or a FITS cube.
+        """
+        corrected = self._beam_corrected(run, primary_beam)
+        if corrected is None:
+            raise BadInputError("The data do not say what the beam is: give one like airy:13.5m.")
+        corrected.image.write(path, corrected.pieces(indices), corrected.label(indices))
+
+    def _beam_corrected(self, run: str, text: str) -> BeamCorrected | None:
+        if text == "none":  # so that nothing slow is imported
+            return None
+        from skyfacet.client.primary_beam import BeamCorrected, beam_named
+
+        found = beam_named(self, self.status(run).observation, text)
+        return BeamCorrected(self, run, *found) if found else None
 
     def export_components(self, run: str, path: str | Path) -> None:
         """Write the model of a run that has cleaned as a source list in WSClean's format."""

@@ -17,7 +17,7 @@ from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
 from skyfacet.errors import BadInputError, DamagedError
-from skyfacet.formats.output import ImageMetadata
+from skyfacet.formats.output import ImageMetadata, Piece, image_format
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
 from skyfacet.science.deconvolution.sources import SOURCE
@@ -87,6 +87,20 @@ class RemoteImage:
         for pieces in zip(*(term.pieces() for term in terms), strict=True):
             y, x, _ = pieces[0]
             yield y, x, np.array([pixels for *_, pixels in pieces])
+
+    def write(self, path: str | Path, pieces: Iterable[Piece], label: ImageMetadata) -> None:
+        """Write pixels with this image's coordinates as FITS, or as Zarr if the path says so."""
+        from skyfacet.formats import fits
+
+        info = self.info
+        if image_format(path) == "zarr":
+            from skyfacet.formats import zarr
+
+            zarr.write_image(
+                path, info.geometry, info.pointing, pieces, info.dtype, info.tile, label
+            )
+        else:
+            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype, label)
 
     def further_planes(self) -> dict[str, str]:
         """Return the products that follow the whole band's image, by the names of their files.
