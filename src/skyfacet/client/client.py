@@ -36,11 +36,10 @@ if TYPE_CHECKING:
     import numpy as np
     import xarray
     from astropy.table import QTable
-
-    from skyfacet.client.primary_beam import BeamCorrected
     from numpy.typing import NDArray
 
     from skyfacet.client.parallel import Progress
+    from skyfacet.client.primary_beam import BeamCorrected
     from skyfacet.data.chunks import Chunk
     from skyfacet.formats.sorting import ChunkedFile
     from skyfacet.science.calibration.gain_table import GainTable
