@@ -67,8 +67,8 @@ def image(arguments: argparse.Namespace, simulation: Simulation, cycle: int) -> 
         f"wsclean -j {usable_cores()} -name sky -size {size} {size} -use-wgridder -no-dirty "
         f"-scale {math.degrees(simulation.image.pixel)}deg -weight {weight} -mf-weighting "
         f"-channels-out {arguments.channels_out if cycle else 8} -deconvolution-channels 8 "
-        f"-join-channels -fit-spectral-pol 4 -niter 1000000 -mgain 0.85 -nmiter {8 if cycle else 2} "
-        f"-auto-mask {mask} {depth} -parallel-deconvolution 1100 "
+        f"-join-channels -fit-spectral-pol 4 -niter 1000000 -mgain 0.85 "
+        f"-nmiter {8 if cycle else 2} -auto-mask {mask} {depth} -parallel-deconvolution 1100 "
         f"-parallel-gridding {usable_cores()} -wgridder-accuracy 1e-5 "
         f"-data-column {'CORRECTED_DATA' if cycle else 'DATA'} data.ms"
     )
