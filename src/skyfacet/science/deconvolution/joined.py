@@ -17,12 +17,11 @@ from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
-    Region,
     SpectralFit,
     convolve_with_psf,
     deconvolve,
 )
-from skyfacet.science.deconvolution.subpixel import patch_response
+from skyfacet.science.deconvolution.subpixel import SubBands
 
 MAX_CONDITION = 100.0
 """Fewer terms are fitted if the sub-bands tell them apart worse than this, as two narrow windows
@@ -117,18 +116,10 @@ class JoinedBoxImages(BoxImages):
             terms=terms,
         )
 
-    def _point_components(self, patch: Region, point: NDArray[np.floating], psf: Pixels) -> Pixels:
-        """Give a point that was placed by the whole band the flux that each sub-band shows."""
-        models = np.tensordot(self.spectra.in_bands, self.terms[:, *patch], 1)
-        ratios = []
-        for own_psf, model, residual in zip(psf[1:], models, self.residuals, strict=True):
-            response = patch_response(own_psf)
-            alone, unit = (
-                residual[patch] + np.tensordot(response, model),
-                np.tensordot(response, point),
-            )
-            ratios.append(np.vdot(alone, unit) / np.vdot(unit, unit))
-        return np.multiply.outer(self.spectra.from_bands @ ratios, point).astype(np.float32)
+    def _sub_bands(self, psf: Pixels) -> SubBands:
+        spectra = self.spectra
+        factors = spectra.shares, spectra.in_bands, spectra.from_bands
+        return SubBands(self.residuals, psf[1:], self.terms, *factors)
 
     def _find_components(
         self,

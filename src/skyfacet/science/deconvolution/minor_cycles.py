@@ -21,7 +21,7 @@ from scipy import fft
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, ResidualStatistics
-from skyfacet.science.deconvolution.subpixel import refit_bright_points
+from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
 
 Pixels = NDArray[np.float32]
 Region = tuple[slice, slice]
@@ -171,17 +171,10 @@ class BoxImages:
         """
         if not (orders.refits and orders.iterations):
             return None
-        whole = self._whole_band_psf(psf)
-        points = list(
-            refit_bright_points(self.model, self.residual, whole, self.mask, orders.noise)
-        )
-        if not points or far_sidelobe(whole) > _SPARSE:
+        change = refit_bright_points(self._sub_bands(psf), self.model, self.mask, orders.noise)
+        if change is None or far_sidelobe(self._whole_band_psf(psf)) > _SPARSE:
             return None
-        change = np.zeros_like(self.components)
-        for patch, point in points:
-            refitted = self._point_components(patch, point, psf)
-            change[..., *patch] = refitted - self.components[..., *patch]
-        return change
+        return change.reshape(self.components.shape)
 
     def _run_minor_cycles(
         self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
@@ -214,8 +207,9 @@ class BoxImages:
         residual = self.residual - convolve_with_psf(change, psf)
         return replace(self, model=self.model + change, residual=residual)
 
-    def _point_components(self, patch: Region, point: NDArray[np.floating], psf: Pixels) -> Pixels:
-        return point.astype(np.float32)
+    def _sub_bands(self, psf: Pixels) -> SubBands:
+        one = np.ones((1, 1))
+        return SubBands(self.residual[None], psf[None], self.model[None], one[0], one, one)
 
     def _find_components(
         self,

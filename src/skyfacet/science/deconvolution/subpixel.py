@@ -1,11 +1,14 @@
 """Bright points that lie between pixels, modelled as such. See journal/between-pixels.md.
 
 Hogbom shares such a point among the nearest pixels, and then mends only what the baselines see.
-Its model stays too wide on finer scales, which the Gaussian of the restoring beam does see. A
-windowed sinc is right on nearly all the scales that pixels can hold.
+That converges slowly, and its model stays too wide on finer scales, which the Gaussian of the
+restoring beam does see. So each bright patch of the model is replaced by an interpolating kernel,
+which is designed for the scales that the PSF holds.
 """
 
 from collections.abc import Iterator
+from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,71 +18,140 @@ FAINTEST = 50.0
 """The least brightness, in sigmas, of a point that is moved between pixels. Fainter ones gain
 nothing."""
 
-_TAPS = 4  # pixels to either side that a point is spread over
-_REACH = _TAPS + 1  # of the patch of model that it replaces
-_NEAREST = 0.02  # pixels off centre: Hogbom does well with a point that is nearer
+_REACH = 7  # pixels to either side that a point is spread over
+_NEAREST = 3.0  # sigmas, of a point's flux times its offset: Hogbom does well with a nearer one
 _MAX_TRIALS = 60  # of a fit, since what is not a point need not converge
+_PSF_REACH = 48  # pixels of the PSF from which its spectrum is found
+_UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a kernel
 
 Floats = NDArray[np.floating]
 Patch = tuple[slice, slice]
 
 
-def refit_bright_points(
-    model: Floats, residual: Floats, psf: Floats, mask: NDArray[np.bool_] | None, noise: float
-) -> Iterator[tuple[Patch, Floats]]:
-    """Yield bright patches of the model, each with a point source that fits the data better.
+class SubBands(NamedTuple):
+    """A box's residual and model, as its sub-bands see them. A flat model has one of each."""
 
-    Each depends only on the pixels near it, so the boxes on both sides of a seam agree.
+    residuals: Floats  # [band, y, x], Jy/beam
+    psfs: Floats  # [band, y, x], square, with their peaks in the middle
+    terms: Floats  # [term, y, x], Jy/pixel
+    shares: Floats  # [band], of the weight
+    in_bands: Floats  # [band, term], each term's factor in each band
+    from_bands: Floats  # [term, band], the fit of the terms to the bands' fluxes
+
+
+def refit_bright_points(
+    bands: SubBands, model: Floats, mask: NDArray[np.bool_] | None, noise: float
+) -> Floats | None:
+    """Return the change in the terms, [term, y, x], that makes bright patches into points.
+
+    Each patch depends only on the pixels near it, so the boxes on both sides of a seam agree.
+
+    Args:
+        bands: The box.
+        model: [y, x], the whole band's.
+        mask: [y, x], where components are allowed.
+        noise: Jy/beam.
     """
-    if len(psf) // 2 <= 2 * _REACH:
-        return
-    response = patch_response(psf)
+    if bands.psfs.shape[-1] // 2 <= 2 * _REACH:
+        return None
+    fitter, change = _PointFitter(bands, noise), np.zeros_like(bands.terms)
     for patch in _bright_patches(model, FAINTEST * noise):
         if mask is None or mask[patch].all():
-            point = _better_point(model[patch], residual[patch], response)
-            if point is not None:
-                yield patch, point
-
-
-def patch_response(psf: Floats) -> NDArray[np.float64]:
-    """Return the PSF within one patch, as [y, x] of the image by [y, x] of a component."""
-    offsets = np.arange(2 * _REACH + 1)
-    lags = len(psf) // 2 + offsets[:, None] - offsets
-    return psf[lags[:, None, :, None], lags[None, :, None, :]].astype(np.float64)
+            change[:, *patch] = fitter.change(patch)
+    return change if change.any() else None
 
 
 def _bright_patches(model: Floats, level: float) -> Iterator[Patch]:
     """Yield disjoint patches of the model, each centred on a local peak above `level`."""
     inside = model[_REACH:-_REACH, _REACH:-_REACH]
-    for y, row in enumerate(inside, _REACH):
-        for x in (np.flatnonzero(row > level) + _REACH).tolist():
-            if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
-                yield _square_around(y, x, _REACH)
+    for y, x in (np.argwhere(inside > level) + _REACH).tolist():
+        if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
+            yield _square_around(y, x, _REACH)
 
 
 def _square_around(y: int, x: int, reach: int) -> Patch:
     return slice(max(0, y - reach), y + reach + 1), slice(max(0, x - reach), x + reach + 1)
 
 
-def _better_point(components: Floats, residual: Floats, response: Floats) -> Floats | None:
-    """Fit one point source to a patch's components, or return None if it is no better.
+class _PointFitter:
+    """A fitter of points to the patches of one box. A patch's pixels are flattened here."""
 
-    `response` is the PSF as [y, x] of the image, by [y, x] of a component.
+    def __init__(self, bands: SubBands, noise: float) -> None:
+        self._bands, self._noise = bands, noise
+
+    def change(self, patch: Patch) -> Floats:
+        """Return what makes a patch one point, as [term, y, x], or zeros if that is no better."""
+        bands, side = self._bands, 2 * _REACH + 1
+        terms = bands.terms[:, *patch].reshape(-1, side**2).astype(np.float64)
+        residuals = bands.residuals[:, *patch].reshape(-1, side**2)
+        alone = residuals + self._dirty(terms)
+        flux, y, x = self._place(bands.shares @ alone)
+        point = self._draw(y, x)
+        seen = self._responses @ point
+        fitted = np.outer(bands.from_bands @ ((alone * seen).sum(1) / (seen**2).sum(1)), point)
+        offset = max(abs(y), abs(x))
+        is_between = offset < 1 and offset * abs(flux) > _NEAREST * self._noise
+        is_better = self._size(alone - self._dirty(fitted)) < self._size(residuals)
+        return (fitted - terms).reshape(-1, side, side) * (is_between and is_better)
+
+    def _place(self, pixels: Floats) -> Floats:
+        """Fit a point's flux and its offsets in y and x to a patch of the whole band's image."""
+        unit = np.abs(pixels).max() or 1.0
+
+        def left(guess: Floats) -> Floats:
+            return pixels / unit - guess[0] * (self._response @ self._draw(*guess[1:]))
+
+        fit = optimize.least_squares(left, [1, 0, 0], method="lm", max_nfev=_MAX_TRIALS)
+        return fit.x * [unit, 1, 1]
+
+    def _draw(self, y: float, x: float) -> Floats:
+        """Draw a point of 1 Jy at the offset (y, x) from a patch's middle."""
+        (turns, along_y), (_, along_x) = self._kernels
+        return np.outer(
+            (along_y @ np.exp(-2j * np.pi * turns * y)).real,
+            (along_x @ np.exp(-2j * np.pi * turns * x)).real,
+        ).ravel()
+
+    def _dirty(self, terms: Floats) -> Floats:
+        return np.einsum("bij,bj->bi", self._responses, self._bands.in_bands @ terms)
+
+    def _size(self, residuals: Floats) -> float:
+        return float(np.sqrt(self._bands.shares @ np.square(residuals).sum(axis=1)))
+
+    @cached_property
+    def _responses(self) -> Floats:
+        """Each band's PSF within a patch, as [band, pixel of the image, pixel of the model]."""
+        psfs, offsets = self._bands.psfs, np.arange(2 * _REACH + 1)
+        lags = psfs.shape[-1] // 2 + offsets[:, None] - offsets
+        responses = psfs[:, lags[:, None, :, None], lags[None, :, None, :]]
+        return responses.reshape(len(psfs), len(offsets) ** 2, -1).astype(np.float64, order="C")
+
+    @cached_property
+    def _response(self) -> Floats:
+        return np.tensordot(self._bands.shares, self._responses, 1)
+
+    @cached_property
+    def _kernels(self) -> list[tuple[Floats, NDArray[np.complex128]]]:
+        psfs, shares = self._bands.psfs, self._bands.shares
+        middle = psfs.shape[-1] // 2
+        return [_interpolator(shares @ cut) for cut in (psfs[:, :, middle], psfs[:, middle])]
+
+
+def _interpolator(cut: Floats) -> tuple[Floats, NDArray[np.complex128]]:
+    """Design the kernels that best imitate a point between pixels, along one axis.
+
+    The spectrum of a cut through the PSF is the weight of the baselines along that axis. The
+    kernels have the least squared error in their visibilities, by that weight.
+
+    Returns:
+        Spatial frequencies k in turns a pixel, and a matrix M. The kernel for the offset d is the
+        real part of M exp(-2 pi i k d).
     """
-    unit = float(components.max())
-    alone = (residual + np.tensordot(response, components)) / unit
-
-    def left(guess: Floats) -> Floats:
-        return (alone - np.tensordot(response, _draw_point(*guess))).ravel()
-
-    start = [components.sum() / unit, 0, 0]
-    fit = optimize.least_squares(left, start, method="lm", max_nfev=_MAX_TRIALS)
-    better = np.linalg.norm(fit.fun) * unit < np.linalg.norm(residual)
-    return unit * _draw_point(*fit.x) if better and _NEAREST < np.abs(fit.x[1:]).max() < 1 else None
-
-
-def _draw_point(flux: float, y: float, x: float) -> Floats:
-    """Draw a point source at the offset (y, x) from a patch's middle, with Lanczos's kernel."""
-    offsets = np.arange(-_REACH, _REACH + 1) - np.array([[y], [x]])
-    sides = np.sinc(offsets) * np.sinc(offsets / _TAPS) * (np.abs(offsets) < _TAPS)
-    return flux * np.outer(*sides)
+    middle = len(cut) // 2
+    reach, turns = min(_PSF_REACH, len(cut) - middle - 1), np.linspace(0, 0.5, 65)
+    lags = np.arange(-reach, reach + 1)
+    tapered = cut[middle + lags] * np.kaiser(len(lags), 12)
+    weights = (np.cos(2 * np.pi * np.outer(turns, lags)) @ tapered).clip(0)
+    weights = weights / weights.max() + _UNSEEN_WEIGHT
+    waves = np.exp(2j * np.pi * np.outer(np.arange(-_REACH, _REACH + 1), turns))
+    return turns, np.linalg.solve((waves * weights @ waves.conj().T).real, waves * weights)
