@@ -143,6 +143,22 @@ class TestUnitLogs:
             schedule.on_offer_delivered(A, DeliveryReport(offer), 0.0)
         assert schedule.take_offers(A) == [] and feed(schedule, G2).unit == attempt.unit
 
+    @pytest.mark.parametrize("logged", [True, False])
+    def test_logged_units_stream_on_while_a_facet_is_away(self, logged: bool) -> None:
+        schedule = inverting(units=1)
+        schedule.evict_facet(schedule.facets.current[3])
+        attempt = (grid_and_log if logged else grid)(schedule, G1)
+        deliver(schedule, A, B)
+        assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(attempt)] * logged
+        assert schedule.held[G1] == (0 if logged else IMAGES) and feed(schedule, G2) is None
+        schedule.place({A: [3]})
+        schedule.on_facet_loaded(last := schedule.facets.current[3], np.zeros(1, bool))
+        (offer,) = schedule.take_offers(A)
+        assert (offer.logged, offer.facets) == (logged, (last,))
+        schedule.on_offer_delivered(A, DeliveryReport(offer, [last]), 0.0)
+        assert taken(schedule, FinishFacetOrder) == [FinishFacetOrder(last)]
+        assert schedule.held[G1] == 0
+
     def test_a_unit_leaves_the_log_once_every_facet_has_saved_it(self) -> None:
         schedule = inverting(units=2)
         attempt, ledger = grid_and_log(schedule, G1), np.zeros(2, bool)

@@ -250,12 +250,24 @@ class InvertSchedule(Schedule):
     def _free_unit_if_added(self, gridding: _Gridding) -> None:
         """Let the gridder free a unit's result, if every facet has added it.
 
-        A facet that is away may turn out to lack any unit, so nothing is released until it is back.
+        A facet that is away may turn out to lack any unit. Until it is back, a unit is therefore
+        freed only if it can be offered from the log. That keeps the other facets supplied.
         """
-        if not gridding.awaited and not self.facets.away:
+        attempt, in_outbox = gridding.attempt, not gridding.replayed
+        if gridding.awaited:
+            return
+        if not self.facets.away:
             self._forget(gridding)
-            if not gridding.replayed:
-                self.actions.append(ReleaseAttemptOrder(gridding.attempt))
+        elif in_outbox and gridding.result.logged and self._most_facets_serve():
+            gridding.replayed = True
+            self.held[attempt.gridder] -= gridding.result.image_bytes
+        else:
+            return
+        if in_outbox:
+            self.actions.append(ReleaseAttemptOrder(attempt))
+
+    def _most_facets_serve(self) -> bool:
+        return 2 * len(self.facets.away) <= self.plan.layout.facet_count
 
     def _forget(self, gridding: _Gridding) -> None:
         unit = gridding.attempt.unit
