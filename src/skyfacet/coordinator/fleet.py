@@ -332,7 +332,7 @@ class WorkerFleet:
             gridders = self._gridders_on(worker.node)
             pings = [at for each in gridders if (at := self._members[each].pinged) is not None]
             if gridders and not pings:
-                self._spawn(self._second_opinion(gridders[0]))
+                self._spawn(self.check_on(gridders[0]))
             elif (not pings or now > min(pings) + LATE_SECONDS) and self._silence.is_lost(
                 worker.node, since, self._last_heard(worker), now
             ):
@@ -348,9 +348,13 @@ class WorkerFleet:
         nodes = {each.node for each in (suspect, *self.attention.close)}
         return {node: when for node, when in self._heard.items() if node in nodes}
 
-    async def _second_opinion(self, gridder: Worker) -> None:
+    async def check_on(self, worker: Worker) -> None:
+        """Ping a worker now, and return once it has answered or has been given up.
+
+        Do this before believing that two workers cannot reach each other, since one may be dead.
+        """
         with suppress(WorkerLostError):
-            await self._ping(gridder)
+            await self._ping(worker)
 
     async def _ping(self, worker: Worker) -> None:
         if (member := self._members.get(worker)) is None:

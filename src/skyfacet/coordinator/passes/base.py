@@ -253,6 +253,7 @@ class Pass(ABC, Generic[S, O]):
         except (WorkerLostError, WorkAbandonedError):
             self.schedule.on_attempt_abandoned(attempt)
         except PeerUnreachableError as error:
+            await self._fleet.check_on(error.peer)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError:
             self.schedule.pause(self._now())

@@ -132,7 +132,13 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 unanswered |= offers
                 arguments = self.job.id, self._fleet.fence, pickle.dumps(offers), period / 2
                 call = self._fleet.call(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
-                answers, now = await call, self._now()
+                answers = await call
+                unreachable = (each for each in answers.values() if each and each.unreachable)
+                for gridder in sorted({each.offer.gridder for each in unreachable}):
+                    await self._fleet.check_on(gridder)
+                    if host not in self._fleet.facet_workers:
+                        raise WorkerLostError
+                now = self._now()
                 for ticket, flawed in answers.items():
                     offer = unanswered.pop(ticket)
                     self.schedule.on_offer_delivered(
