@@ -242,7 +242,10 @@ def test_a_paused_run_says_so_however_briefly_it_was_resumed(client, runs) -> No
     client.cancel("fitful")
 
 
-def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(client, runs) -> None:
+def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(
+    cluster, client, runs
+) -> None:
+    cluster.holds.hold("rested")
     submit_long(runs, "rested")
     for step in ("density", "psf", "image"):
         saved_in(runs, "rested", step, [])
@@ -254,8 +257,10 @@ def test_pauses_in_every_step_lose_nothing_and_deleting_leaves_nothing(client, r
         assert len({each.units for each in run.checkpoints.values()}) <= 1
         with pytest.raises(ConflictError):
             client.delete_observation(client.observation(status.observation))
+        cluster.holds.release_step("rested")
         client.resume("rested")
         assert "resume" not in waiting_for(client, "rested")
+    cluster.holds.release("rested")
     assert_right(client, runs, "rested", true_long_products())
     client.delete_run("rested")
     wait_for(lambda: not list(runs.store.keys("runs/rested/")), "its space to be freed")
