@@ -1,6 +1,6 @@
 """The transform's errors against the reference, as the table in docs/transform.md.
 
-    python -m benchmarks.accuracy [--processes 4] [--seed S]
+    python -m benchmarks.accuracy [--processes 4] [--seed S] [--taps 10 9]
 
 These are the tests' cases with far more samples. Above 2,048 pixels, the reference is the direct
 sum on the four corners of every facet. Each case is run as planned, and then with each way of
@@ -60,13 +60,13 @@ CASES = [
 ]
 
 
-def measure(case: Case, seed: int) -> dict[str, float]:
+def measure(case: Case, seed: int, supports: tuple[int, int] | None) -> dict[str, float]:
     threadpool_limits(1)
     image, frequencies = geometry(case.size, case.degrees), band(case.channels, case.bandwidth)
     samples = Samples.scattered(image, case.rows, frequencies, case.reach, case.w_depth, seed)
     corner = np.abs(samples.uvw).max(axis=0)
     samples = replace(samples, uvw=case.patch * samples.uvw + (1 - case.patch) * corner)
-    options = PlanOptions(facets=case.facets, subgrids=case.subgrids)
+    options = PlanOptions(facets=case.facets, subgrids=case.subgrids, supports=supports)
     errors_of = samples.errors if case.size <= 2048 else samples.seam_errors
     errors = errors_of(options)
     for method in METHODS:
@@ -81,11 +81,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
+    parser.add_argument("--taps", type=int, nargs=2, help="along u and v, and along w")
     arguments = parser.parse_args()
     print(f"| case | samples | {' | '.join(COLUMNS)} |\n{'|---' * (len(COLUMNS) + 2)}|")
     worst = 0.0
     with ProcessPoolExecutor(arguments.processes) as pool:
-        results = pool.map(partial(measure, seed=arguments.seed), CASES)
+        supports = arguments.taps and tuple(arguments.taps)
+        results = pool.map(partial(measure, seed=arguments.seed, supports=supports), CASES)
         for case, errors in zip(CASES, results, strict=True):
             cells = " | ".join(f"{errors[key]:.1e}" if key in errors else "" for key in COLUMNS)
             print(f"| {case.name} | {case.rows * case.channels:.0e} | {cells} |", flush=True)

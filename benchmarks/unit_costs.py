@@ -33,7 +33,7 @@ GIB = 2**30
 class Case:
     preset: str
     gridders: int
-    support: int
+    support: tuple[int, int]
     subgrid_cells: int | None
     options: tuple[tuple[str, float], ...] = ()
 
@@ -56,7 +56,7 @@ CASES = [
         ("karoo", {"dumps": 4, "antennas": 800}, (200,)),
     )
     for gridders in sizes
-    for support, cells in ((8, None), (10, None), (10, 256), (10, 512))
+    for support, cells in (((8, 8), None), ((10, 9), None), ((10, 8), 256), ((10, 9), 512))
     if (preset, cells) != ("karoo", 256)  # its subgrids would be mostly margin, and not fit
 ]
 
@@ -164,7 +164,7 @@ def _planned(case: Case) -> tuple[Simulation, Plan]:
     simulation = Simulation(case.preset, 1, **dict(case.options))
     resources = WorkerResources(case.gridders, max(1, case.gridders // 4), 4 * GIB, 32 * GIB)
     across = case.subgrid_cells and math.ceil(1.5 * simulation.image.size / case.subgrid_cells)
-    options = PlanOptions(support=case.support, subgrids=across and across**2)
+    options = PlanOptions(supports=case.support, subgrids=across and across**2)
     plan = plan_with_parts(
         simulation.image,
         simulation.footprints(),

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from skyfacet.data.chunks import Sampling, footprints
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import PlanOptions, WorkerResources, make_plan, memory
+from skyfacet.planning.faceting import SUPPORTS
 from skyfacet.planning.boxes import chunk_boxes
 from skyfacet.transform import Unit
 from tests.support.geometries import examples
@@ -17,7 +18,7 @@ from tests.support.samples import GIB, geometry
 
 @examples(150)
 @example(  # one tower, whose size is rounded far up
-    seed=4042720674, rows=300, channels=1, degrees=30, facets=4, subgrids=400, support=10
+    seed=4042720674, rows=300, channels=1, degrees=30, facets=4, subgrids=400, support=(10, 8)
 )
 @given(
     seed=st.integers(0, 2**32),
@@ -26,7 +27,7 @@ from tests.support.samples import GIB, geometry
     degrees=st.sampled_from([1, 30]),
     facets=st.sampled_from([4, 64]),
     subgrids=st.sampled_from([None, 400, 4096]),
-    support=st.sampled_from([8, 10]),
+    support=st.sampled_from(SUPPORTS),
 )
 def test_images_are_bounded_for_any_sector_of_the_plane(
     seed, rows, channels, degrees, facets, subgrids, support
@@ -42,7 +43,7 @@ def test_images_are_bounded_for_any_sector_of_the_plane(
     samplings = [Sampling(uvw[own], frequencies, own) for own in chunks]
 
     found = np.concatenate([footprints(each.uvw, [frequencies]) for each in samplings])
-    options = PlanOptions(facets=facets, subgrids=subgrids, support=support)
+    options = PlanOptions(facets=facets, subgrids=subgrids, supports=support)
     layout = make_plan(image, found, WorkerResources(1, 1, 500 * GIB, 500 * GIB), options).layout
     unit = chunk_boxes(layout, found).merged(np.arange(len(found)), np.array([0]))
     towers = Unit(layout, samplings, "predict").subgrids

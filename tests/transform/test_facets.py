@@ -22,7 +22,7 @@ FACET = 8  # the last, which overhangs the image
 @pytest.fixture(scope="module")
 def layout():
     layout = SAMPLES.plan(PlanOptions(facets=9)).layout
-    layout = replace(layout, plane_slabs=7, subgrid_tiles=8)
+    layout = replace(layout, plane_slabs=5, subgrid_tiles=8)
     assert layout.plane_count > 3
     return layout
 

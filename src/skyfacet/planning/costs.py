@@ -140,14 +140,15 @@ class CostModel:
         )
         fft_points = towers.cells[0] * lengths[1] + image_sides[1] * lengths[0]
         contributions = towers.count * layout.facet_count
+        sheets = 1 + (layout.w_support - GROUP) / 6  # a ninth layer always takes one more vector
         return WorkAmounts(
             chunks=units.chunks,
             rows=units.rows,
             visibilities=units.visibilities,
             points=units.points,
-            point_taps=units.points * layout.support**2,
+            point_taps=units.points * layout.support**2 * sheets,
             steps=units.steps * ~merged,
-            step_taps=units.steps * ~merged * layout.support,
+            step_taps=units.steps * ~merged * layout.support * sheets,
             merged_steps=units.steps * merged,
             lattice_points=lattice_points * merged,
             fft_points=layers * transformed * fft_points,

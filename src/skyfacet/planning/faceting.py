@@ -17,7 +17,8 @@ FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
 MAX_FACETS_PER_AXIS = 32
-SUPPORTS = (GROUP, WIDEST)
+SUPPORTS = ((GROUP, GROUP), (WIDEST, GROUP), (WIDEST, GROUP + 1))
+"""The kernels on offer, as their taps along u and v and their taps along w."""
 
 _TINY_FACET = 32  # pixels
 
@@ -26,7 +27,7 @@ _TINY_FACET = 32  # pixels
 _MARGIN = 2
 _OUTPUT_ROUNDING = 6e-8
 _KERNEL_SHARE = 0.105  # each of u and v
-_W_KERNEL_SHARE = 0.165
+_W_KERNEL_SHARE = 0.305
 
 
 def candidate_facetings(
@@ -49,14 +50,21 @@ def candidate_facetings(
     yield from preferred or [min(usable, key=lambda faceting: faceting.max_direction_cosine)]
 
 
-def with_support(faceting: Faceting, support: int, accuracy: float) -> Faceting:
-    """Return the same facets with a wider kernel, which costs more for a sample and less for a
-    layer.
+def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float) -> Faceting:
+    """Return the same facets with wider kernels, which cost more for a sample, and need fewer cells
+    and layers.
     """
-    period = _grid_period(faceting.facets_per_axis, support, accuracy)
-    # Its taper is steeper, which magnifies what the window leaks at the image's edge.
-    window_bins = faceting.window_bins + (support - faceting.support) // 2
-    return replace(faceting, support=support, period=period, window_bins=window_bins)
+    across, up = supports
+    # Their tapers are steeper, which magnifies what the window leaks at the image's edge.
+    more_bins = (across - faceting.support) // 2 + up - faceting.w_support
+    return replace(
+        faceting,
+        support=across,
+        w_support=up,
+        period=_grid_period(faceting.facets_per_axis, across, accuracy),
+        w_oversampling=_oversampling(up, _W_KERNEL_SHARE * _error_budget(accuracy)),
+        window_bins=faceting.window_bins + more_bins,
+    )
 
 
 def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Faceting:
@@ -107,8 +115,9 @@ def _cut_into_facets(image: ImageGeometry, side: int, accuracy: float) -> Faceti
             image,
             side,
             quantum,
-            period=_grid_period(side, SUPPORTS[0], accuracy),
-            support=SUPPORTS[0],
+            period=_grid_period(side, GROUP, accuracy),
+            support=GROUP,
+            w_support=GROUP,
             w_oversampling=_oversampling(GROUP, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             format_version=FORMAT_VERSION,

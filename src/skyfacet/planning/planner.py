@@ -136,17 +136,18 @@ def _plan_on(
     """
 
     @cache
-    def search(support: int) -> _LayoutSearch:
+    def search(support: tuple[int, int]) -> _LayoutSearch:
         return _LayoutSearch(
             with_support(faceting, support, options.accuracy), groups, resources, options
         )
 
-    supports = SUPPORTS if options.support is None else (options.support,)
+    supports = SUPPORTS if options.supports is None else (options.supports,)
     layout = search(supports[-1]).initial_layout()
     plans: dict[Layout, Plan] = {}
     while layout not in plans and len(plans) < _MAX_CUTS:
-        units = search(layout.support).cut(layout)
-        plans[layout] = plan = search(layout.support).plan(layout, units)
+        own = search((layout.support, layout.w_support))
+        units = own.cut(layout)
+        plans[layout] = plan = own.plan(layout, units)
         ranks = (search(support).best(units) for support in supports)
         (*_, seconds), layout = min(ranks, key=itemgetter(0))
         if (

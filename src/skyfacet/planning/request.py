@@ -102,4 +102,4 @@ class PlanOptions:
     facets: int | None = None  # in all, so a square number; None lets the planner choose
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
     duties: ExtraPassWork = field(default_factory=ExtraPassWork)
-    support: int | None = None  # of the kernel, 8 or 10 cells; None lets the planner choose
+    supports: tuple[int, int] | None = None  # one of `faceting.SUPPORTS`; None, likewise

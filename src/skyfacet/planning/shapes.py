@@ -149,7 +149,7 @@ def _estimate_towers(
     middle = layout.plane_height(0) + first * layout.plane_slabs
     reach = np.maximum(high[SLAB] - middle, middle - low[SLAB]) + 0.5
     reach = np.minimum(reach, layout.plane_slabs / 2) + margin_slabs
-    layers = (slabs + 2 * margin_slabs) / planes + 1.25 * GROUP  # the kernel's, and whole vectors
+    layers = (slabs + 2 * margin_slabs) / planes + layout.w_support + 2  # and whole vectors
 
     # Where rows are few, some towers have none, and the others shrink to those that they have.
     track = boxes.track_cells / np.maximum(boxes.rows, 1) + 2 * margin_cells

@@ -247,10 +247,13 @@ class Tracks:
         self,
         across: NDArray[np.float64],
         up: NDArray[np.float64],
+        up_pieces: NDArray[np.float64],
         turns: tuple[float, float, float],
         rows: int,
     ) -> None:
-        """Take the kernels along u and v and along w, turns per cell, and the rows to come."""
+        """Take the kernels along u and v and along w as [power, tap], the latter also as cubics
+        [piece, power, tap], the turns per cell, and the number of rows to come.
+        """
 
     def add(
         self,

@@ -20,10 +20,10 @@ from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import ConflictError
-from skyfacet.transform._native import GROUP, TILE, Screen
+from skyfacet.transform._native import TILE, Screen
 from skyfacet.transform.kernel import Kernel
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """Raise this with any change to what a plan, a contribution or a checkpoint means. A run outlives
 an upgrade, and pixels summed under one kernel would be silently wrong under another."""
 
@@ -91,6 +91,7 @@ class Faceting:
     quantum: int  # pixels
     period: int  # quanta
     support: int  # of the kernel along u and v
+    w_support: int
     w_oversampling: float
     window_bins: int  # the width of the facet window's main lobe
     format_version: int  # of the code that planned it
@@ -139,7 +140,7 @@ class Faceting:
 
     @property
     def w_kernel(self) -> Kernel:
-        return Kernel(GROUP, self.w_oversampling)
+        return Kernel(self.w_support, self.w_oversampling)
 
     @property
     def cells_per_wavelength(self) -> NDArray[np.float64]:
@@ -201,7 +202,7 @@ class Faceting:
         from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
         return (
             self.support / 2
-            + (np.asarray(slabs) + GROUP / 2) * self.uv_spread_per_w_layer
+            + (np.asarray(slabs) + self.w_support / 2) * self.uv_spread_per_w_layer
             + from_window
         )
 
@@ -249,7 +250,7 @@ class Layout(Faceting):
         """Return how far above a w-plane the lowest layer lies that a slab's samples are gridded
         onto.
         """
-        return slab - (GROUP - 1) / 2 - self.plane_height(plane)
+        return slab - (self.w_support - 1) / 2 - self.plane_height(plane)
 
     def subgrid(self, plane: int, tiles_u: range, tiles_v: range, slabs: range) -> Subgrid:
         """Return the smallest subgrid that holds the contributions of samples in these tiles and

@@ -22,6 +22,7 @@ from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, FourierBinRang
 from skyfacet.transform.points import PointRows
 
 Image = NDArray[np.complex128]
+Terms = NDArray[np.float64]
 
 MAX_TO_SORT = 2**49
 """Tracks times the tiles and slabs of their box: a run's place and track share one word."""
@@ -267,8 +268,8 @@ def _image_points(layout: Layout, band: FourierBinRange) -> NDArray[np.float64]:
 
 
 @lru_cache(maxsize=16)
-def _kernel_terms(across: Kernel, up: Kernel) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    return across.polynomial_coefficients, up.cubic_pieces
+def _kernel_terms(across: Kernel, up: Kernel) -> tuple[Terms, Terms, Terms]:
+    return across.polynomial_coefficients, up.polynomial_coefficients, up.cubic_pieces
 
 
 def _aligned_bytes(size: int) -> NDArray[np.uint8]:

@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-constexpr int GROUP = 8;    // w-layers that are finished together, and taps of the kernel along w
+constexpr int GROUP = 8;    // w-layers that are finished together; the kernel along w has as many taps, or one more
 constexpr int WIDEST = 10;  // taps along u and v are 8 or 10
 constexpr int TERMS = 10;   // of the polynomial that gives a tap's weight
 constexpr int PIECES = 32;  // of a cell, in each of which a tap is near enough a cubic
@@ -25,8 +25,9 @@ constexpr auto OUTSIDE = "a sample lies outside its subgrid";
 using Complex = std::complex<double>;
 
 struct Kernel {
-  alignas(64) double up[PIECES][4][GROUP], across[TERMS][WIDEST];  // ...[power, highest first][tap]
-  int support;      // along u and v
+  // Terms have the highest power first.
+  alignas(64) double up[PIECES][4][GROUP], across[TERMS][WIDEST], ninth_up[TERMS];
+  int support, layers;  // taps along u and v, and along w
   double turns[3];  // a sample's phase is these times its position
 };
 
@@ -52,8 +53,8 @@ struct Run {
   uint64_t word;
 };
 
-// A slab is the space between two layers. Slab s is centred on w = s, so that layer k lies at
-// k - 1/2, and data with hardly any w fill one slab instead of straddling two.
+// A slab is as thick as the space between two layers. Slab s is centred on w = s, so that
+// data with hardly any w fill one slab instead of straddling two.
 inline int cell_at(double position) { return int(std::floor(position)); }
 inline int slab_at(double position) { return int(std::rint(position)); }
 
@@ -256,9 +257,9 @@ struct Axis {
 
 // The bytes of each piece of a tower's scratch.
 struct Room {
-  int cells_u, cells_v, points_u, points_v, period, slabs;
+  int cells_u, cells_v, points_u, points_v, period, layers;
 
-  int groups() const { return (slabs + 2 * (GROUP - 1)) / GROUP; }
+  int groups() const { return (layers + GROUP - 1) / GROUP; }
   size_t columns() const { return cells_u + (groups() + 1) * SPAN; }
   // A sample's columns then fall in different sets of the first-level cache.
   size_t length() const { return (cells_v + 18) / 32 * 32 + 14; }
@@ -272,7 +273,7 @@ struct Room {
 
 struct Tower {
   const Axis &u, &v;
-  int first_slab, slabs;
+  int first_slab, slabs, above;  // a slab reaches the layer of its own number, and so many above
   const int64_t* edges;  // [strip][slabs + 1]: where each slab's runs start
   const Run* runs;
   int64_t run_count;
@@ -287,7 +288,7 @@ struct Tower {
 
   int64_t edge(int strip, int slab) const { return edges[strip * (slabs + 1) + std::min(slab, slabs)]; }
   Room room() const {
-    return {u.cells, v.cells, u.points, v.points, std::max(u.fft.size, v.fft.size), slabs};
+    return {u.cells, v.cells, u.points, v.points, std::max(u.fft.size, v.fft.size), slabs + above};
   }
   int groups() const { return room().groups(); }
 };

@@ -94,7 +94,7 @@ inline void taps_across(const Kernel& kernel, const Vector& offset, double* out,
   }
 }
 
-// The eight taps along w for each of WIDTH offsets from -1/2 to 1/2, `apart` doubles from one
+// The taps along w for each of WIDTH offsets from -1/2 to 1/2, `apart` doubles from one
 // offset's to the next's. A cubic on a short piece takes a third of one polynomial's multiplications.
 inline void taps_up(const Kernel& kernel, const Vector& offsets, double* out, int apart) {
   const Vector position = offsets * (PIECES * (1 - 0x1p-50)) + PIECES / 2, piece = below(position);
@@ -106,6 +106,12 @@ inline void taps_up(const Kernel& kernel, const Vector& offsets, double* out, in
   for (int i = 0; i < WIDTH; ++i)
     for (int tap = 0; tap < GROUP; tap += WIDTH)
       lanes(out, i * apart + tap) = cubic_at(kernel.up[0][0] + firsts[i] + tap, fractions[i]);
+  if (kernel.layers == GROUP) return;
+  Vector ninth = kernel.ninth_up[0] - Vector{};
+#pragma GCC unroll 10
+  for (int term = 1; term < TERMS; ++term) ninth = ninth * (offsets + offsets) + kernel.ninth_up[term];
+#pragma GCC unroll 8
+  for (int i = 0; i < WIDTH; ++i) out[i * apart + GROUP] = ninth[i];
 }
 
 // Swaps the odd blocks of `Block` lanes in `a` with the even ones in `b`.

@@ -120,7 +120,7 @@ constexpr size_t ALIGNMENT = 64;
 
 size_t scratch_bytes(Span along_u, Span along_v, int points_u, int points_v, int slabs) {
   const int cells_u = along_u[1] * TILE + WIDEST - 1, cells_v = along_v[1] * TILE + WIDEST - 1;
-  const Room room{cells_u, cells_v, points_u, points_v, std::max(along_u[2], along_v[2]), slabs};
+  const Room room{cells_u, cells_v, points_u, points_v, std::max(along_u[2], along_v[2]), slabs + GROUP};
   return room.all() + ALIGNMENT;
 }
 
@@ -161,15 +161,20 @@ Track checked_track(const double* rate, int64_t count, const Packed<double>& nod
 
 class Tracks {
  public:
-  Tracks(Packed<double> across, Packed<double> up, Triple turns, size_t rows)
+  Tracks(Packed<double> across, Packed<double> up, Packed<double> up_pieces, Triple turns, size_t rows)
       : storage(rows * sizeof(Track)) {  // NumPy asks for huge pages, which are quicker to fill
     require(rows <= UINT32_MAX, "too many rows");
     kernel.support = across.size() / TERMS;
     require(kernel.support == GROUP || kernel.support == WIDEST, "bad support");
-    require(up.nbytes() == sizeof kernel.up, "bad kernel");
-    for (int term = 0; term < TERMS; ++term)
+    kernel.layers = up.size() / TERMS;
+    require((kernel.layers == GROUP || kernel.layers == GROUP + 1) && up_pieces.size() == PIECES * 4 * kernel.layers,
+            "bad support along w");
+    for (int term = 0; term < TERMS; ++term) {
       for (int tap = 0; tap < kernel.support; ++tap) kernel.across[term][tap] = across.at(term, tap);
-    std::memcpy(kernel.up, up.data(), sizeof kernel.up);
+      kernel.ninth_up[term] = up.at(term, kernel.layers - 1);
+    }
+    for (int row = 0; row < PIECES * 4; ++row)
+      std::copy_n(up_pieces.data() + row * kernel.layers, GROUP, kernel.up[row / 4][row % 4]);
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
 
@@ -222,7 +227,7 @@ class Tracks {
     require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size(),
             "edges must ascend within the runs");
     const Rays rays(table, store, false);
-    const Tower tower{u, v, first_slab, int(edges.shape(1) - 1), edge,
+    const Tower tower{u, v, first_slab, int(edges.shape(1) - 1), kernel.layers - 1, edge,
                       reinterpret_cast<const Run*>(runs.data()), runs.size(), key_shift(), keys_per_slab,
                       rays.first, rays.count, store.mutable_data(), z.data(), height,
                       Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
@@ -571,7 +576,7 @@ PYBIND11_MODULE(_native, module) {
       .def("add_rays", &Survey::add_rays)
       .def("boxes", &Survey::boxes);
   py::class_<Tracks>(module, "Tracks")
-      .def(py::init<Packed<double>, Packed<double>, Triple, size_t>())
+      .def(py::init<Packed<double>, Packed<double>, Packed<double>, Triple, size_t>())
       .def_property_readonly("key_shift", &Tracks::key_shift)
       .def("add", &Tracks::add, "rates"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)

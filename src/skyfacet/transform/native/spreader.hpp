@@ -1,11 +1,11 @@
 // Gridding and degridding of the samples in one strip of a subgrid and one group of slabs.
 
 // A sheet is a grid of vectors, [u][v], each holding (real, imaginary) of WIDTH / 2 layers. A slab's
-// eight layers lie in a few neighbouring sheets, and the lanes that are left over get no weight.
+// layers lie in a few neighbouring sheets, and the lanes that are left over get no weight.
 constexpr int SHEET_LAYERS = WIDTH / 2, GROUP_SHEETS = GROUP / SHEET_LAYERS;
 
 inline int first_sheet(unsigned slab) { return slab / SHEET_LAYERS; }
-inline int last_sheet(unsigned slab) { return (slab + GROUP - 1) / SHEET_LAYERS; }
+inline int last_sheet(unsigned slab, const Tower& tower) { return (slab + tower.above) / SHEET_LAYERS; }
 
 // The sheets of the two groups of layers that one group of slabs reaches, from one strip's start.
 struct Strip {
@@ -16,7 +16,7 @@ struct Strip {
 // Degridding works on complex conjugates throughout, so that it needs only the same FFT.
 template <bool Grid, int Support>
 class Spreader {
-  static constexpr int MOST_WAITING = 1024, FEWEST_TO_SORT = 32, BATCH = 32;
+  static constexpr int MOST_WAITING = 1024, FEWEST_TO_SORT = 32, BATCH = 32, LEAD = 96;
   static constexpr int CROWD = 32;  // runs in one tile and slab that are worth a crowd's sheets
   static constexpr int APART = 2;  // the most cells between two samples that are gridded together
 
@@ -41,7 +41,7 @@ class Spreader {
       if (tile == UINT64_MAX) break;
       for (int slab = 0; slab < GROUP; ++slab) {
         const int64_t far = next[slab] + CROWD;
-        if (slab % SHEET_LAYERS && far < stops[slab] && key_of(far) - slab * tower.keys_per_slab == tile)
+        if (tower.above < GROUP && slab % SHEET_LAYERS && far < stops[slab] && key_of(far) - slab * tower.keys_per_slab == tile)
           next[slab] = visit_crowd(next[slab], stops[slab], slab);
         while (tile_of(slab) == tile) take(next[slab]++, slab);
         if (slab % SHEET_LAYERS == 0 || (slab + 1) % SHEET_LAYERS == 0) flush();  // other sheets
@@ -57,7 +57,7 @@ class Spreader {
 
   uint64_t key_of(int64_t run) const { return tower.runs[run].key(tower.key_shift); }
 
-  // Many samples in one tile and slab get sheets of their own, which their layers fill exactly.
+  // Many samples in one tile and slab get sheets of their own, which eight layers fill exactly.
   // Returns the first run of another tile.
   __attribute__((noinline)) int64_t visit_crowd(int64_t first, int64_t stop, int slab) {
     flush();
@@ -104,33 +104,29 @@ class Spreader {
     const uint32_t track = run.track(tower.key_shift);
     for (int k = 0; k < Run::LONGEST; ++k) taken[waiting + k] = {track, uint8_t(run.first() + k), slab};
     waiting += run.count();
-    wishes[wished++] = r;
+    fetch_ahead(r);
   }
 
-  // Runs lie anywhere in memory. Those that follow the waiting ones are fetched a few at a time,
-  // between samples: a burst of fetches would stall the processor.
-  void fetch_ahead() {
-    if (!wished) return;
-    const int64_t r = wishes[--wished] + lead;
-    if (r + lead >= tower.run_count) return;
-    const Run run = tower.runs[r];
-    const Track &track = tracks[run.track(tower.key_shift)], &later = tracks[tower.runs[r + lead].track(tower.key_shift)];
+  // Runs lie anywhere in memory, so their tracks are fetched long before their turn, and then their values.
+  // Unless it is inlined, the compiler drops a call that does nothing but fetch.
+  __attribute__((always_inline)) void fetch_ahead(int64_t r) const {
+    if (r + 2 * LEAD >= tower.run_count) return;
+    const Run run = tower.runs[r + LEAD];
+    const Track &track = tracks[run.track(tower.key_shift)], &later = tracks[tower.runs[r + 2 * LEAD].track(tower.key_shift)];
+    __builtin_prefetch(&later, 0, 2), __builtin_prefetch(&later.sign, 0, 2);
     for (const double* values : {track.values, track.values + track.stride})
       __builtin_prefetch(values + run.first(), 0, 2), __builtin_prefetch(values + run.first() + run.count() - 1, 0, 2);
-    __builtin_prefetch(&later, 0, 2), __builtin_prefetch(&later.sign, 0, 2);
   }
 
   // The waiting samples share a tile and their sheets.
   void flush() {
     if (!waiting) return;
-    lead = wished + 2;
     const Sample* samples = waiting < FEWEST_TO_SORT ? taken : sort();
     for (int first = 0; first < waiting; first += BATCH) {
       const int count = std::min(BATCH, waiting - first);
       load(samples + first, count);
       Grid ? grid(samples + first, count) : degrid(samples + first, count);
     }
-    while (wished) fetch_ahead();
     waiting = 0;
   }
 
@@ -191,7 +187,6 @@ class Spreader {
   __attribute__((noinline)) void grid(const Sample* samples, int count) {
     const int *const u = cell[0], *const v = cell[1];
     for (int s = 0; s < count; ++s) {
-      fetch_ahead();
       const int apart = s + 1 < count && std::abs(u[s + 1] - u[s]) <= APART ? std::abs(v[s + 1] - v[s]) : -1;
       if (apart == 0) grid_together<2, Support>(samples, s++);
       else if (apart == 1) grid_together<2, Support + 1>(samples, s++);
@@ -220,7 +215,7 @@ class Spreader {
       values[i] = alternating(real[first + i], imaginary[first + i]);
     }
     const int slab = samples[first].slab;
-    for (int sheet = first_sheet(slab); sheet <= last_sheet(slab); ++sheet) {
+    for (int sheet = first_sheet(slab); sheet <= last_sheet(slab, tower); ++sheet) {
       for (int i = 0; i < Count; ++i)
         stencil.w[i] = along_w(first + i, samples[first + i].slab, sheet) * values[i];
       spread<Count, 0, Columns>(strip.sheets[sheet] + size_t(left) * strip.length + bottom, stencil);
@@ -253,10 +248,9 @@ class Spreader {
   __attribute__((noinline)) void degrid(const Sample* samples, int count) {
     const size_t length = strip.length;
     for (int s = 0; s < count; ++s) {
-      fetch_ahead();
       const Sample sample = samples[s];
       Vector total = {};
-      for (int sheet = first_sheet(sample.slab); sheet <= last_sheet(sample.slab); ++sheet)
+      for (int sheet = first_sheet(sample.slab); sheet <= last_sheet(sample.slab, tower); ++sheet)
         total += gather(strip.sheets[sheet] + cell[0][s] * length + cell[1][s], length, s) *
                  along_w(s, sample.slab, sheet);
       const Pair sum = sum_pairs(total);
@@ -286,8 +280,7 @@ class Spreader {
   Strip strip{};
 
   Sample taken[MOST_WAITING], sorted[MOST_WAITING];
-  int64_t wishes[MOST_WAITING];  // the runs of the waiting samples
-  int waiting = 0, wished = 0, lead = 0;
+  int waiting = 0;
 
   static constexpr int CROWD_LENGTH = GROUP_SHEETS * (SPAN + 1);
   Vector crowd[SPAN][GROUP_SHEETS][SPAN + 1] = {};

@@ -186,6 +186,7 @@ class StepSpreader {
     admit({{std::min(taps.cells[first_of_all], taps.cells[stop - 1]), std::max(taps.cells[first_of_all], taps.cells[stop - 1])},
            {std::min(taps.slabs[first_of_all], taps.slabs[stop - 1]), std::max(taps.slabs[first_of_all], taps.slabs[stop - 1])}});
     double* const values = taps.values;
+    const int above = tower.above;
     for (size_t step = first_of_all; step < size_t(stop); ++step) {
       const unsigned slab = taps.slabs[step];
       const double* const up = taps.up[step] + WIDTH - slab % SHEET_LAYERS;
@@ -205,7 +206,7 @@ class StepSpreader {
       };
 #pragma GCC unroll 4
       for (int sheet = 0; sheet < GROUP_SHEETS; ++sheet) visit_sheet(sheet);
-      if (slab % SHEET_LAYERS) visit_sheet(GROUP_SHEETS);
+      if (slab % SHEET_LAYERS + above >= GROUP) visit_sheet(GROUP_SHEETS);
       if (!Grid) *(Pair*)(values + 2 * step) = sum_pairs(total);
     }
   }
@@ -218,7 +219,7 @@ class StepSpreader {
     // Blocks that are cut short can come a little out of order.
     if (low < base) retire_below(INT_MAX / 2);
     if (low < base || high > base + QUADS) retire_below(std::max(low - 1, high - QUADS));
-    const unsigned sheets = (2 << last_sheet(reach.slabs[1])) - (1 << first_sheet(reach.slabs[0]));
+    const unsigned sheets = (2 << last_sheet(reach.slabs[1], tower)) - (1 << first_sheet(reach.slabs[0]));
     const Bits wanted = (FIRST_SHEETS & ((Bits(1) << SHEETS * (high - low)) - 1)) * sheets << SHEETS * (low - base);
     if (!Grid && wanted & ~held) cross_planes(wanted & ~held);
     held |= wanted;

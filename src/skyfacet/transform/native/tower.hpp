@@ -49,7 +49,7 @@ class Occupancy {
         const Run *run = tower.runs + tower.edge(strip, slab), *stop = tower.runs + tower.edge(strip, slab + 1);
         if (run == stop) continue;
         while (run < stop) run = mark_tile(tracks, run, stop, support, blocks);
-        for (int part = slab / WIDTH; part <= (slab + GROUP - 1) / WIDTH; ++part)
+        for (int part = slab / WIDTH; part <= (slab + tower.above) / WIDTH; ++part)
           for (int c = 0; c < TILE + support - 1; ++c) marks[index(part, strip * TILE + c)] |= blocks[c];
       }
     mark_rays(segments, support);
@@ -116,7 +116,7 @@ class Occupancy {
           const Segment& segment = group.segments[i];
           const int steps = segment.density, first = (tower.u.first_tile + strip) * steps;
           const Reach reach = segment.reach(tower, first, first + steps);
-          for (int part = reach.slabs[0] / WIDTH; part <= (reach.slabs[1] + GROUP - 1) / WIDTH; ++part)
+          for (int part = reach.slabs[0] / WIDTH; part <= (reach.slabs[1] + tower.above) / WIDTH; ++part)
             by_strip[part * tower.u.tiles + strip] |= bits(reach.cells[0], reach.cells[1] + support - 1);
         }
     for (int part = 0; part < parts; ++part)
