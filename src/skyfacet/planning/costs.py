@@ -41,21 +41,21 @@ class WorkAmounts(NamedTuple):
 
 
 TRANSFORM_SECONDS = WorkAmounts(
-    chunks=160e-6,
+    chunks=125e-6,
     rows=290e-9,
-    visibilities=1.1e-9,
-    points=73e-9,
-    point_taps=0.32e-9,
-    steps=11e-9,
-    step_taps=0.87e-9,
-    merged_steps=14e-9,
-    lattice_points=23e-9,
-    fft_points=0.57e-9,
-    fft_traffic=0.41e-9,
-    layer_points=0.33e-9,
-    reached_cells=4e-9,
-    image_points=7.4e-9,
-    exchanged_bins=9.1e-9,
+    visibilities=1.4e-9,
+    points=52e-9,
+    point_taps=0.58e-9,
+    steps=14e-9,
+    step_taps=1.1e-9,
+    merged_steps=17e-9,
+    lattice_points=22e-9,
+    fft_points=0.9e-9,
+    fft_traffic=0.3e-9,
+    layer_points=0.24e-9,
+    reached_cells=5.2e-9,
+    image_points=7.3e-9,
+    exchanged_bins=8.8e-9,
     contributions=20e-6,
 )
 
@@ -69,8 +69,8 @@ _SERVICE_SECONDS = WorkAmounts(*[0.0] * len(WorkAmounts._fields))._replace(
 SECONDS_FOR_EACH = WorkAmounts(*np.add(TRANSFORM_SECONDS, _SERVICE_SECONDS).tolist())
 
 UNIT = 10e-3  # for handing it out, and for the calls that fetch its contributions
-FOLD_POINT = 12e-9  # of a facet along one axis
-SCREEN_POINT = 20e-9
+FOLD_POINT = 6e-9  # of a facet along one axis
+SCREEN_POINT = 8e-9
 FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
 
 STEP_BYTES = 16  # or a point of a lattice
