@@ -136,7 +136,7 @@ def test_a_small_wide_image_gets_no_more_facets_than_the_horizon_requires():
 def test_a_pass_that_would_keep_folding_its_planes_is_refused_with_the_memory_that_it_needs():
     simulation = Simulation("karoo", 1, antennas=400, dumps=6)
     image, footprints = simulation.image, simulation.footprints()
-    cramped = WorkerResources(256, 32, 6 * GIB, 5632 * MIB)
+    cramped = WorkerResources(1024, 32, 6 * GIB, 5632 * MIB)
     with pytest.raises(BadInputError, match="again and again") as refusal:
         make_plan(image, footprints, cramped)
     (advised,) = re.findall(r"at least ([\d,]+) MiB", str(refusal.value))

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 from skyfacet.data.chunks import Sampling, footprints
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import PlanOptions, WorkerResources, make_plan, memory
-from skyfacet.planning.faceting import SUPPORTS
 from skyfacet.planning.boxes import chunk_boxes
+from skyfacet.planning.faceting import SUPPORTS
 from skyfacet.transform import Unit
 from tests.support.geometries import examples
 from tests.support.samples import GIB, geometry
