@@ -15,7 +15,9 @@ from PIL import Image
 from playwright.sync_api import expect
 
 from skyfacet.client import Client, RunOptions
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.formats.fits import sky_keywords
+from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
 from skyfacet.state.nodes import LIVE_BEATS
 from skyfacet.state.runs import Runs
@@ -23,6 +25,7 @@ from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.images import name_as_result, store_image
+from tests.support.measurement_sets import edit
 from tests.support.service import SIMULATION, SMALL, TOKEN
 
 LONG = {"antennas": 100, "dumps": 256, "size": 512}
@@ -89,11 +92,18 @@ def test_a_day_on_a_cluster(tmp_path):
         small = client.wait(
             client.invert("small", SIMULATION.image, RunOptions(facets=4), psf=True).id
         )
+        expect(page.locator(".card", has_text="Observations")).to_contain_text("Karoo Ridge")
         page.get_by_role("link", name="small").click()
+        expect(page.get_by_text("gridder busy").first).to_be_hidden()
+        page.get_by_text("The service's counters").click()
+        expect(page.get_by_text("gridder busy").first).to_be_visible()
         expect(page.locator(".facet", has_text="100%")).to_have_count(4)
         for name in ("psf", "image"):
             client.export_image(small.id, tmp_path / f"{name}.fits", product=name)
             pixels, header = fits.getdata(tmp_path / f"{name}.fits", header=True)
+            with page.expect_download() as download:
+                page.get_by_role("button", name=f"Download {name}").click()
+            assert download.value.path().read_bytes() == (tmp_path / f"{name}.fits").read_bytes()
             page.locator(".steps").get_by_role("link", name=name).click()
             await_sky(page)
             check_cursor(page, 300, 200, pixels[0, 0], WCS(header).celestial)
@@ -105,7 +115,7 @@ def test_a_day_on_a_cluster(tmp_path):
         long = client.invert("long", Simulation("standin", 0, **LONG).image, options)
         cluster.holds.hold(long.id)
         page.get_by_role("link", name="Skyfacet").click()
-        row = page.get_by_role("row", name="long")
+        row = page.get_by_role("row", name="long invert")
         expect(row).to_contain_text(re.compile("survey.*running.*vis/s"))
         row.get_by_role("link").click()
         check_a_running_pass(page, client, long.id)
@@ -217,6 +227,22 @@ def test_each_curve_gives_its_shade_without_fetching_anything(service):
             page.get_by_label("Curve").select_option(curve)
             wait_for(lambda s=shade: abs(colour_at(page, 500, 400)[0] - 255 * s) <= 1, curve)
         assert not requests
+
+
+def test_the_uv_coverage_is_that_of_the_unflagged_samples(service, tmp_path):
+    write_simulation(SIMULATION, tmp_path / "obs.ms")
+    with edit(tmp_path / "obs.ms") as main:
+        flagged = main.getcol("ANTENNA1") < 3
+        main.putcol("FLAG_ROW", flagged)
+        uv = main.getcol("UVW")[~flagged, :2, None] * SIMULATION.frequencies / SPEED_OF_LIGHT
+    service.add_node()
+    service.client.ingest(tmp_path / "obs.ms", "obs")
+    run = service.client.invert("obs", SIMULATION.image)
+    found = service.http.get(f"/runs/{run.id}/coverage").json()
+    u, v = np.concatenate([uv, -uv]).transpose(1, 0, 2).reshape(2, -1)
+    wanted = np.histogram2d(-v, u, 256, [(-found["reach"], found["reach"])] * 2)[0]
+    assert found["share"] == 1
+    assert np.array_equal(np.reshape(found["counts"], (256, 256)), wanted)
 
 
 def test_only_the_pages_own_files_need_no_token(service):

@@ -1,14 +1,20 @@
 """Tables of gains, which are readable once the step that solves for them has ended."""
 
+import math
+from functools import partial
 from typing import Annotated
 
+import numpy as np
 from fastapi import APIRouter, Query, Response
+from pydantic import Field
 
-from skyfacet.api.schemas import GainsInfo, Identifier, Index
+from skyfacet.api.schemas import GainsInfo, Identifier, Index, ResponseBody
 from skyfacet.errors import NotFoundError
-from skyfacet.service.context import Shared
+from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
-from skyfacet.state.gains import gains_of, read_gain_tile
+from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
+
+_DRAWN = 128  # antennas, and times
 
 router = APIRouter(prefix="/runs/{id}/gains", tags=["results"])
 
@@ -31,6 +37,31 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
         tiles=len(gains.tiles),
         direction=run.observation.pointing.direction,
     )
+
+
+class PhasePicture(ResponseBody):
+    """The phases of a table of gains in the middle of its band, thinned for drawing."""
+
+    degrees: list[list[float | None]] = Field(description="[antenna, time]; null where flagged.")
+    seconds: float = Field(description="From the first time to the last.")
+    frequency: float
+
+
+@router.get("/phases")
+async def get_phases(context: Shared, id: Identifier, product: Table = None) -> PhasePicture:
+    """Get the phases of a run's gains, for at most 128 antennas and 128 times."""
+    return await context.viewing.run(partial(_phases, context, id, product))
+
+
+def _phases(context: Context, id: str, product: str | None) -> PhasePicture:
+    table = open_gains(context.store, gains_of(context.runs, context.runs.get(id), product)[1])
+    spans, frequency = table.intervals.times, table.frequencies[len(table.frequencies) // 2]
+    times = np.mean(spans, axis=1)[:: math.ceil(len(spans) / _DRAWN)]
+    gains = table.evaluate(times, np.array([frequency]))[:, 0].T
+    gains = gains[:: math.ceil(len(gains) / _DRAWN)]
+    degrees = np.where(gains == 0, None, np.angle(gains, deg=True).astype(float).round(2))  # type: ignore[call-overload]
+    seconds = spans[-1][1] - spans[0][0]
+    return PhasePicture(degrees=degrees.tolist(), seconds=seconds, frequency=frequency)
 
 
 @router.get("/{index}", response_class=Response, responses=BINARY_RESPONSE)

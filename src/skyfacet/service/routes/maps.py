@@ -1,15 +1,24 @@
 """Routes for the web page's maps of a pass's progress, across the image and the uv plane."""
 
+import time
 from functools import partial
 
 import numpy as np
 from fastapi import APIRouter
+from numpy.typing import NDArray
 from pydantic import Field
 
 from skyfacet.api.schemas import Identifier, ResponseBody
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.views import open_source
+
+UV_CELLS = 256
+COVERAGE_SECONDS = 4.0
+"""How long chunks are read for a map of the uv coverage. Large observations are only sampled."""
+
+_SAMPLES_PER_CHUNK = 2**14
 
 router = APIRouter(prefix="/runs/{id}", tags=["runs"])
 
@@ -22,6 +31,14 @@ class PassOutline(ResponseBody):
         description="Of a sample of the chunks: least u and v, then greatest u and v, "
         "in wavelengths and folded onto one half of the plane; then the visibilities."
     )
+
+
+class Coverage(ResponseBody):
+    """Where a run's unflagged samples, and their mirror images, lie in the uv plane."""
+
+    reach: float = Field(description="The map spans -reach to reach wavelengths in u and in v.")
+    counts: list[int] = Field(description="Of samples in 256 by 256 cells, from the greatest v.")
+    share: float = Field(description="Of the chunks, that were read.")
 
 
 class PassActivity(ResponseBody):
@@ -48,6 +65,14 @@ async def get_outline(context: Shared, id: Identifier) -> PassOutline:
     )
 
 
+@router.get("/coverage")
+async def get_coverage(context: Shared, id: Identifier) -> Coverage:
+    """Get the uv coverage of a run's data, from as many chunks as can be read in a few seconds."""
+    return await context.planning.run(
+        partial(context.run_in_child_process, partial(_coverage, context, id))
+    )
+
+
 @router.get("/activity")
 def get_activity(context: Shared, id: Identifier) -> PassActivity:
     """Get how far a running pass has got on each facet and across the uv plane.
@@ -64,6 +89,36 @@ def get_activity(context: Shared, id: Identifier) -> PassActivity:
         saved={facet: checkpoint.done for facet, checkpoint in run.checkpoints.items()},
         footprints_streamed=np.flatnonzero(bits).tolist(),
     )
+
+
+def _coverage(context: Context, id: str) -> Coverage:
+    run = context.runs.get(id)
+    source = open_source(context.store, run.observation)
+    farthest = max(
+        float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max())
+        for page in source.footprint_pages()
+    )
+    reach = 1.06 * min(farthest, 0.5 / context.runs.plan(run).layout.image.pixel) or 1.0
+    total, counts = run.observation.accepted.chunks, np.zeros((UV_CELLS, UV_CELLS))
+    chosen = np.random.default_rng(0).choice(total, min(total, 2**14), replace=False)
+    deadline, read = time.monotonic() + COVERAGE_SECONDS, 0
+    while read < len(chosen) and time.monotonic() < deadline:
+        counts += _count_samples(source.chunk(int(chosen[read]), visibilities=False), reach)
+        read += 1
+    both = np.ceil(counts + counts[::-1, ::-1]).astype(int)
+    return Coverage(reach=reach, counts=both.ravel().tolist(), share=read / total)
+
+
+def _count_samples(chunk: Chunk, reach: float) -> NDArray[np.float64]:
+    """Estimate how many of a chunk's unflagged samples lie in each cell, as [-v, u]."""
+    sampling = chunk.sampling
+    size = sampling.shape[0] * sampling.shape[1]
+    drawn = np.random.default_rng(size).choice(size, min(size, _SAMPLES_PER_CHUNK), replace=False)
+    row, channel = np.divmod(drawn, sampling.shape[1])
+    usable = np.broadcast_to(chunk.weights, sampling.shape)[row, channel] > 0
+    u, v = sampling.uvw[row, :2].T * sampling.frequencies[channel] / SPEED_OF_LIGHT
+    counts = np.histogram2d(-v[usable], u[usable], UV_CELLS, [(-reach, reach)] * 2)[0]
+    return counts * size / len(drawn)
 
 
 def _outline(context: Context, id: str) -> PassOutline:

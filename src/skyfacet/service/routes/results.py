@@ -10,14 +10,23 @@ from typing import Annotated
 
 import numpy as np
 from fastapi import APIRouter, Query, Response
+from pydantic import Field
 
-from skyfacet.api.schemas import AbsentError, Identifier, Index, ManifestInfo, VerificationResult
+from skyfacet.api.schemas import (
+    AbsentError,
+    Identifier,
+    Index,
+    ManifestInfo,
+    ResponseBody,
+    VerificationResult,
+)
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
 from skyfacet.errors import DamagedError, NotFoundError
+from skyfacet.formats.output import ImageMetadata
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
-from skyfacet.service.views import manifest_info
+from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.store import Bytes, read
@@ -60,6 +69,30 @@ def get_manifest(context: Shared, id: Identifier, product: Product = "image") ->
     """
     name = step_named(context, id, product)
     return manifest_info(name, unexpired_manifest(context, id, name))
+
+
+class FitsHeader(ResponseBody):
+    """All that a FITS file of an image needs beside the pixels of its tiles."""
+
+    header: str = Field(description="In whole records of 2,880 bytes.")
+    rows: tuple[int, int] = Field(description="The start and stop of those that the file holds.")
+    columns: tuple[int, int]
+
+
+@router.get("/fits-header")
+def get_fits_header(context: Shared, id: Identifier, product: Product = "image") -> FitsHeader:
+    """Get the header that `skyfacet export` would write for an image."""
+    from skyfacet.formats.fits import image_header  # astropy is slow to load
+
+    name = step_named(context, id, product)
+    image = manifest_info(name, unexpired_manifest(context, id, name)).image
+    if image is None:
+        raise NotFoundError(f"Run {id} has no image {product}: see its products.")
+    provenance = run_status(context.runs.get(id)).provenance.model_dump()
+    label = ImageMetadata(image.beam, {"run": id, "product": name} | provenance, image.unit)
+    header = image_header(image.geometry, image.pointing, image.dtype, label)
+    rows, columns = ((each.start, each.stop) for each in image.geometry.window)
+    return FitsHeader(header=header.tostring(), rows=rows, columns=columns)
 
 
 @router.post("/verify")

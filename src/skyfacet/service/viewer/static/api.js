@@ -30,12 +30,12 @@ async function request(path, options) {
 export const get = async (path, signal) => (await request(path, { signal })).json();
 export const post = (path) => request(path, { method: "POST" });
 
-/** A tile's cells. Waits while the service makes it, or is busy or away. */
-export async function getCells(path, signal, onShare = () => {}) {
+/** A tile's bytes. Waits while the service makes it, or is busy or away. */
+export async function getBytes(path, signal, onShare = () => {}) {
   for (;;) {
     try {
       const answer = await request(path, { signal });
-      if (answer.status !== BEING_MADE) return new Float32Array(await answer.arrayBuffer());
+      if (answer.status !== BEING_MADE) return await answer.arrayBuffer();
       onShare((await answer.json()).share);
     } catch (error) {
       if (error.status !== 429 && error.status !== 503) throw error;

@@ -26,7 +26,8 @@ export function update(parent, ...children) {
 
 function imitate(old, model) {
   for (const name of old.getAttributeNames()) {
-    if (!model.hasAttribute(name)) old.removeAttribute(name);
+    const isReadersChoice = name === "open";
+    if (!model.hasAttribute(name) && !isReadersChoice) old.removeAttribute(name);
   }
   for (const { name, value } of model.attributes) {
     if (name === "style")
@@ -39,6 +40,9 @@ function imitate(old, model) {
 export const template = (id) => document.getElementById(id).content.cloneNode(true);
 
 export const card = (title, ...content) => h("section.card", h("h2", title), content);
+
+/** A card that stays shut until the reader opens it. */
+export const folded = (title, ...content) => h("details.card", h("summary", title), content);
 
 export const badge = (text, tone = text) => h(`span.state.${tone}`, text);
 

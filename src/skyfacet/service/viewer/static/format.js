@@ -45,6 +45,7 @@ function sexagesimal(value, places, period = Infinity) {
   return [...leading.map((part) => `${part}`.padStart(2, "0")), seconds].join(":");
 }
 
-export const rightAscension = (radians) => sexagesimal(degrees(radians) / 15, 3, 24);
+export const rightAscension = (radians) =>
+  sexagesimal(degrees(radians < 0 ? radians + 2 * Math.PI : radians) / 15, 3, 24);
 export const declination = (radians) =>
   (radians < 0 ? "-" : "+") + sexagesimal(Math.abs(degrees(radians)), 2);

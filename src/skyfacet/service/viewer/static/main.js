@@ -2,6 +2,7 @@
 
 import { Refusal, get, poll, post, signIn, signOut, token } from "./api.js";
 import { h, template, update } from "./dom.js";
+import { download } from "./downloads.js";
 import { showOverview } from "./overview.js";
 import { showRun } from "./run.js";
 import { showViewer } from "./viewer.js";
@@ -29,6 +30,12 @@ function report(error) {
   trouble.hidden = !error;
 }
 
+/** What the user's own click has met with stays up for a while, although polling succeeds. */
+function reportRefusal(error) {
+  shownUntil = Date.now() + REFUSAL_SHOWN;
+  report(error);
+}
+
 /** A fragment never leaves the browser. It is taken out of the address and the history at once. */
 function takeTokenFromLink() {
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -50,7 +57,7 @@ function route() {
   takeTokenFromLink();
   view.abort();
   view = new AbortController();
-  const [, id, product] = location.hash.match(/^#\/runs\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
+  const [, id, product] = location.hash.match(/^#\/runs\/([\w-]+)(?:\/([\w:-]+))?$/) ?? [];
   main.replaceChildren();
   trouble.hidden = true;
   leave.hidden = !token();
@@ -71,13 +78,11 @@ async function show(signal, id, product) {
 }
 
 main.addEventListener("click", ({ target }) => {
-  const { action, run } = target.dataset;
+  const { action, run, download: product } = target.dataset;
+  if (product) download(run, product).catch(reportRefusal);
   if (!action || (action === "cancel" && !confirm(`Cancel run ${run}? Its work will be lost.`)))
     return;
-  post(`runs/${run}/${action}`).catch((error) => {
-    shownUntil = Date.now() + REFUSAL_SHOWN;
-    report(error);
-  });
+  post(`runs/${run}/${action}`).catch(reportRefusal);
 });
 leave.addEventListener("click", () => {
   signOut();

@@ -1,7 +1,7 @@
 // Where a pass is: on the image, facet by facet, and on the uv plane, chunk by chunk.
 
 import { h } from "./dom.js";
-import { percent, si } from "./format.js";
+import { digits, percent, si } from "./format.js";
 
 const MAX_LABELLED = 6; // facets along a side
 const MAX_DRAWN = 32;
@@ -49,12 +49,14 @@ export function facetMap(outline, activity, whole) {
   ];
 }
 
-export const uvLegend = () => [swatch(STREAMED, "streamed"), swatch(PENDING, "to do")];
+export const uvLegend = ({ share }) => [
+  swatch(STREAMED, "streamed"),
+  swatch(PENDING, "to do"),
+  share < 1 && h("span.quiet", `From ${digits(100 * share, 2)}% of the chunks.`),
+];
 
-/** Each chunk's visibilities are spread evenly over its box, and over the box's mirror image. */
-export function drawCoverage(canvas, { footprints, image }, isStreamed) {
-  const farthest = Math.max(...footprints.flatMap((box) => box.slice(0, 4).map(Math.abs)));
-  const reach = 1.06 * Math.min(farthest, 0.5 / image.pixel) || 1;
+/** The samples give the shape, and the boxes of the chunks that have streamed give the colour. */
+export function drawCoverage(canvas, { reach, counts }, { footprints }, isStreamed, complete) {
   const cell = (wavelengths) =>
     Math.min(Math.max(Math.floor((wavelengths / reach + 1) * (UV_CELLS / 2)), 0), UV_CELLS - 1);
   const [all, done] = [0, 0].map(() => new Float32Array(UV_CELLS ** 2));
@@ -70,26 +72,27 @@ export function drawCoverage(canvas, { footprints, image }, isStreamed) {
       }
     }
   });
+  const streamedShare = (i) => (all[i] ? done[i] / all[i] : Number(complete));
   const context = canvas.getContext("2d");
   context.clearRect(0, 0, canvas.width, canvas.height);
-  context.drawImage(shade(all, done), 0, 0, canvas.width, canvas.height);
+  context.drawImage(shade(counts, streamedShare), 0, 0, canvas.width, canvas.height);
   drawRings(context, canvas.width / 2, reach);
 }
 
 /** Brighter where denser, on a logarithmic scale. */
-function shade(all, done) {
+function shade(counts, streamedShare) {
   const [pending, streamed] = [PENDING, STREAMED].map((hex) =>
     hex.match(/\w\w/g).map((channel) => parseInt(channel, 16)),
   );
-  const occupied = all.filter(Boolean).sort();
+  const occupied = Float32Array.from(counts).filter(Boolean).sort();
   const [least, most] = [occupied[0], occupied.at(-1)];
   const image = new ImageData(UV_CELLS, UV_CELLS);
-  all.forEach((density, i) => {
+  counts.forEach((density, i) => {
     if (!density) return;
     const level = Math.log(density / least) / Math.log(most / least) || 0;
-    const share = done[i] / density;
+    const share = streamedShare(i);
     const rgb = pending.map((from, c) => from + share * (streamed[c] - from) + 120 * level ** 4);
-    image.data.set([...rgb, 40 + 215 * level], 4 * i);
+    image.data.set([...rgb, 110 + 145 * level], 4 * i);
   });
   const canvas = new OffscreenCanvas(UV_CELLS, UV_CELLS);
   canvas.getContext("2d").putImageData(image, 0, 0);

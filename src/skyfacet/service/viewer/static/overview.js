@@ -1,17 +1,22 @@
-// The whole cluster: its queue, its nodes, and what has ended.
+// The whole cluster: its queue, what has ended, its observations and its nodes.
 
 import { get } from "./api.js";
 import { badge, bar, card, figure, h, table, update } from "./dom.js";
 import { count, digits, duration, moment, percent, si } from "./format.js";
+import { declination, rightAscension } from "./format.js";
 import { actions, holdUp, isActive, progress, rate, state, timeLeft } from "./status.js";
 
 const MAX_ENDED = 30;
+const MAX_OBSERVATIONS = 30;
+const OBSERVATIONS_EVERY = 5; // refreshes, since the list may be long
 const NEARLY_FULL = 0.9;
 
 const sum = (items, part) => items.reduce((total, item) => total + part(item), 0);
 
 export function showOverview({ main, signal, repeat, user }) {
+  let [observations, refreshes] = [[], 0];
   repeat(2, async () => {
+    if (refreshes++ % OBSERVATIONS_EVERY === 0) observations = await get("observations", signal);
     const [runs, nodes] = await Promise.all([
       get("runs?recent=true", signal),
       get("nodes?silent=true", signal),
@@ -31,6 +36,7 @@ export function showOverview({ main, signal, repeat, user }) {
         active.length ? queue(active, user) : h("p.quiet", "Nothing is waiting or running."),
       ),
       ended.length && card("Ended", history(ended.slice(0, MAX_ENDED), user)),
+      observations.length && card("Observations", stored(observations)),
       card("Nodes", h("div.nodes", nodes.map(node))),
     );
   });
@@ -99,6 +105,24 @@ const history = (runs, user) =>
       actions(run, user),
     ]),
   );
+
+function stored(observations) {
+  const newest = observations.toSorted((a, b) => b.created - a.created).slice(0, MAX_OBSERVATIONS);
+  const others = observations.length - newest.length;
+  const row = ({ name, owner, state, streamed, pointing, accepted, created }) => [
+    [h("b", name), h("small", [pointing.field, pointing.telescope].filter(Boolean).join(" · "))],
+    owner,
+    state === "open" ? badge("arriving", "running") : badge(streamed ? "generated" : "stored"),
+    state === "open" ? "–" : si(accepted.visibilities, "vis"),
+    `${si(pointing.frequency, "Hz")}, ${si(pointing.bandwidth, "Hz")} wide`,
+    `${rightAscension(pointing.right_ascension)} ${declination(pointing.declination)}`,
+    h("span.quiet", created && moment(created)),
+  ];
+  return [
+    table(["Name", "Owner", "State", "Data", "Band", "Centre", "Added"], newest.map(row)),
+    others && h("p.quiet", `And ${count(others, "older one")}: see skyfacet observations.`),
+  ];
+}
 
 function node(each) {
   const conditions = [

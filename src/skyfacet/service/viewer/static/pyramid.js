@@ -1,6 +1,6 @@
 // An image's tiles, as values. Level 0 is the image itself, and y runs north, as in FITS.
 
-import { get, getCells } from "./api.js";
+import { get, getBytes } from "./api.js";
 
 const KEPT_TILES = 400; // 100 MB
 const PREPARERS = 4;
@@ -17,7 +17,7 @@ export class Pyramid {
 
   async tile(level, row, column, keep, signal, onShare) {
     const path = `${this.path}/${level}/${row}/${column}?${this.query}&keep=${keep}`;
-    const cells = this.#tiles.get(path) ?? (await getCells(path, signal, onShare));
+    const cells = this.#tiles.get(path) ?? new Float32Array(await getBytes(path, signal, onShare));
     this.#tiles.delete(path);
     this.#tiles.set(path, cells);
     if (this.#tiles.size > KEPT_TILES) this.#tiles.delete(this.#tiles.keys().next().value);
@@ -49,14 +49,8 @@ export class Pyramid {
   async within(level, box, keep, signal) {
     const { side } = this;
     const cell = (pixel) => Math.min(Math.max(pixel / 2 ** level, 0), this.extent(level));
-    const pieces = (from, length) => {
-      const [start, stop] = [Math.floor(cell(from)), Math.ceil(cell(from + length))];
-      const found = [];
-      for (let tile = Math.floor(start / side); tile * side < stop; tile++) {
-        found.push([tile, Math.max(start - tile * side, 0), Math.min(stop - tile * side, side)]);
-      }
-      return found;
-    };
+    const pieces = (from, length) =>
+      overlaps([Math.floor(cell(from)), Math.ceil(cell(from + length))], side);
     const rows = [];
     for (const [row, top, bottom] of pieces(box.y, box.height)) {
       for (const [column, left, right] of pieces(box.x, box.width)) {
@@ -67,4 +61,10 @@ export class Pyramid {
     }
     return rows;
   }
+}
+
+/** Each tile that a range of pixels touches, with the range's start and stop within that tile. */
+export function* overlaps([start, stop], side) {
+  for (let tile = Math.floor(start / side); tile * side < stop; tile++)
+    yield [tile, Math.max(start - tile * side, 0), Math.min(stop - tile * side, side)];
 }

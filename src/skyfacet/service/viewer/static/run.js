@@ -2,22 +2,25 @@
 
 import { get } from "./api.js";
 import { cycles } from "./cycles.js";
-import { bar, card, facts, figure, h, update } from "./dom.js";
+import { bar, card, facts, figure, folded, h, update } from "./dom.js";
+import { downloads } from "./downloads.js";
 import { angle, count, digits, duration, moment, percent, si } from "./format.js";
 import { drawCoverage, facetMap, uvLegend } from "./maps.js";
+import { CyclePictures } from "./pictures.js";
 import { actions, holdUp, isActive, progress, rate, state, streamed, timeLeft } from "./status.js";
 
 export function showRun({ main, signal, repeat, user }, id) {
   const [top, facets, bottom] = [h("div.stack"), h("div"), h("div.stack")];
+  const [results, legend, pictures] = [h("div.stack"), h("p.legend"), new CyclePictures()];
   const coverage = h("canvas.coverage", { width: 880, height: 880 });
   const maps = h(
     "div.maps",
     { hidden: "" },
     card("Facets", facets),
-    card("uv coverage", coverage, h("p.legend", uvLegend())),
+    card("uv coverage", coverage, legend),
   );
-  main.append(top, maps, bottom);
-  let [outline, outlined, ended] = [null, null, false];
+  main.append(top, results, pictures.element, maps, bottom);
+  let [outline, outlined, samples, ended] = [null, null, null, false];
   repeat(1, async () => {
     if (ended) return;
     const [run, activity] = await Promise.all([
@@ -39,7 +42,12 @@ export function showRun({ main, signal, repeat, user }, id) {
     const complete = run.state === "complete";
     const done = new Set(activity.footprints_streamed);
     update(facets, facetMap(outline, activity, complete ? 1 : 0));
-    drawCoverage(coverage, outline, (place) => complete || done.has(place));
+    update(results, downloads(run, outline.image.size));
+    results.hidden = !results.firstChild;
+    await pictures.show(run, outline.image.size, signal);
+    samples ??= await get(`runs/${id}/coverage`, signal);
+    drawCoverage(coverage, samples, outline, (place) => complete || done.has(place), complete);
+    update(legend, uvLegend(samples));
     maps.hidden = false;
     ended = !isActive(run);
   });
@@ -95,7 +103,7 @@ function steps(run) {
 
 const columns = (title, pairs) =>
   pairs.length &&
-  card(
+  folded(
     title,
     h(
       "div.columns",
@@ -125,5 +133,5 @@ function statistics(run) {
     const plain = Number.isInteger(value) ? value.toLocaleString("en") : digits(value);
     return [name.replaceAll("_", " "), formats[unit]?.(value) ?? plain];
   };
-  return columns("Statistics of the last pass", Object.entries(run.statistics).map(shown));
+  return columns("The service's counters for the last pass", Object.entries(run.statistics).map(shown));
 }

@@ -1,0 +1,64 @@
+// A run's images as FITS files, put together here from their tiles, and commands for the rest.
+
+import { get, getBytes } from "./api.js";
+import { card, h } from "./dom.js";
+import { si } from "./format.js";
+import { overlaps } from "./pyramid.js";
+
+const LARGEST = 16384; // pixels along a side: the browser must hold the whole file
+const RECORD = 2880; // bytes
+const OFFERED = ["image", "dirty", "residual", "model", "psf"];
+
+/** Null unless the run is complete. `size` is that of its images. */
+export function downloads(run, size) {
+  if (run.state !== "complete" || run.kind === "regroup") return null;
+  const images = OFFERED.filter((name) => run.products.includes(name));
+  const button = (name) =>
+    h("button", { "data-download": name, "data-run": run.id }, `Download ${name}`);
+  const options = [
+    images.length && "-o IMAGE.fits",
+    run.chief_gains && "--gains GAINS.h5",
+    run.kind === "predict" && "--to-ms OBS.ms",
+  ];
+  return card(
+    "Results",
+    h(
+      "p.products",
+      size <= LARGEST && images.map(button),
+      images.length && h("span.quiet", `${si(4 * size ** 2, "B")} each.`),
+      h("span.quiet", "To write all the results:"),
+      h("code", ["skyfacet export", run.id, ...options.filter(Boolean)].join(" ")),
+    ),
+  );
+}
+
+/** Saves the same file as `skyfacet export` would write. */
+export async function download(run, name) {
+  const { product, image } = await get(`runs/${run}/manifest?product=${name}`);
+  const query = `product=${encodeURIComponent(product)}`; // "residual" might move on
+  const { header, rows, columns } = await get(`runs/${run}/fits-header?${query}`);
+  const Pixels = image.dtype === "float64" ? Float64Array : Float32Array;
+  const [side, depth] = [image.tile, Pixels.BYTES_PER_ELEMENT];
+  const tilesPerRow = Math.sqrt(image.tiles.length);
+  const width = columns[1] - columns[0];
+  const parts = [header];
+  for (const [row, top, bottom] of overlaps(rows, side)) {
+    const band = new DataView(new ArrayBuffer((bottom - top) * width * depth));
+    const put = (depth === 8 ? band.setFloat64 : band.setFloat32).bind(band); // big-endian
+    for (const [column, left, right] of overlaps(columns, side)) {
+      const index = row * tilesPerRow + column;
+      if (!image.tiles[index]) continue; // it is all zeros
+      const tile = new Pixels(await getBytes(`runs/${run}/tiles/${index}?${query}`));
+      for (let y = top; y < bottom; y++) {
+        const start = (y - top) * width + column * side - columns[0];
+        for (let x = left; x < right; x++) put((start + x) * depth, tile[y * side + x]);
+      }
+    }
+    parts.push(new Blob([band]));
+  }
+  const bytes = (rows[1] - rows[0]) * width * depth;
+  parts.push(new Uint8Array((RECORD - (bytes % RECORD)) % RECORD));
+  const href = URL.createObjectURL(new Blob(parts));
+  h("a", { href, download: `${run}-${name}.fits` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
