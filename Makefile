@@ -19,11 +19,15 @@ SEED := $(SEED)
 CHAOS ?= --faults 40
 SIMULATION ?= --faults 1000000 --jobs $(shell nproc)
 
-.PHONY: install demo docs lint test chaos simulation pins clean build-tools test-tools
+.PHONY: install wheel demo docs lint test chaos simulation pins clean build-tools test-tools
 .NOTPARALLEL:
 
 install: .venv/plain.stamp
 	$(COMPILE)
+
+wheel: build-tools $(BIN)/pip
+	$(BIN)/python -m pip wheel --disable-pip-version-check --quiet --no-deps --wheel-dir dist .
+	@ls dist/*.whl
 
 demo: build-tools .venv/check.stamp
 	$(COMPILE)
@@ -61,7 +65,7 @@ pins: build-tools
 	scripts/pin.sh
 
 clean:
-	rm -rf .venv build demo-output src/*.egg-info src/skyfacet/transform/*.so
+	rm -rf .venv build dist demo-output src/*.egg-info src/skyfacet/transform/*.so
 
 build-tools test-tools:
 	@scripts/system-packages.sh $@

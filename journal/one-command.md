@@ -31,7 +31,7 @@ The old rule covered the primary beam at four pixels to the finest fringe. That 
 | data | before | now | what limits it now |
 |---|---|---|---|
 | VLBA, 6,300 visibilities | 65,536 pixels | 1,024 | at most 8 squares of the finest fringe for each visibility |
-| an all-sky array at 27 MHz | an error about a size that nobody gave | 256 | the horizon, which now makes the pixels finer |
+| an all-sky array at 27 MHz | an error about a size that nobody gave | 64 | the horizon, which now makes the pixels finer |
 | a large array on a laptop | a size that is then refused | what the workers can clean | 500 bytes a pixel |
 
 The figure 8 is a judgement: it gives the size at which the VLBA set is usually imaged. We also tried limiting the field by

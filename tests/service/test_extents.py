@@ -47,7 +47,7 @@ def test_the_extent_is_that_of_the_unflagged_rows(service, tmp_path):
         (ImagingLimits(300, 2.0, 0, 0), {}, 1024, "170asec", "Only the horizon"),
         (ImagingLimits(1e8, 0.2, 0, 25, 439), {}, 256, "0.00051asec", "439 visibilities"),
         (ImagingLimits(1e8, 0.2, 0, 25), {"memory": 8e9}, 3072, "0.00051asec", "memory"),
-        (ImagingLimits(16, 11.0, 1e-3, 2), {}, 256, "800asec", "horizon"),
+        (ImagingLimits(9, 11.0, 1e-3, 2), {}, 64, "3200asec", "horizon"),
         (ImagingLimits(16, 11.0, 1e-3, 2), {"size": 1024}, 1024, "200asec", "put 64 across"),
         (ImagingLimits(16, 11.0, 0, 2), {"pixel": angle("3000asec")}, 64, "3000asec", "64 pixels"),
     ],

@@ -11,6 +11,8 @@ from skyfacet.errors import BadInputError
 PIXELS_PER_FRINGE = 4
 SIZES = (256, 65_536)  # the least and the most that are suggested
 WIDEST_FIELD = 1.0  # in direction cosines, which leaves the corners above the horizon
+ALL_SKY_SIZE = 64  # the least that is suggested when the horizon bounds the field
+
 FRINGES_PER_VISIBILITY = 8
 """The most squares of the finest fringe that an image has for each visibility. Skies are mostly
 empty, so it may be more than 1."""
@@ -68,7 +70,7 @@ def suggest(
         ImageGeometry(SMALLEST_IMAGE, pixel)  # refuses one that is no use at any size
     reasons = []
     if pixel is None:
-        coarsest = WIDEST_FIELD / max(SMALLEST_IMAGE, size or SIZES[0])
+        coarsest = WIDEST_FIELD / max(SMALLEST_IMAGE, size or ALL_SKY_SIZE)
         pixel = _rounded_down(min(1 / (PIXELS_PER_FRINGE * reach), coarsest))
         reasons.append(
             f"The baselines reach {reach:,.0f} wavelengths in u or v, for a finest fringe of "
