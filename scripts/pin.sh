@@ -1,5 +1,6 @@
 #!/bin/sh
-# Rewrite constraints.txt from a new environment. Use Python 3.11, the oldest that is supported.
+# Rewrite constraints.txt from a new environment. Use the oldest Python that is supported, which is
+# Debian 12's 3.11.2: some packages ask for a later 3.11.
 set -eu
 venv=$(mktemp -d)
 trap 'rm -rf "$venv"' EXIT
