@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import xarray
 from astropy import units
-from astropy.coordinates import FK4, SkyCoord
+from astropy.coordinates import FK4, FK5, SkyCoord
 from astropy.io import fits
 from astropy.table import QTable
 from astropy.wcs import WCS
@@ -134,7 +134,7 @@ def test_a_shifted_rectangle_is_wscleans_image_of_what_dp3_has_shifted(shell):
 
 def test_a_rectangle_is_cleaned_only_inside_and_every_product_has_its_shape(shell):
     folder, ms = shell.folder, shell.folder / "sky.ms"
-    cleaning = "--niter 2000 --nmiter 2 --facets 4"
+    cleaning = "--niter 2000 --nmiter 2 --facets 4 --spectral-terms 1"
     shell.run(f"invert sky --size 64 --height 400 {SCALE} {cleaning} -o tall.fits")
     run = json.loads(shell.run("runs --json"))[-1]["id"]
     for name in ("", "-model", "-residual", "-psf", "-dirty"):
@@ -189,7 +189,8 @@ def test_b1950_data_give_a_j2000_image_with_every_pixel_in_its_true_place(shell)
     shell.run(f"invert old --size 128 {SCALE} -o old.fits")
     header = fits.getheader(folder / "old.fits")
     centre = SkyCoord(header["CRVAL1"], header["CRVAL2"], unit="deg", frame="fk5")
-    assert centre.separation(SkyCoord(*CENTRE, unit="rad", frame=frame).fk5) < 1e-6 * units.arcsec
+    converted = SkyCoord(*CENTRE, unit="rad", frame=frame).transform_to(FK5(equinox="J2000"))
+    assert centre.separation(converted) < 1e-6 * units.arcsec
     # B1950 positions include a little aberration, which stretches a field by up to 2e-6. That is
     # 1e-4 of a pixel here. Had the baselines not been turned, the error would be over 0.1.
     assert dirty_error(ms, folder / "old.fits", frame=frame) < 2e-4

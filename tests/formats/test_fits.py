@@ -1,12 +1,14 @@
 import math
 import os
 import tracemalloc
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 
+from skyfacet.client.models import Model
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel, write_image
@@ -99,7 +101,7 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
         ({"pixels": np.where(np.eye(50, k=3), np.nan, 0)}, "NaN.*x = 3, y = 0"),
         ({"pixels": PIXELS[:48]}, "CRPIX1 = 26 and CRPIX2 = 25"),
         ({"pixels": PIXELS[:49, :49]}, "even"),
-        ({"pixels": np.zeros((1, 3, 50, 50))}, "3 planes"),
+        ({"pixels": np.zeros((3, 1, 50, 50))}, "3 planes"),
         ({"pixels": np.zeros(50)}, "no image"),
         ({"CTYPE1": "RA---TAN", "CTYPE2": "DEC--TAN"}, "RA---TAN"),
         ({"CTYPE1": "", "CTYPE2": ""}, "has the axes"),
@@ -181,3 +183,18 @@ def test_a_truncated_file_is_refused(path, length):
     os.truncate(path, length)
     with pytest.raises(BadInputError, match="truncated"):
         FitsModel(path)
+
+
+def test_planes_that_lie_on_no_polynomial_are_smoothed_and_the_user_is_told(path, capsys):
+    planes = np.random.default_rng(0).normal(size=(1, 9, 50, 50))
+    axis = {"CRVAL3": POINTING.frequency / 1e6, "CRPIX3": 5.0, "CDELT3": 50.0, "CUNIT3": "MHz"}
+    model = Model.from_fits(rewrite(path, planes, **axis))
+    offsets = 5e7 * np.arange(-4, 5) / POINTING.frequency
+    fitted = np.polynomial.polynomial.polyfit(offsets, planes[0, :, 7, 9], 3)
+    assert model.terms.reference == pytest.approx(POINTING.frequency)
+    np.testing.assert_allclose(model.read(slice(7, 8), slice(9, 10)).ravel(), fitted)
+    assert "4 terms in frequency, which changes its pixels by 7" in capsys.readouterr().err
+    with pytest.raises(BadInputError, match="too little of the data's band"):
+        model.check_pointing(replace(POINTING, frequency=POINTING.frequency + 7e8))
+    with pytest.raises(BadInputError, match="a frequency of their own"):
+        Model.from_sub_bands([path, path])

@@ -33,13 +33,14 @@ def open_recordings(
     field: str | None,
     stokes: str,
     processes: int | None = None,
+    gains: str | None = None,
 ) -> list[ChunkedFile]:
     """Check the files for an ingest, and decide their chunks."""
     from skyfacet.client.ingest import open_files
     from skyfacet.client.parallel import allow_forking
 
     allow_forking()
-    return open_files(paths, column or "DATA", field, stokes, processes)
+    return open_files(paths, column or "DATA", field, stokes, processes, gains)
 
 
 def say_which_column(files: Sequence[ChunkedFile], column: str | None) -> None:
@@ -53,21 +54,31 @@ def _remark(sentence: str) -> None:
 
 
 def observation_names(
-    arguments: Sequence[str], column: str | None, field: str | None, stokes: str | None = None
+    arguments: Sequence[str],
+    column: str | None,
+    field: str | None,
+    stokes: str | None = None,
+    gains: str | None = None,
 ) -> list[str]:
     """Return the observations that a job's arguments name, first ingesting any that are files.
 
     All the files together make one observation. An observation's name wins over a file's.
+    `gains` is an H5parm, which is applied as the files are ingested.
     """
     paths = [each for each in arguments if _looks_like_a_file(each)]
     if paths:
         with connect() as client:
             paths = [each for each in paths if "/" in each or not _state_of(client, each)]
+    if gains and len(paths) < len(arguments):
+        raise BadInputError(
+            "An H5parm is applied as data are ingested: name the Measurement Set itself, "
+            "or give --gains to `ingest`."
+        )
     if not paths:
         if column or field:
             raise BadInputError("--column and --field are for files: give them to `ingest`.")
         return list(arguments)
-    files = open_recordings(list(map(Path, paths)), column, field, stokes or "I")
+    files = open_recordings(list(map(Path, paths)), column, field, stokes or "I", gains=gains)
     name = _ingest_once(files)
     say_which_column(files, column)
     return [name, *(each for each in arguments if each not in paths)]

@@ -9,7 +9,10 @@ from skyfacet.client import Client
 from skyfacet.errors import BadInputError
 
 Applied = Annotated[
-    str | None, typer.Option("--gains", metavar="RUN", help="Correct the data by this run's gains.")
+    str | None,
+    typer.Option(
+        "--gains", metavar="RUN", help="Correct by this run's gains, or a file by GAINS.h5."
+    ),
 ]
 Table = Annotated[
     Path | None,
@@ -35,13 +38,13 @@ def write_outputs(
 ) -> None:
     if not (table or plot):
         return
-    from skyfacet.formats.gains import plot_gains, write_gains
+    from skyfacet.formats.gains import plot_gains
 
-    gains = client.gains(run, product)
-    for path, write in ((table, write_gains), (plot, plot_gains)):
-        if path:
-            write(path, gains)
-            print(f"Wrote {path}.")
+    for path in client.export_gains(run, table, product) if table else ():
+        print(f"Wrote {path}.")
+    if plot:
+        plot_gains(plot, client.gains(run, product))
+        print(f"Wrote {plot}.")
 
 
 def report(client: Client, run: str) -> None:

@@ -16,14 +16,16 @@ from skyfacet.client.options import AnyCleaning, Centred, Running, Selecting, So
 from skyfacet.errors import BadInputError
 
 if TYPE_CHECKING:
-    from skyfacet.client.models import Model
+    from skyfacet.client.models import AnyModel
     from skyfacet.formats.fits import Role
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 NameOrFile = Annotated[
     str, typer.Argument(metavar="NAME", help="The observation, or a file to ingest, once.")
 ]
-Sky = Annotated[str, typer.Option(help="MODEL.fits in Jy/pixel, or a complete invert run's id.")]
+Sky = Annotated[
+    str, typer.Option(help="MODEL.fits in Jy/pixel, a cube, a source list, or a complete run's id.")
+]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
 
 
@@ -92,7 +94,8 @@ def invert(
     sky = None if subtract is None else model_named(subtract)
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
-    names = files.observation_names(names, column, field, stokes)
+    h5parm = applied if applied and "." in applied else None  # no run's id has a dot
+    names = files.observation_names(names, column, field, stokes, h5parm)
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names, stokes)[0].name, primary_beam)
         image = sizing.geometry(client, names, size, scale, stokes, height)
@@ -108,7 +111,7 @@ def invert(
                 weighting=weighting,
                 psf=with_psf or bool(psf),
                 subtract=sky,
-                gains=applied,
+                gains=None if h5parm else applied,
                 cleaning=clean,
                 mask=window,
                 progress=update,
@@ -135,6 +138,7 @@ def predict(
     column: files.Column = None,
     field: files.Field = None,
     to_ms: outputs.ToMs = None,
+    to_column: outputs.ToColumn = None,
     detach: Detach = False,
     options: Running,
     _file: settings.File = None,
@@ -147,7 +151,7 @@ def predict(
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         if to_ms:
-            outputs.check_ms_output(client, name, to_ms)
+            outputs.check_ms_output(client, name, to_ms, to_column)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             run = client.predict(name, sky, options, update, centre=centre).id
@@ -156,7 +160,7 @@ def predict(
             return
         follow(client, run, ensure_workers)
         if to_ms:
-            outputs.write_ms(client, run, to_ms)
+            outputs.write_ms(client, run, to_ms, to_column)
         else:
             say_how_to_export(run, "MODEL_DATA", "--to-ms OBS.ms")
 
@@ -220,7 +224,7 @@ def regroup(
         follow(client, run, ensure_workers)
 
 
-def model_named(text: str, role: "Role" = "model") -> "Model | str":
+def model_named(text: str, role: "Role" = "model") -> "AnyModel":
     from skyfacet.client import models  # which loads NumPy
 
     return models.model_named(text, role)

@@ -42,6 +42,9 @@ def ingest(
     stokes: Annotated[
         str, typer.Option(help="Such as IQUV. Q, U and V are stored as NAME.Q, NAME.U and NAME.V.")
     ] = "I",
+    gains: Annotated[
+        str | None, typer.Option(metavar="GAINS.h5", help="Correct the data by this H5parm first.")
+    ] = None,
     sender: Annotated[
         str,
         typer.Option(
@@ -58,7 +61,7 @@ def ingest(
     """Send Measurement Sets to the service. If this is interrupted, run it again to resume."""
     own, share = parsing.shard(sender, "--sender"), parsing.shard(shard)
     began = time.monotonic()
-    recordings = files.open_recordings(paths, column, field, stokes, processes)
+    recordings = files.open_recordings(paths, column, field, stokes, processes, gains)
     with connect() as client, display.progress_bar("Ingesting") as update:
         first = client.ingest(
             recordings, name, sender=own, shard=share, processes=processes, progress=update

@@ -5,7 +5,7 @@ A place is checked before the run, and written after it.
 
 import glob
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -22,10 +22,16 @@ Product = Annotated[str | None, typer.Option(help="Which of its images or gains,
 ToMs = Annotated[
     list[Path] | None,
     typer.Option(
-        help="Write MODEL_DATA in a Measurement Set that was ingested. For several, repeat this "
-        "or give a quoted pattern such as 'obs-*.ms'."
+        help="Write MODEL_DATA of a predict, or else CORRECTED_DATA, in a Measurement Set that "
+        "was ingested. For several, repeat this or give a quoted pattern such as 'obs-*.ms'."
     ),
 ]
+ToColumn = Annotated[
+    str | None, typer.Option(metavar="COLUMN", help="For --to-ms to write instead.")
+]
+Residual = Annotated[bool, typer.Option("--residual", help="Subtract the run's model as well.")]
+ScaleWeights = Annotated[bool, typer.Option(help="Have the weights follow the gains' amplitudes.")]
+Peel = Annotated[bool, typer.Option(help="Remove the errors of sources that have their own gains.")]
 
 
 def split_name(path: Path) -> tuple[str, str]:
@@ -43,7 +49,9 @@ def check_image_output(path: Path) -> None:
     check_destination(path, replace=image_format(path) != "zarr")
 
 
-def check_ms_output(client: Client, observation: str, patterns: list[Path]) -> None:
+def check_ms_output(
+    client: Client, observation: str, patterns: list[Path], column: str | None
+) -> None:
     from skyfacet.client.results import chunks_of_files
     from skyfacet.formats.ms import check_model_target
 
@@ -52,7 +60,9 @@ def check_ms_output(client: Client, observation: str, patterns: list[Path]) -> N
     for path, chunks in chunks_of_files(
         client, observation, _expand_patterns(patterns), count
     ).items():
-        check_model_target(path, [client.chunk(observation, chunks.start).sampling])
+        check_model_target(
+            path, [client.chunk(observation, chunks.start).sampling], column or "MODEL_DATA"
+        )
 
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
@@ -72,12 +82,38 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
         print(f"Wrote {place}.")
 
 
-def write_ms(client: Client, run: str, patterns: list[Path]) -> None:
-    paths = _expand_patterns(patterns)
-    with progress_bar("Writing MODEL_DATA") as update:
-        client.export_to_ms(run, paths, update)
+def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:
+    paths, column = _expand_patterns(patterns), column or "MODEL_DATA"
+    with progress_bar(f"Writing {column}") as update:
+        client.export_to_ms(run, paths, update, column)
     for path in paths:
-        print(f"Wrote MODEL_DATA in {path}.")
+        print(f"Wrote {column} in {path}.")
+
+
+def check_corrected_output(
+    client: Client, names: list[str], patterns: list[Path], column: str | None
+) -> None:
+    from skyfacet.client.corrected import destinations
+
+    destinations(client, names, _expand_patterns(patterns), column or "CORRECTED_DATA", True)
+
+
+def write_corrected(
+    client: Client, run: str, patterns: list[Path], column: str | None, **choices: Any
+) -> None:
+    """Write a run's corrected data. `choices` are those of `Client.export_corrected`."""
+    column = column or "CORRECTED_DATA"
+    reports = client.export_corrected(run, _expand_patterns(patterns), column, **choices)
+    status = client.status(run)
+    if status.kind == "selfcal" and not status.chief_gains:
+        print("Self-calibration found no gains that were worth applying, so they are all 1.")
+    for path, report in reports.items():
+        print(f"Wrote {column} in {path}, from {report.source}.")
+        if report.usable:
+            print(
+                "Its weights and flags now suit that column, and the originals are kept: "
+                f"{report.flagged / report.usable:.1%} more is flagged for lack of a gain."
+            )
 
 
 def _expand_patterns(patterns: list[Path]) -> list[Path]:

@@ -131,6 +131,12 @@ def export(
     run: RunId,
     output: outputs.ImageOutput = None,
     to_ms: outputs.ToMs = None,
+    to_column: Annotated[
+        str | None, typer.Option("--to-column", "--column", help="For --to-ms to write instead.")
+    ] = None,
+    residual: outputs.Residual = False,
+    scale_weights: outputs.ScaleWeights = True,
+    peel: outputs.Peel = True,
     table: gains.Table = None,
     plot: gains.Plot = None,
     product: outputs.Product = None,
@@ -140,16 +146,18 @@ def export(
 
     Unless a product is named, a run that has cleaned writes all its outputs beside the image.
     """
-    if any((output, table, plot)) == bool(to_ms):
+    if not any((output, table, plot, to_ms)) or ((to_column or residual) and not to_ms):
         raise BadInputError(
             "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
-            "or --to-ms OBS.ms for a predict."
+            "or --to-ms OBS.ms for visibilities."
         )
     if output:
         outputs.check_image_output(output)
     gains.check_outputs(table, plot)
-    with connect() as client:
+    with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
+        if residual and status.kind == "predict":
+            raise BadInputError(f"Run {run} is a predict: for --residual, name one that cleaned.")
         if table or plot:
             client.gains_info(run, product)  # to be refused before any image is written
         if output and not product and status.cycles and status.state == "complete":
@@ -158,8 +166,20 @@ def export(
         elif output:
             outputs.write_image(client, run, output, product or "image")
         gains.write_outputs(client, run, table, plot, product)
-        if to_ms:
-            outputs.write_ms(client, run, to_ms)
+        if to_ms and status.kind == "predict":
+            outputs.write_ms(client, run, to_ms, to_column)
+        elif to_ms:
+            outputs.write_corrected(
+                client,
+                run,
+                to_ms,
+                to_column,
+                residual=residual,
+                scale_weights=scale_weights,
+                peel=peel,
+                product=product if product in status.gain_tables else None,
+                ensure_workers=ensure_workers,
+            )
 
 
 def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None:

@@ -28,6 +28,8 @@ def selfcal(
     height: sizing.Height = None,
     scale: sizing.Scale = None,
     output: outputs.ImageOutput = None,
+    to_ms: outputs.ToMs = None,
+    to_column: outputs.ToColumn = None,
     count: Count = None,
     cycle: Each = None,
     origin: Origin = None,
@@ -51,11 +53,15 @@ def selfcal(
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
+    if to_ms:
+        jobs.require_waiting(detach, "--to-ms")
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
     names = files.observation_names(names, column, field)
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names)[0].name, primary_beam)
+        if to_ms:
+            outputs.check_corrected_output(client, names, to_ms, to_column)
         parent = cycles.parent_named(client, origin) if origin else None
         chosen = cycles.cycles(count, final, solving, cycle or (), parent.cycle if parent else 0)
         if parent:
@@ -82,3 +88,5 @@ def selfcal(
             cleaning.write_outputs(client, run, output, primary_beam)
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")
+        if to_ms:
+            outputs.write_corrected(client, run, to_ms, to_column)

@@ -6,7 +6,8 @@ import getpass
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from dataclasses import replace
 from itertools import chain, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -41,6 +42,7 @@ if TYPE_CHECKING:
     from skyfacet.client.parallel import Progress
     from skyfacet.client.primary_beam import BeamCorrected
     from skyfacet.data.chunks import Chunk
+    from skyfacet.formats.ms import CorrectionReport
     from skyfacet.formats.sorting import ChunkedFile
     from skyfacet.science.calibration.gain_table import GainTable
 
@@ -295,7 +297,11 @@ class Client(Jobs):
         write_components(path, info.geometry, info.pointing, pieces, reference)
 
     def export_to_ms(
-        self, run: str, paths: str | Path | Sequence[str | Path], progress: Progress | None = None
+        self,
+        run: str,
+        paths: str | Path | Sequence[str | Path],
+        progress: Progress | None = None,
+        column: str = "MODEL_DATA",
     ) -> None:
         """Write a complete predict run to MODEL_DATA of Measurement Sets that were ingested.
 
@@ -314,7 +320,100 @@ class Client(Jobs):
         chunks = reporting(all_predicted(self, run, indices), total, progress)
         for path, own in targets.items():
             predicted = ((each.sampling, each.visibilities) for each in islice(chunks, len(own)))
-            write_model_column(path, predicted)
+            write_model_column(path, predicted, column)
+
+    def export_corrected(
+        self,
+        run: str,
+        paths: str | Path | Sequence[str | Path],
+        column: str = "CORRECTED_DATA",
+        *,
+        residual: bool = False,
+        scale_weights: bool = True,
+        peel: bool = True,
+        product: str | None = None,
+        ensure_workers: Callable[[], None] = lambda: None,
+    ) -> dict[Path, CorrectionReport]:
+        """Write a complete run's corrected visibilities to Measurement Sets that it read.
+
+        Each set's data, weights and flags change together or not at all. See docs/formats.md.
+
+        Args:
+            run: that solved for gains or applied them, or with `residual`, that has a model.
+            paths: any of the files of its observations.
+            column: to write.
+            residual: subtract the run's model too, for which a predict is run and then deleted.
+            scale_weights: multiply the weights by the squares of the gains' amplitudes.
+            peel: remove the errors of sources that have gains of their own, as imaging does.
+            product: which of the run's tables of gains, if not its last.
+            ensure_workers: is called before that predict and while it runs, to start a cluster.
+        """
+        from skyfacet.client import corrected
+        from skyfacet.client.results import all_predicted
+        from skyfacet.formats.ms import write_corrected_column
+
+        status = self.status(run)
+        if status.state != "complete":
+            raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
+        solved = corrected.gains_run_of(status)
+        calibrated = bool(solved) or status.kind == "selfcal"
+        if not (calibrated or residual):
+            raise BadInputError(
+                f"Run {run} has no gains to correct the data by: give -o IMAGE.fits for its "
+                "image, or --residual for the data minus its model."
+            )
+        model = corrected.model_of(status) if residual else None
+        names = corrected.observations_of(status)
+        for name in names if residual else ():
+            self.require_stokes_i(name)
+        targets = corrected.destinations(self, names, _as_list(paths), column, calibrated)
+        gains = solved and (self.gain_table(solved, product), self.gains_info(solved, product))
+        centre, reports = status.provenance.settings["selection"]["centre"] if model else None, {}
+        with ExitStack() as stack:
+            predicts = dict[str, str]()
+            for target in targets:
+                correction, predicted, name = target.correction, None, target.observation
+                if gains:
+                    correction = corrected.with_gains(
+                        self, target, gains[0], gains[1].direction, peel
+                    )
+                elif calibrated:
+                    correction = replace(correction, gains=corrected.gains_of_one)
+                if model:
+                    if name not in predicts:
+                        ensure_workers()
+                        predicts[name] = self.predict(name, model, centre=centre).id
+                        stack.callback(self._discard, predicts[name])
+                        self.wait(predicts[name], watch=lambda _: ensure_workers())
+                    chunks = all_predicted(self, predicts[name], target.chunks)
+                    predicted = ((each.sampling, each.visibilities) for each in chunks)
+                correction = replace(correction, scale_weights=scale_weights)
+                reports[target.path] = write_corrected_column(target.path, correction, predicted)
+        return reports
+
+    def export_gains(self, run: str, path: str | Path, product: str | None = None) -> list[Path]:
+        """Write a run's gains as an H5parm if the path ends in .h5, and otherwise as Zarr.
+
+        An H5parm that has directions gets a file of DS9 regions beside it. Returns what it wrote.
+        """
+        from skyfacet.formats.output import gains_format
+
+        path = Path(path)
+        if gains_format(path) == "zarr":
+            from skyfacet.formats.gains import write_gains
+
+            write_gains(path, self.gains(run, product))
+            return [path]
+        from skyfacet.client.results import export_h5parm
+
+        return export_h5parm(self, run, product, path)
+
+    def _discard(self, run: str) -> None:
+        """Cancel and delete a run that was only a means to an end, if the service allows."""
+        with suppress(SkyfacetError):
+            self.cancel(run)
+        with suppress(SkyfacetError):
+            self.delete_run(run)
 
     def require_stokes_i(self, name: str) -> None:
         """Refuse an observation whose prediction cannot be written to a Measurement Set."""

@@ -232,6 +232,7 @@ def open_files(
     field: int | str | None = None,
     stokes: str = "I",
     processes: int | None = None,
+    gains: str | Path | None = None,
 ) -> list[ChunkedFile]:
     """Check files and decide their chunks, several files at once if they are many.
 
@@ -241,13 +242,14 @@ def open_files(
         field: its number or name; needed if a file has several.
         stokes: the parameters to make, such as "IQUV".
         processes: at most. By default, as many as suit the machine.
+        gains: an H5parm, by which the data are corrected as they are read.
     """
     from skyfacet.formats.recordings import open_chunked_file
 
     if not sources:
         raise BadInputError("Give at least one Measurement Set.")
     paths = [each for each in sources if isinstance(each, str | Path)]
-    open_one = partial(open_chunked_file, column=column, field=field, stokes=stokes)
+    open_one = partial(open_chunked_file, column=column, field=field, stokes=stokes, gains=gains)
     if len(paths) < _MIN_FILES_FOR_POOL:
         opened = iter(list(map(open_one, paths)))
     else:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from pydantic import ValidationError
@@ -22,8 +23,9 @@ from skyfacet.api.schemas import (
     RunStatus,
 )
 from skyfacet.client.api import Api, new_id
+from skyfacet.data.contents import band_centre_and_width
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Direction, ImageGeometry, Stokes, stokes_in, stokes_name
+from skyfacet.data.sky import Direction, ImageGeometry, Pointing, Stokes, stokes_in, stokes_name
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -39,7 +41,7 @@ from skyfacet.science.suggestion import ImageSuggestion, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
 
 if TYPE_CHECKING:
-    from skyfacet.client.models import Model
+    from skyfacet.client.models import AnyModel, Model
     from skyfacet.client.parallel import Progress
 
 
@@ -110,10 +112,10 @@ class Jobs(Api):
         stokes: str | None = None,
         weighting: Weighting = NATURAL,
         psf: bool = False,
-        subtract: Model | str | None = None,
+        subtract: AnyModel | None = None,
         gains: str | None = None,
         cleaning: Cleaning | None = None,
-        mask: Model | str | None = None,
+        mask: AnyModel | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that makes the dirty image, and return without waiting for it.
@@ -126,7 +128,9 @@ class Jobs(Api):
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
-        with self._model_uploader(name, options, progress, image, selection.centre) as stored:
+        with self._model_uploader(
+            [name, *combined], options, progress, image, selection.centre
+        ) as stored:
             new = NewInvert(
                 owner=self.owner,
                 observation=name,
@@ -155,7 +159,7 @@ class Jobs(Api):
         cleaning: Cleaning = FINAL_CLEANING,
         selection: Selection = EVERYTHING,
         weighting: Weighting = NATURAL,
-        mask: Model | str | None = None,
+        mask: AnyModel | None = None,
         parent: Parent | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
@@ -166,7 +170,9 @@ class Jobs(Api):
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names))
         defaults = default_cycles(done=parent.cycle if parent else 0)
-        with self._model_uploader(name, options, progress, image, selection.centre) as stored:
+        with self._model_uploader(
+            [name, *combined], options, progress, image, selection.centre
+        ) as stored:
             new = NewSelfcal(
                 owner=self.owner,
                 observation=name,
@@ -200,7 +206,7 @@ class Jobs(Api):
     def predict(
         self,
         name: str,
-        model: Model | str,
+        model: AnyModel,
         options: RunOptions | None = None,
         progress: Progress | None = None,
         *,
@@ -212,7 +218,7 @@ class Jobs(Api):
         are always for the observation's own phase centre.
         """
         options = options or RunOptions()
-        with self._model_uploader(name, options, progress, None, centre) as stored:
+        with self._model_uploader([name], options, progress, None, centre) as stored:
             new = NewPredict(
                 owner=self.owner,
                 observation=name,
@@ -225,7 +231,7 @@ class Jobs(Api):
     def solve(
         self,
         name: str,
-        model: Model | str,
+        model: AnyModel,
         calibration: Calibration | None = None,
         options: RunOptions | None = None,
         *,
@@ -244,7 +250,7 @@ class Jobs(Api):
         `outliers` is the threshold for rejecting residuals: 3.6 medians is usual, and 0 keeps all.
         """
         options = options or RunOptions()
-        with self._model_uploader(name, options, progress, None, selection.centre) as stored:
+        with self._model_uploader([name], options, progress, None, selection.centre) as stored:
             new = NewSolve(
                 owner=self.owner,
                 observation=name,
@@ -306,12 +312,12 @@ class Jobs(Api):
     @contextmanager
     def _model_uploader(
         self,
-        name: str,
+        names: Sequence[str],
         options: RunOptions,
         progress: Progress | None,
         image: ImageGeometry | None,
         centre: Direction | None,
-    ) -> Iterator[Callable[[Model | str], str]]:
+    ) -> Iterator[Callable[[AnyModel], str]]:
         """Yield a function that uploads a model and returns its id.
 
         The model must have the pixels of `image`, if that is given.
@@ -320,12 +326,21 @@ class Jobs(Api):
         """
         sent = []
 
-        def stored(model: Model | str) -> str:
+        def stored(model: AnyModel) -> str:
             if isinstance(model, str):
                 return model
+            from skyfacet.client.models import SourceList  # which loads NumPy
+
+            if isinstance(model, SourceList):
+                found = self.find(names)
+                model = model.drawn(
+                    _whole_band([each.pointing for each in found]).at(centre),
+                    image,
+                    lambda: max(self.extent(each.name).longest for each in found),
+                )
             if image:
                 image.require_pixels_of(model.geometry)
-            sent.append(self._upload(name, model, options, progress, centre))
+            sent.append(self._upload(names[0], model, options, progress, centre))
             return sent[-1]
 
         try:
@@ -366,3 +381,9 @@ class Jobs(Api):
         except UnavailableError as error:
             sentence = f"{str(error).rstrip('.')} (if the run was queued after all, it is {id})."
             raise type(error)(sentence, error.retry_after) from error
+
+
+def _whole_band(pointings: Sequence[Pointing]) -> Pointing:
+    """Return the first of some observations' pointings, with a band that covers all of theirs."""
+    middle, width = band_centre_and_width((each.frequency, each.bandwidth) for each in pointings)
+    return replace(pointings[0], frequency=middle, bandwidth=width)

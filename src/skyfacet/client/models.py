@@ -1,7 +1,9 @@
 """Uploading a model a tile at a time, so that neither end holds it, and empty sky costs nothing."""
 
+import glob
 import math
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, product
@@ -23,7 +25,8 @@ from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:
-    from skyfacet.formats.fits import Role
+    from skyfacet.formats.fits import FitsModel, Role
+    from skyfacet.formats.source_lists import ListedSource
 
 _TILES_AT_ONCE = 4
 
@@ -75,16 +78,84 @@ class Model:
         from skyfacet.formats.fits import FitsModel
 
         fits = FitsModel(path, role)
+        if fits.frequencies[1:]:
+            return cls.from_sub_bands([fits])
         return cls(fits.geometry, fits.read, fits.dtype, fits.check_pointing)
 
+    @classmethod
+    def from_sub_bands(cls, files: Sequence["str | Path | FitsModel"]) -> Self:
+        """Make a model with a spectrum, by fitting a polynomial to planes at several frequencies.
 
-def model_named(name: str | Path, role: "Role" = "model") -> Model | str:
-    """Open the model in a FITS file, or return the name itself if it can be a run's or
-    model's id.
+        Warns if they do not lie on one.
+        """
+        from skyfacet.formats.cubes import EXACT, SpectralModel
+        from skyfacet.formats.fits import FitsModel
+
+        cube = SpectralModel([f if isinstance(f, FitsModel) else FitsModel(f) for f in files])
+        if cube.misfit > EXACT:
+            print(
+                f"The model's planes are smoothed by a polynomial of {cube.terms.count} terms in "
+                f"frequency, which changes its pixels by {100 * cube.misfit:.2g}%.",
+                file=sys.stderr,
+            )
+        return cls(cube.geometry, cube.read, "float64", cube.check_pointing, cube.terms)
+
+
+@dataclass(frozen=True)
+class SourceList:
+    """Points and Gaussians, which become a `Model` once the data and the image are known."""
+
+    sources: Sequence["ListedSource"]
+
+    @classmethod
+    def from_text(cls, path: str | Path) -> Self:
+        """Read a list in the format of WSClean, DP3 and BBS."""
+        from skyfacet.formats.source_lists import read_source_list
+
+        return cls(read_source_list(Path(path)))
+
+    def drawn(
+        self, pointing: Pointing, image: ImageGeometry | None, longest: Callable[[], float]
+    ) -> Model:
+        """Draw the sources on an image, or else on one that suits them and the data.
+
+        `longest` gives the length of the data's longest baseline, in wavelengths.
+        """
+        from skyfacet.formats.rendering import DrawnSources, geometry_for
+
+        geometry = image or geometry_for(self.sources, pointing, longest())
+        drawing = DrawnSources(self.sources, geometry, pointing)
+        return Model(geometry, drawing.read, "float64", terms=drawing.terms)
+
+
+AnyModel = Model | SourceList | str
+"""A model to upload, or the id of a complete run or of an earlier upload."""
+
+
+def model_named(name: str | Path, role: "Role" = "model") -> AnyModel:
+    """Open the model that a user names, or return the name itself if it can be an id.
+
+    It may be a FITS image or cube, a source list, or WSClean's sub-bands by pattern or prefix.
     """
-    if isinstance(name, str) and name.replace("-", "").isalnum() and not Path(name).exists():
-        return name
+    from skyfacet.formats.source_lists import is_source_list
+
+    if role == "model" and is_source_list(Path(name)):
+        return SourceList.from_text(name)
+    if not Path(name).exists():
+        if role == "model" and (files := _sub_band_files(str(name))):
+            return Model.from_sub_bands(files) if files[1:] else Model.from_fits(files[0])
+        if isinstance(name, str) and name.replace("-", "").isalnum():
+            return name
     return Model.from_fits(name, role)
+
+
+def _sub_band_files(name: str) -> list[str]:
+    """List the files of a pattern such as 'sky-*-model.fits', or of WSClean's `-name` prefix.
+
+    WSClean's mean over the band, whose name has MFS, is left out.
+    """
+    pattern = name if glob.has_magic(name) else f"{name}-[0-9][0-9][0-9][0-9]-model.fits"
+    return sorted(each for each in glob.glob(pattern) if "-MFS-" not in Path(each).name)  # noqa: PTH207
 
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:

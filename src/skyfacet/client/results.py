@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 from itertools import product
@@ -16,7 +17,7 @@ from skyfacet.api.schemas import GainsInfo
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
-from skyfacet.errors import BadInputError, DamagedError
+from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece, image_format
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
@@ -180,6 +181,24 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
     }
     attributes |= api.status(run).provenance.model_dump()
     return gain_dataset(*fetch_gain_table(api, run, info).sampled(), attributes)
+
+
+def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[Path]:
+    """Write a run's gains as an H5parm, and their directions as regions. Return the files."""
+    from skyfacet.formats.h5parm import write_h5parm, write_regions
+
+    info, settings = api.gains_info(run, product), api.status(run).provenance.settings
+    table, channels = fetch_gain_table(api, run, info), list[float]()
+    for name in settings["observation"], *settings.get("combined", ()):
+        with suppress(NotFoundError):  # the gains outlive their observation
+            channels += [each for own in api.contents(name).windows for each in own.frequencies]
+    write_h5parm(path, table, info.direction, np.array(channels or table.frequencies))
+    if not table.directions:
+        return [path]
+    image, farthest = settings.get("image"), max(max(abs(d.l), abs(d.m)) for d in table.directions)
+    reach = 0.51 * image["size"] * image["pixel"] if image else min(1.2 * farthest, 0.7)
+    write_regions(regions := path.with_suffix(".reg"), table, info.direction, reach)
+    return [path, regions]
 
 
 def fetch_sources(api: Api, run: str) -> "QTable":

@@ -29,6 +29,23 @@ def direction_cosines(
     return np.array([l, m, -2 * np.sin(north / 2) ** 2 - curve * math.cos(centre[1])])
 
 
+def direction_at(l: float, m: float, centre: Direction) -> Direction:
+    """Return the right ascension and declination of the direction (l, m) about a phase centre.
+
+    The right ascension is within half a turn of the centre's. WSClean needs that of an H5parm,
+    since it finds a facet's nearest direction by plain differences.
+    """
+    x, y, z = np.array([l, m, math.sqrt(max(1 - l * l - m * m, 0))]) @ _uvw_axes(centre)
+    east = math.remainder(math.atan2(y, x) - centre[0], math.tau)
+    return centre[0] + east, math.atan2(z, math.hypot(x, y))
+
+
+def north_at(direction: Direction, centre: Direction) -> float:
+    """Return where north points at some direction, as an angle from m through l about a centre."""
+    l, m, _ = _uvw_axes(centre) @ _uvw_axes(direction)[1]
+    return math.atan2(l, m)
+
+
 @dataclass(frozen=True)
 class PhaseShift:
     """A move of the phase centre, as DP3's phaseshift step and WSClean's chgcentre make it.

@@ -16,6 +16,7 @@ from astropy.io import fits
 from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
+from skyfacet.data.quantities import frequency
 from skyfacet.data.sky import STOKES, ImageGeometry, Pointing, direction_text, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
@@ -127,6 +128,8 @@ def write_image(
 class FitsModel:
     """A model image whose header and pixels have all been checked. It is read in Jy/pixel.
 
+    A cube has one plane for each of its `frequencies`, and is read as [plane, y, x].
+
     A mask is read in the same way, but may have any unit, and serves for any Stokes parameter.
     """
 
@@ -142,6 +145,7 @@ class FitsModel:
             )
             self._centre = np.radians(axes.values[:2]).tolist()
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
+            self._planes, self.frequencies = self._find_planes(hdu, axes)
             self._check_pixels()
 
     def check_pointing(self, pointing: Pointing) -> None:
@@ -166,8 +170,8 @@ class FitsModel:
 
     def _read_pixels(self, y: slice, x: slice) -> NDArray[np.floating]:
         with self._open() as hdu:
-            plane = (0,) * (len(hdu.shape) - 2)
-            pixels = np.asarray(hdu.section[(*plane, y, x)], self.dtype)
+            planes = [np.asarray(hdu.section[(*each, y, x)], self.dtype) for each in self._planes]
+        pixels = np.array(planes) if planes[1:] else planes[0]
         return pixels if self._janskys == 1 else pixels * self._janskys
 
     @contextmanager
@@ -187,12 +191,22 @@ class FitsModel:
     def _width_and_height(self, shape: tuple[int, ...]) -> tuple[int, int]:
         if len(shape) < 2:
             raise self._refusal("has no image in its first HDU", "give a plain FITS image")
-        *planes, height, width = shape
-        if math.prod(planes) != 1:
-            raise self._refusal(
-                f"has {math.prod(planes)} planes", "give one Stokes parameter at one frequency"
-            )
-        return width, height
+        return shape[-1], shape[-2]
+
+    def _find_planes(
+        self, hdu: fits.PrimaryHDU, axes: Axes
+    ) -> tuple[list[tuple[int, ...]], list[float]]:
+        """Return the index of each plane, and their frequencies in Hz if the header gives any."""
+        planes, axis = list(np.ndindex(hdu.shape[:-2])), axes.frequency_axis
+        channels = hdu.header.get(f"NAXIS{axis + 1}", 1) if axis else 1
+        if len(planes) != (channels if self._role == "model" else 1):
+            wanted = "along an axis FREQ" if self._role == "model" else "at one frequency"
+            raise self._refusal(f"has {len(planes)} planes", f"give one Stokes parameter {wanted}")
+        if not axis:
+            return planes, []
+        values = axes.first_pixel[axis] + axes.matrix[axis, axis] * np.arange(channels)
+        hertz = frequency.spellings.get(str(hdu.header.get(f"CUNIT{axis + 1}", "")).strip(), 1.0)
+        return planes, (values * hertz).tolist()
 
     def _pixel_scale(self, axes: Axes, sides: tuple[int, int]) -> float:
         if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:
@@ -245,11 +259,11 @@ class FitsModel:
 
     def _check_pixels(self) -> None:
         height, width = self.geometry.sides
-        step = max(1, _PIXELS_PER_READ // width)
+        step = max(1, _PIXELS_PER_READ // (width * len(self._planes)))
         for top in range(0, height, step):
             finite = np.isfinite(self._read_pixels(slice(top, top + step), slice(None)))
             if not finite.all():
-                y, x = np.unravel_index(finite.argmin(), finite.shape)
+                y, x = np.unravel_index(finite.argmin(), finite.shape)[-2:]
                 raise self._refusal(
                     f"has NaN or infinite pixels, the first at x = {x}, y = {top + y}",
                     "set them to 0",

@@ -56,6 +56,11 @@ class Axes:
         )
 
     @property
+    def frequency_axis(self) -> int | None:
+        """The place among the axes of the one that is linear in frequency, if there is one."""
+        return next((place for place, kind in enumerate(self.types) if kind == "FREQ"), None)
+
+    @property
     def first_pixel(self) -> NDArray[np.float64]:
         """The world coordinates of the image's first pixel, along the axes that are linear."""
         return self.values + self.matrix @ (1 - self.pixels)

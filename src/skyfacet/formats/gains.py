@@ -1,4 +1,4 @@
-"""A table of gains as an xarray dataset, as a Zarr group, as an H5parm and as a picture."""
+"""A table of gains as an xarray dataset, as a Zarr group and as a picture."""
 
 import warnings
 from pathlib import Path
@@ -8,7 +8,7 @@ import numpy as np
 import xarray
 from numpy.typing import NDArray
 
-from skyfacet.formats.output import atomic_output, gains_format, plot_format
+from skyfacet.formats.output import atomic_output, plot_format
 from skyfacet.science.calibration import Flag, SolutionIntervals
 
 _MJD_ZERO = np.datetime64("1858-11-17", "us")
@@ -46,51 +46,11 @@ def gain_dataset(
 
 
 def write_gains(path: str | Path, gains: xarray.Dataset) -> None:
-    """Write gains as an H5parm if the path ends in .h5, and otherwise as a Zarr group."""
-    if gains_format(path) == "h5parm":
-        _write_h5parm(path, gains)
-        return
+    """Write gains as a Zarr group."""
     # xarray looks for consolidated metadata, which zarr warns is an extension to v3.
     quietly = warnings.catch_warnings(action="ignore", category=UserWarning)
     with atomic_output(path, replace=False) as draft, quietly:
         gains.to_zarr(draft, zarr_format=3)
-
-
-def _write_h5parm(path: str | Path, gains: xarray.Dataset) -> None:
-    """Write gains as an H5parm, LOFAR's format, which DP3, WSClean and losoto read.
-
-    A flagged gain has weight 0.
-
-    An observation does not keep its antennas' positions, so those are 0.
-    """
-    import h5py
-
-    names = np.char.encode(gains.antenna.to_numpy().astype(str), "utf-8")
-    antennas = np.zeros(
-        len(names), [("name", f"S{max(16, names.itemsize)}"), ("position", "f4", 3)]
-    )
-    antennas["name"] = names
-    sources = np.array(
-        [(b"POINTING", gains.attrs["direction"])], [("name", "S128"), ("dir", "f4", 2)]
-    )
-    axes = {
-        "time": (gains.time.to_numpy() - _MJD_ZERO) / np.timedelta64(1, "s"),
-        "freq": gains.frequency.to_numpy(),
-        "ant": antennas["name"],
-        "dir": sources["name"],
-    }
-    values = gains.gain.transpose(*_AXES).to_numpy()[..., None].astype(np.complex128)
-    weights = (gains.flag.transpose(*_AXES).to_numpy() == Flag.GOOD)[..., None].astype(np.float16)
-    with atomic_output(path, replace=True) as draft, h5py.File(draft, "w") as file:
-        solutions = file.create_group("sol000")
-        solutions.attrs["h5parm_version"] = np.bytes_("1.0")
-        solutions["antenna"], solutions["source"] = antennas, sources
-        for kind, part in (("amplitude", np.abs(values)), ("phase", np.angle(values))):
-            table = solutions.create_group(f"{kind}000")
-            table.attrs["TITLE"] = np.bytes_(kind)
-            table.update(axes | {"val": part, "weight": weights})
-            for name in ("val", "weight"):
-                table[name].attrs["AXES"] = np.bytes_(",".join(axes))
 
 
 def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:

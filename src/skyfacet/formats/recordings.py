@@ -6,27 +6,42 @@ Each is slow to import.
 from contextlib import suppress
 from pathlib import Path
 
+from skyfacet.formats.archive import VisibilityReader
 from skyfacet.formats.sorting import ChunkedFile
 
 
 def open_chunked_file(
-    path: str | Path, column: str = "DATA", field: int | str | None = None, stokes: str = "I"
+    path: str | Path,
+    column: str = "DATA",
+    field: int | str | None = None,
+    stokes: str = "I",
+    gains: str | Path | None = None,
 ) -> ChunkedFile:
     """Open a Measurement Set, an MSv4 in Zarr or a UVFITS file, to be read as chunks.
 
     `field` is a number or a name, and is needed if there are several. `stokes` is such as "IQUV".
+    `gains` is an H5parm by which the data are corrected as they are read.
     """
-    if any(Path(path, name).is_file() for name in ("zarr.json", ".zgroup")):
+    reader = _reader(Path(path).absolute(), column, field)
+    if gains:
+        from skyfacet.formats.applying import WithGains
+
+        reader = WithGains(reader, gains)
+    return ChunkedFile(reader, stokes)
+
+
+def _reader(path: Path, column: str, field: int | str | None) -> VisibilityReader:
+    if any((path / name).is_file() for name in ("zarr.json", ".zgroup")):
         from skyfacet.formats.msv4 import ProcessingSet
 
-        return ChunkedFile(ProcessingSet(Path(path).absolute(), column, field), stokes)
-    if Path(path).is_file() and _begins_as_fits(Path(path)):
+        return ProcessingSet(path, column, field)
+    if path.is_file() and _begins_as_fits(path):
         from skyfacet.formats.uvfits import UvFits
 
-        return ChunkedFile(UvFits(Path(path).absolute(), column, field), stokes)
-    from skyfacet.formats.ms import MeasurementSet
+        return UvFits(path, column, field)
+    from skyfacet.formats.ms.reading import MainTable
 
-    return MeasurementSet(path, column, field, stokes)
+    return MainTable(path, column, field)
 
 
 def _begins_as_fits(path: Path) -> bool:

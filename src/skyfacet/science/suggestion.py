@@ -32,6 +32,7 @@ class ImagingLimits:
     channel_width: float  # the greatest, as a share of its frequency; 0 if it is not known
     dish: float  # the smallest diameter, in metres; 0 if it is not known
     visibilities: int = 0
+    longest: float = 0.0  # a bound on |(u, v, w)|, with flagged samples too, unless they are wild
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from skyfacet.api.schemas import ObservationInfo
 from skyfacet.client import Client, display, wording
 from skyfacet.client import cycles as cycling
 from skyfacet.client.ingest import open_files
-from skyfacet.client.models import Model, model_named
+from skyfacet.client.models import AnyModel, Model, SourceList, model_named
 from skyfacet.client.notebook.runs import Run
 from skyfacet.client.options import (
     AnyCleaning,
@@ -25,8 +25,8 @@ from skyfacet.data.quantities import Written
 from skyfacet.formats.fits import Role
 from skyfacet.science.suggestion import ImageSuggestion
 
-Sky: TypeAlias = Run | Model | Path | str
-"""A model of the sky: a complete run or its id, a `Model`, or the path of a FITS file."""
+Sky: TypeAlias = Run | Model | SourceList | Path | str
+"""A model of the sky: a complete run or its id, a `Model`, a `SourceList`, or a file of either."""
 
 
 class Cluster:
@@ -60,9 +60,14 @@ class Cluster:
         column: str = "DATA",
         field: str | None = None,
         stokes: str = "I",
+        gains: str | Path | None = None,
     ) -> ObservationInfo:
-        """Send one or more Measurement Sets or MSv4s, and wait. If interrupted, call it again."""
-        files = open_files([path] if isinstance(path, str | Path) else path, column, field, stokes)
+        """Send one or more Measurement Sets or MSv4s, and wait. If interrupted, call it again.
+
+        `gains` is an H5parm, by which the data are corrected first.
+        """
+        paths = [path] if isinstance(path, str | Path) else path
+        files = open_files(paths, column, field, stokes, gains=gains)
         with display.progress_bar("Ingesting") as update:
             return self.client.ingest(files, name, progress=update)
 
@@ -189,7 +194,7 @@ class Cluster:
         return [Run(self.client, each.id) for each in self.client.runs(recent=True)]
 
 
-def _model(sky: Sky, role: Role = "model") -> Model | str:
+def _model(sky: Sky, role: Role = "model") -> AnyModel:
     if isinstance(sky, Run):
         return sky.id
-    return sky if isinstance(sky, Model) else model_named(sky, role)
+    return sky if isinstance(sky, Model | SourceList) else model_named(sky, role)

@@ -66,7 +66,33 @@ class Run:
         """
         return self.client.gains(self.id, product)
 
-    def to_ms(self, path: str | Path | list[str | Path]) -> None:
-        """Write a prediction to MODEL_DATA of one or more Measurement Sets that were ingested."""
-        with display.progress_bar("Writing MODEL_DATA") as update:
-            self.client.export_to_ms(self.id, path, update)
+    def write_gains(self, path: str | Path, product: str | None = None) -> None:
+        """Write the run's gains as an H5parm if the path ends in .h5, and otherwise as Zarr."""
+        self.client.export_gains(self.id, path, product)
+
+    def to_ms(
+        self,
+        path: str | Path | list[str | Path],
+        column: str | None = None,
+        *,
+        residual: bool = False,
+        scale_weights: bool = True,
+        peel: bool = True,
+    ) -> None:
+        """Write the run's visibilities to one or more Measurement Sets that were ingested.
+
+        A prediction goes to MODEL_DATA, unless a `column` is named. Any other run writes
+        CORRECTED_DATA, with the weights and flags to match: see `Client.export_corrected`.
+        """
+        if self.status().kind == "predict":
+            with display.progress_bar(f"Writing {column or 'MODEL_DATA'}") as update:
+                self.client.export_to_ms(self.id, path, update, column or "MODEL_DATA")
+            return
+        self.client.export_corrected(
+            self.id,
+            path,
+            column or "CORRECTED_DATA",
+            residual=residual,
+            scale_weights=scale_weights,
+            peel=peel,
+        )

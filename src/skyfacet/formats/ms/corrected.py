@@ -52,6 +52,8 @@ class Correction:
             and which data column the gains belong to.
         stokes: The Stokes parameter of that chunk.
         gains: The corrections, or None if a model is only to be subtracted.
+        peeling: Gives the [row, channel] visibilities to add to the parallel hands, which take
+            away the errors of sources that have gains of their own.
         scale_weights: Whether the weights follow the gains' amplitudes.
     """
 
@@ -59,6 +61,7 @@ class Correction:
     ingested: Chunk
     stokes: Stokes = "I"
     gains: Corrections | None = None
+    peeling: Callable[[Sampling], NDArray[np.complex64]] | None = None
     scale_weights: bool = True
 
 
@@ -71,10 +74,10 @@ class CorrectionReport:
     flagged: int = 0  # of those
 
 
-def check_correction(path: str | Path, correction: Correction) -> None:
+def check_correction(path: str | Path, correction: Correction, with_gains: bool) -> None:
     """Raise, before any work is done, if this cannot be written to the Measurement Set."""
     with open_for_swap(Path(path)) as main:
-        _source_column(main, TargetMeasurementSet(main, correction.column), correction)
+        _source_column(main, TargetMeasurementSet(main, correction.column), correction, with_gains)
 
 
 def write_corrected_column(
@@ -87,7 +90,7 @@ def write_corrected_column(
     """
     with open_for_swap(Path(path)) as main:
         target = TargetMeasurementSet(main, correction.column)
-        source = _source_column(main, target, correction)
+        source = _source_column(main, target, correction, bool(correction.gains))
         columns: dict[str, str | None] = {correction.column: None}
         if correction.gains:
             first = GAIN_FLAG not in main.colnames()
@@ -104,7 +107,9 @@ def write_corrected_column(
         return writer.report
 
 
-def _source_column(main: Table, target: TargetMeasurementSet, correction: Correction) -> str:
+def _source_column(
+    main: Table, target: TargetMeasurementSet, correction: Correction, with_gains: bool
+) -> str:
     """Find the column that was ingested, by comparing the samples of one chunk with each."""
     chunk, name = correction.ingested, main.name()
     target.check(chunk.sampling)
@@ -120,9 +125,9 @@ def _source_column(main: Table, target: TargetMeasurementSet, correction: Correc
     if source == correction.column:
         raise BadInputError(
             f"{source} of {name} is the column that was ingested, and would be lost: "
-            "name another with --column."
+            "name another with --to-column."
         )
-    if correction.gains and is_corrected(main, source):
+    if with_gains and is_corrected(main, source):
         original = main.getcolkeywords(source)[CORRECTED_FROM]
         raise BadInputError(
             f"{source} of {name} has been corrected already, and its weights would be scaled "
@@ -181,8 +186,8 @@ class _Writer:
             if batch.ours.any():
                 own = self._corrected(batch.rows[batch.ours], setup)
                 if batch.model is not None:
-                    for hand in set(setup.hands("I")[:2]):
-                        own[self._correction.column][..., hand] -= batch.model[batch.ours]
+                    model = batch.model[batch.ours, :, None]
+                    own[self._correction.column][..., _parallel_hands(setup)] -= model
                 for name in cells:
                     cells[name][batch.ours] = own[name]
                 cells = cells or own
@@ -208,7 +213,8 @@ class _Writer:
         labels, frequencies = read_labels(self._main, rows), np.array(setup.window.frequencies)
         uvw = np.nan_to_num(self._target.frame.uvw(view.getcol("UVW")))
         where = 0, setup.window.number, labels["time"], labels["antennas"]
-        factors = correction.gains(Sampling(uvw, frequencies, rows, *where))[..., None]
+        sampling = Sampling(uvw, frequencies, rows, *where)
+        factors = correction.gains(sampling)[..., None]
         lacking = factors == 0
         factors = np.where(lacking, 1, factors)
         weights = _read_weights(view, self._originals.spectrum, data.shape)
@@ -218,10 +224,16 @@ class _Writer:
             data *= factors
             if correction.scale_weights:
                 weights /= factors.real**2 + factors.imag**2
+        if correction.peeling:
+            data[..., _parallel_hands(setup)] += correction.peeling(sampling)[..., None]
         counted = ~labels["excluded"]
         self.report.usable += int(np.count_nonzero(~flags[counted]))
         self.report.flagged += int(np.count_nonzero(added[counted]))
         return {correction.column: data, _WEIGHTS: weights, "FLAG": flags | added, GAIN_FLAG: added}
+
+
+def _parallel_hands(setup: SpectralSetup) -> list[int]:
+    return sorted(set(setup.hands("I")[:2]))
 
 
 def _read(view: Table, columns: Iterable[str], out: NDArray) -> NDArray:

@@ -53,10 +53,10 @@ class MeasurementSet(ChunkedFile):
         field: int | str | None = None,
         stokes: str = "I",
     ) -> None:
-        super().__init__(_MainTable(Path(path).absolute(), column, field), stokes)
+        super().__init__(MainTable(Path(path).absolute(), column, field), stokes)
 
 
-class _MainTable(VisibilityReader):
+class MainTable(VisibilityReader):
     """The reader of a Measurement Set's main table, whose setups are keyed by DATA_DESC_ID."""
 
     probe_runs = 64

@@ -15,6 +15,7 @@ from skyfacet.service.context import Context, Shared
 from skyfacet.state.sources import WholeSource
 
 MAX_READS = 32
+_WILD = 4  # times the reach in u and v
 
 router = APIRouter(prefix="/observations", tags=["observations"])
 
@@ -33,13 +34,16 @@ def _measure(context: Context, name: str) -> ImagingLimits:
     observation = context.observations.get(name)
     source = context.source(observation)
     reach, count = _longest_baseline(source), observation.accepted.visibilities
+    longest = min(max(map(_longest_corner, source.footprint_pages())), _WILD * reach)
     try:
         contents = source.contents
     except ConflictError:  # it was stored without them
-        return ImagingLimits(reach, 0.0, 0.0, 0.0, count)
+        return ImagingLimits(reach, 0.0, 0.0, 0.0, count, longest)
     channels = [channel for window in contents.windows for channel in window.channels]
     widest = max(width / frequency for frequency, width in channels)
-    return ImagingLimits(reach, SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish, count)
+    return ImagingLimits(
+        reach, SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish, count, longest
+    )
 
 
 def _longest_baseline(source: WholeSource) -> float:
@@ -56,6 +60,11 @@ def _longest_baseline(source: WholeSource) -> float:
             return float(bounds[index])
         found = max(found, _longest_unflagged_baseline(source.chunk(index, visibilities=False)))
     return found
+
+
+def _longest_corner(footprints: np.ndarray) -> float:
+    corners = np.maximum(-footprints["low"], footprints["high"]).astype(float)
+    return float(np.linalg.norm(corners, axis=1).max(initial=0))
 
 
 def _baseline_bounds(summaries: np.ndarray) -> np.ndarray:

@@ -1,0 +1,135 @@
+"""Applying the gains of an H5parm to a file of visibilities, as it is read for an ingest.
+
+This is the last moment at which the two feeds can be given different gains, since the service
+holds only Stokes parameters.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.sky import STOKES, Stokes
+from skyfacet.errors import BadInputError
+from skyfacet.formats import frames
+from skyfacet.formats.archive import Field, Rows, VisibilityReader
+from skyfacet.formats.correlations import Samples, SpectralSetup
+from skyfacet.formats.h5parm import H5parm
+
+_PIECE_SAMPLES = 2**17
+
+
+class WithGains(VisibilityReader):
+    """A reader that divides each correlation of another reader by its two feeds' gains.
+
+    A sample with a flagged gain gets weight 0. Other weights stay as they are, as they do when a
+    run applies gains.
+    """
+
+    def __init__(self, file: VisibilityReader, gains: str | Path) -> None:
+        self._file, field = file, file.field()
+        self.path, self.column, self.probe_runs = file.path, file.column, file.probe_runs
+        self.has_corrected_data = file.has_corrected_data
+        self.setups, self.row_counts = file.setups, file.row_counts
+        centre = frames.to_j2000(field.direction, field.frame).direction
+        self._gains = H5parm(gains, field.antennas, centre)
+
+    def samples(
+        self,
+        setup: int,
+        rows: Rows,
+        excluded: NDArray[np.bool_],
+        stokes: Sequence[Stokes],
+        channels: slice,
+    ) -> list[Samples]:
+        """Correct each Stokes parameter by way of its partner, which has the same correlations.
+
+        For I = (XX + YY) / 2 that is Q = (XX - YY) / 2. If XX and YY are to be multiplied by a and
+        b, then I becomes I (a + b) / 2 + Q (a - b) / 2.
+        """
+        own, labels = self.setups[setup], self._file.labels(setup, rows)
+        partners = [self._partner(own, each) for each in stokes]
+        wanted = list(dict.fromkeys([*stokes, *partners]))
+        read = self._file.samples(setup, rows, excluded, wanted, channels)
+        given, frequencies = dict(zip(wanted, read, strict=True)), own.window.frequencies[channels]
+        out = [(given[each][0].copy(), given[each][1].copy()) for each in stokes]
+        step = max(1, _PIECE_SAMPLES // len(frequencies))
+        for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
+            for each, partner, (values, weights) in zip(stokes, partners, out, strict=True):
+                hands = own.hands(each)
+                a, b = (
+                    self._factors(labels[piece], np.array(frequencies), own.correlations[hand])
+                    for hand in (hands.first, hands.second)
+                )
+                other = given[partner][0][piece] * (hands.factor / own.hands(partner).factor)
+                good = (a != 0) & (b != 0)
+                values[piece] = (values[piece] * (a + b) + other * (a - b)) / 2 * good
+                weights[piece] *= good
+        return out
+
+    def _factors(
+        self, labels: NDArray[np.void], frequencies: NDArray[np.float64], correlation: str
+    ) -> NDArray[np.complex128]:
+        """Return 1 / (g_p conj(g_q)) for a correlation such as XY, or 0 where either is flagged."""
+        p, q = (
+            self._gains.gains(labels["time"], frequencies, labels["antennas"][:, end], feed)
+            for end, feed in ((0, correlation[0]), (1, correlation[-1]))
+        )
+        product = p * q.conj()
+        return np.divide(1, product, out=np.zeros_like(product), where=product != 0)
+
+    def _partner(self, setup: SpectralSetup, stokes: Stokes) -> Stokes:
+        if self._gains.is_scalar:
+            return stokes  # a and b are equal
+        for other in STOKES:
+            with suppress(BadInputError):  # the file need not have every parameter's correlations
+                if other != stokes and setup.hands(other)[:2] == setup.hands(stokes)[:2]:
+                    return other
+        raise BadInputError(
+            f"{self._gains.path} has a gain for each feed, but {self.path} holds Stokes "
+            "parameters: give data with the feeds' own correlations."
+        )
+
+    def field(self) -> Field:
+        return self._file.field()
+
+    def segments(self, setup: int) -> list[range]:
+        return self._file.segments(setup)
+
+    def rows(self, setup: int, span: range) -> Rows:
+        return self._file.rows(setup, span)
+
+    def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        return self._file.uvw(setup, rows)
+
+    def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        times = self._file.times(setup, rows)
+        self._gains.check_times(times.min(), times.max())
+        return times
+
+    def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
+        return self._file.labels(setup, rows)
+
+    def identity(self) -> str | None:
+        return self._file.identity()
+
+    def stamps(self) -> list[tuple[int, int]]:
+        return [*self._file.stamps(), self._gains.stamp]
+
+    def channels_read_together(self, setup: int) -> int:
+        return self._file.channels_read_together(setup)
+
+    def check_cells(self, setup: int, rows: Rows) -> None:
+        self._file.check_cells(setup, rows)
+
+    def check_unchanged(self) -> None:
+        self._file.check_unchanged()
+        self._gains.check_unchanged()
+
+    def least_read(self, setup: int) -> int:
+        return self._file.least_read(setup)
+
+    def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
+        return self._file.usable(setup, rows)

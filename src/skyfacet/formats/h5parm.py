@@ -1,0 +1,350 @@
+"""Gains as an H5parm, the format of DP3, WSClean and losoto, and their directions as DS9 regions.
+
+In both directions, data = g_p conj(g_q) sky. A reader takes the solution that is nearest in time
+and in frequency, and a solution of weight 0 is flagged.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.directions import direction_at
+from skyfacet.data.sky import Direction, separation
+from skyfacet.errors import BadInputError
+from skyfacet.formats.output import atomic_output
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.gain_table import ChainTable, GainTable
+
+MAX_GAINS = 2**27
+"""The most gains that are written by sampling every channel, at 20 bytes each."""
+
+_GAINS_AT_ONCE = 2**21
+_DAY = 86400.0
+_CENTRE = "POINTING"
+_RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
+_AXES = "time", "freq", "ant", "dir", "pol"
+_KINDS = {"amplitude", "phase", "tec", "clock"}
+_FEEDS = {"X": 0, "Y": 1, "R": 0, "L": 1}  # DP3 calls the two XX and YY, whichever they are
+
+Floats = NDArray[np.float64]
+
+
+def write_h5parm(path: str | Path, table: GainTable, centre: Direction, channels: Floats) -> None:
+    """Write a table of gains as the tables amplitude000 and phase000 of an H5parm.
+
+    The first direction is the phase centre's, and holds for the whole field. Each of the others
+    has the whole gain towards one source. Antennas' positions are not known, and are written as 0.
+
+    Args:
+        path: The file.
+        table: The gains.
+        centre: The phase centre that the table's directions refer to.
+        channels: The observation's frequencies in Hz, at which smooth gains are sampled.
+    """
+    directions = named_directions(table, centre)
+    names = np.char.encode(table.intervals.antennas, "utf-8")
+    antennas = np.zeros(
+        len(names), [("name", f"S{max(16, names.itemsize)}"), ("position", "f4", 3)]
+    )
+    antennas["name"] = names
+    sources = np.array(list(directions.items()), [("name", "S128"), ("dir", "f4", 2)])
+    times = _samples_of(table.intervals.times)
+    frequencies = _frequencies(table, channels, len(times) * len(names) * len(sources))
+    axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
+    shape = tuple(map(len, axes.values()))
+    with atomic_output(path, replace=True) as draft, h5py.File(draft, "w") as file:
+        solutions = file.create_group("sol000")
+        solutions.attrs["h5parm_version"] = np.bytes_("1.0")
+        solutions["antenna"], solutions["source"] = antennas, sources
+        for kind in ("amplitude", "phase"):
+            group = solutions.create_group(f"{kind}000")
+            group.attrs["TITLE"] = np.bytes_(kind)
+            group.update(axes)
+            for name, dtype in (("val", "f8"), ("weight", "f2")):
+                group.create_dataset(name, shape, dtype).attrs["AXES"] = np.bytes_(",".join(axes))
+        step = max(1, _GAINS_AT_ONCE // math.prod(shape[1:]))
+        for own in (slice(first, first + step) for first in range(0, len(times), step)):
+            places = [None, *range(len(table.directions))]
+            gains = np.stack([table.evaluate(times[own], frequencies, k) for k in places], axis=-1)
+            good = gains != 0
+            gains = np.where(good, gains, 1).astype(np.complex128)
+            for kind, values in (("amplitude", np.abs(gains)), ("phase", np.angle(gains))):
+                solutions[f"{kind}000/val"][own] = values
+                solutions[f"{kind}000/weight"][own] = good
+
+
+def named_directions(table: GainTable, centre: Direction) -> dict[str, Direction]:
+    """Return the J2000 directions of a table's H5parm, in order, by name."""
+    sources = {each.name: direction_at(each.l, each.m, centre) for each in table.directions}
+    return {_CENTRE: centre} | sources
+
+
+def _samples_of(spans: Sequence[Span]) -> Floats:
+    """Choose points along an axis, such that the nearest to any value lies in that value's span.
+
+    The middles will do if the spans are even. After a gap or a short span, both ends are needed.
+    """
+    ends = np.array(spans)
+    middles = ends.mean(axis=1)
+    borders = (middles[1:] + middles[:-1]) / 2
+    return (
+        middles if ((ends[:-1, 1] < borders) & (borders < ends[1:, 0])).all() else np.unique(ends)
+    )
+
+
+def _frequencies(table: GainTable, channels: Floats, gains_in_each: int) -> Floats:
+    """Choose the frequency axis: every channel for gains that vary smoothly, if there is room."""
+    if not isinstance(table, ChainTable):
+        return _samples_of(table.intervals.bands)
+    own = np.unique(channels[(table.band[0] <= channels) & (channels <= table.band[1])])
+    count = min(len(own), max(len(table.frequencies), MAX_GAINS // gains_in_each))
+    return np.array([part.mean() for part in np.array_split(own, count)])
+
+
+def write_regions(path: str | Path, table: GainTable, centre: Direction, reach: float) -> None:
+    """Write DS9 regions that divide a field among the directions of a table's H5parm.
+
+    Each direction has a named point, and a polygon around the part of the field that is nearer to
+    it than to any other. This is the form that WSClean's -facet-regions takes.
+
+    Args:
+        path: The text file.
+        table: The gains.
+        centre: The phase centre.
+        reach: Half the width of the square field, in direction cosines.
+    """
+    places = np.array([(0.0, 0.0), *((each.l, each.m) for each in table.directions)])
+    lines = ["# Region file format: DS9 version 4.1", "global color=green", "fk5"]
+    for (name, direction), place in zip(
+        named_directions(table, centre).items(), places, strict=True
+    ):
+        corners = reach * np.array([(-1.0, -1), (1, -1), (1, 1), (-1, 1)])
+        for other in places:
+            corners = _nearer_part(corners, place, other)
+        if len(corners) > 2:
+            outline = ",".join(_degrees(direction_at(l, m, centre)) for l, m in corners)
+            lines += [f"polygon({outline}) # text={{{name}}}", f"point({_degrees(direction)})"]
+        else:  # a source far outside the field has no part of it
+            lines += [
+                f"circle({_degrees(direction)},{math.degrees(reach) / 50:.6g}) # text={{{name}}}"
+            ]
+    with atomic_output(path, replace=True) as draft:
+        draft.write_text("\n".join(lines) + "\n")
+
+
+def _nearer_part(corners: Floats, own: Floats, other: Floats) -> Floats:
+    """Cut a convex polygon, as [corner, 2], to the points no further from `own` than `other`."""
+    excess, kept = (corners - (own + other) / 2) @ (other - own), []
+    for here, there in zip(range(-1, len(corners) - 1), range(len(corners)), strict=True):
+        if excess[here] <= 0:
+            kept.append(corners[here])
+        if excess[here] * excess[there] < 0:
+            share = excess[here] / (excess[here] - excess[there])
+            kept.append(corners[here] + share * (corners[there] - corners[here]))
+    return np.reshape(kept, (-1, 2))
+
+
+def _degrees(direction: Direction) -> str:
+    return f"{math.degrees(direction[0]) % 360:.10f},{math.degrees(direction[1]):.10f}"
+
+
+@dataclass(frozen=True, eq=False)
+class _Term:
+    """One table of an H5parm, in one direction. An axis that it lacks has the length 1."""
+
+    name: str  # its path in the file
+    kind: str
+    times: Floats
+    frequencies: Floats
+    antennas: NDArray[np.intp]  # the place in the table of each antenna of the data, or -1
+    feeds: tuple[int, ...]  # which of the two each place is for; empty if it holds for both
+    direction: int
+
+
+class H5parm:
+    """The gains in an H5parm, for the antennas of some data. Solutions are read as they are needed.
+
+    Args:
+        text: The file's path. It may be followed by a colon and, with commas, the names of a
+            solution set, of tables and of a direction, as in `G.h5:sol001,phase000,Patch_3`.
+        antennas: The names of the data's antennas. Those that the file lacks are flagged.
+        centre: The data's phase centre. The direction nearest to it is taken unless one is named.
+    """
+
+    def __init__(self, text: str | Path, antennas: Sequence[str], centre: Direction) -> None:
+        path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
+        self.path, self._antennas = Path(path or text).absolute(), antennas
+        with _reading(self.path) as file:
+            self.stamp = _stamp(self.path)
+            wanted = set(filter(None, names.split(",")))
+            solutions = file[self._choose_set(file, wanted)]
+            tables = self._choose_tables(solutions, wanted)
+            direction = self._choose_direction(solutions, tables, wanted, centre)
+            if wanted:
+                raise self._refusal(f"has nothing named {min(wanted)}", "check the name")
+            self._terms = [self._term(each, direction) for each in tables]
+
+    def check_times(self, first: float, last: float) -> None:
+        """Raise if the solutions are over a day from this range of times, in MJD seconds.
+
+        A table of one time, such as a bandpass, holds for any.
+        """
+        for times in (each.times for each in self._terms if len(each.times) > 1):
+            if first > times.max() + _DAY or last < times.min() - _DAY:
+                raise self._refusal("was solved on another day", "give gains for these data")
+
+    def check_unchanged(self) -> None:
+        if _stamp(self.path) != self.stamp:
+            raise self._refusal("was written to while it was being read", "try again")
+
+    def gains(
+        self, times: Floats, frequencies: Floats, antennas: NDArray[np.integer], feed: str
+    ) -> NDArray[np.complex128]:
+        """Return one feed's gain for each row's antenna as [row, channel], and 0 where flagged.
+
+        Args:
+            times: [row], seconds since MJD 0.
+            frequencies: [channel], Hz.
+            antennas: [row], places among the data's antennas.
+            feed: X, Y, R or L.
+        """
+        total = np.ones((len(times), len(frequencies)), np.complex128)
+        for term in self._terms:
+            hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
+            rows, columns = _nearest(term.times, times), _nearest(term.frequencies, frequencies)
+            places, values = term.antennas[antennas], np.empty(total.shape)
+            for time in np.unique(rows).tolist():
+                solutions = _solutions(self.path, self.stamp, term.name, term.direction, time)
+                values[rows == time] = solutions[hand][np.ix_(places[rows == time], columns)]
+            good = np.isfinite(values) & (places >= 0)[:, None]
+            total *= _as_gains(term.kind, np.where(good, values, 0), frequencies) * good
+        return total
+
+    @property
+    def is_scalar(self) -> bool:
+        return not any(term.feeds for term in self._terms)
+
+    def _choose_set(self, file: h5py.File, wanted: set[str]) -> str:
+        """Return the name of the solution set. Like its siblings, remove it from `wanted`."""
+        sets = [name for name in file if isinstance(file[name], h5py.Group)]
+        chosen = sorted(wanted.intersection(sets)) or sets
+        if len(chosen) != 1:
+            raise self._ask_for("one solution set", sets)
+        wanted.discard(chosen[0])
+        return str(chosen[0])
+
+    def _choose_tables(self, solutions: h5py.Group, wanted: set[str]) -> list[h5py.Group]:
+        """Take the tables that are named, or else all, unless some may be fits to the others."""
+        tables = [name for name in solutions if isinstance(solutions[name], h5py.Group)]
+        if not (chosen := sorted(wanted.intersection(tables))):
+            chosen, kinds = tables, [_kind(solutions[name]) for name in tables]
+            rivals = "phase" in kinds and {"tec", "clock"}.intersection(kinds)
+            if rivals or not tables or len(set(kinds)) < len(kinds):
+                raise self._ask_for("the tables to multiply together", tables)
+        wanted.difference_update(chosen)
+        return [solutions[name] for name in chosen]
+
+    def _choose_direction(
+        self, solutions: h5py.Group, tables: list[h5py.Group], wanted: set[str], centre: Direction
+    ) -> str | None:
+        names = max((_texts(each["dir"]) for each in tables if "dir" in each), key=len, default=[])
+        for name in names:
+            if named := wanted.intersection({name, name.strip("[]")}):
+                wanted.difference_update(named)
+                return name
+        if len(names) < 2:
+            return names[0] if names else None
+        sources = solutions["source"][()]
+        places = dict(zip(_texts(sources["name"]), sources["dir"].tolist(), strict=True))
+        return min(names, key=lambda name: separation(places[name], centre))
+
+    def _term(self, table: h5py.Group, direction: str | None) -> _Term:
+        axes = tuple(_texts([table["val"].attrs["AXES"]])[0].split(","))
+        hands = _texts(table["pol"]) if "pol" in axes else []
+        if _kind(table) not in _KINDS or len(hands) > 2 or not set(axes) <= set(_AXES):
+            raise self._refusal(
+                f"has {table.name}, which is not an amplitude, phase, TEC or clock for each feed",
+                "apply that with DP3's applycal, or name other tables after a colon",
+            )
+        places = {name: place for place, name in enumerate(_texts(table["ant"]))}
+        antennas = np.array([places.get(name, -1) for name in self._antennas], np.intp)
+        if (antennas < 0).all():
+            raise self._refusal("has none of these data's antennas", "give gains for these data")
+        times, frequencies = (
+            np.asarray(table[axis], float) if axis in axes else np.zeros(1) for axis in _AXES[:2]
+        )
+        directions = _texts(table["dir"]) if "dir" in axes else []
+        place = directions.index(direction) if direction and directions[1:] else 0
+        feeds = tuple(_FEEDS[each[0]] for each in hands) if hands[1:] else ()
+        return _Term(table.name, _kind(table), times, frequencies, antennas, feeds, place)
+
+    def _ask_for(self, what: str, names: list[str]) -> BadInputError:
+        return self._refusal(
+            f"has {', '.join(names) or 'no solutions'}",
+            f"name {what} after a colon, as in {self.path.name}:{(names or ['NAME'])[0]}",
+        )
+
+    def _refusal(self, problem: str, remedy: str) -> BadInputError:
+        return BadInputError(f"{self.path} {problem}: {remedy}.")
+
+
+@contextmanager
+def _reading(path: Path) -> Iterator[h5py.File]:
+    if not path.is_file():
+        raise BadInputError(f"There is no file {path}: check its path.")
+    try:
+        with h5py.File(path, "r") as file:
+            yield file
+    except BadInputError:
+        raise
+    except (OSError, LookupError, TypeError, ValueError) as error:
+        raise BadInputError(f"{path} is not an H5parm, or is damaged: give a whole one.") from error
+
+
+def _stamp(path: Path) -> tuple[int, int]:
+    return path.stat().st_size, path.stat().st_mtime_ns
+
+
+@lru_cache(maxsize=8)
+def _solutions(path: Path, stamp: tuple[int, int], name: str, direction: int, time: int) -> Floats:
+    """Read one time of one table as [feed, antenna, frequency], with NaN where it is flagged."""
+    with _reading(path) as file:
+        axes = _texts([file[name]["val"].attrs["AXES"]])[0].split(",")
+        where = tuple({"time": time, "dir": direction}.get(axis, slice(None)) for axis in axes)
+        values = np.where(file[name]["weight"][where] != 0, file[name]["val"][where], np.nan)
+    left, order = [axis for axis in axes if axis not in ("time", "dir")], ["pol", "ant", "freq"]
+    absent = [axis for axis in order if axis not in left]
+    values = values.reshape(*values.shape, *[1] * len(absent))
+    return values.transpose([(left + absent).index(axis) for axis in order])
+
+
+def _as_gains(kind: str, values: Floats, frequencies: Floats) -> NDArray[Any]:
+    if kind == "amplitude":
+        return values
+    radians: dict[str, Any] = {
+        "phase": 1,
+        "tec": _RADIANS_PER_TEC / frequencies,
+        "clock": math.tau * frequencies,
+    }
+    return np.exp(1j * values * radians[kind])
+
+
+def _nearest(axis: Floats, values: Floats) -> NDArray[np.intp]:
+    order = np.argsort(axis)
+    return order[np.searchsorted((axis[order][1:] + axis[order][:-1]) / 2, values)]
+
+
+def _kind(table: h5py.Group) -> str:
+    return _texts([table.attrs["TITLE"]])[0].removeprefix("common").removeprefix("scalar")
+
+
+def _texts(values: Any) -> list[str]:
+    return [each.decode() if isinstance(each, bytes) else str(each) for each in values]

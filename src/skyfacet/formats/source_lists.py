@@ -1,0 +1,144 @@
+"""Reading a list of sources, in the text format of WSClean, DP3 and BBS."""
+
+import math
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.polynomial import polynomial
+from numpy.typing import NDArray
+
+from skyfacet.data.quantities import sky_angle
+from skyfacet.data.sky import STOKES, Direction, Stokes
+from skyfacet.errors import BadInputError
+
+_FORMAT = re.compile(r"format\s*=\s*(.*)|#\s*\((.*)\)\s*=\s*format\s*", re.IGNORECASE)
+_FIELD = re.compile(r"""((?:\[[^\]]*\]|'[^']*'|"[^"]*"|[^,\['"])*),""")
+_ARCSECOND = math.pi / 648_000
+_LONGEST_LINE = 2**16
+
+
+@dataclass(frozen=True)
+class ListedSource:
+    """A point or an elliptical Gaussian, with its spectrum."""
+
+    name: str
+    direction: Direction  # J2000
+    fluxes: tuple[float, ...]  # I, Q, U and V in Jy, at the reference frequency
+    reference: float  # Hz
+    terms: tuple[float, ...]
+    logarithmic: bool
+    major: float = 0.0  # the full widths at half maximum, in radians
+    minor: float = 0.0
+    angle: float = 0.0  # of the major axis, from north through east
+    own_north: bool = False  # whether that is the north at the source, or else at the phase centre
+
+    def flux(self, stokes: Stokes, frequencies: NDArray[np.float64]) -> NDArray[np.floating]:
+        """Return the flux in Jy at some frequencies in Hz.
+
+        With x = frequency / reference and the terms c, a logarithmic spectrum is
+        flux * x^(c0 + c1 log10 x + ...), and an ordinary one is flux + c0 (x - 1) + ...
+        """
+        flux = self.fluxes[STOKES.index(stokes)]
+        if not self.terms:
+            return np.full(len(frequencies), flux)
+        x = frequencies / self.reference
+        if self.logarithmic:
+            return flux * x ** polynomial.polyval(np.log10(x), self.terms)
+        if stokes != "I" and self.fluxes[0]:  # the terms are of I, and the others keep their share
+            return flux * polynomial.polyval(x - 1, (self.fluxes[0], *self.terms)) / self.fluxes[0]
+        is_of_another = not flux and any(self.fluxes)
+        return polynomial.polyval(x - 1, (flux, *self.terms)) * (not is_of_another)
+
+
+def is_source_list(path: Path) -> bool:
+    """Return whether a file has a format line, before any line that is not a comment."""
+    try:
+        with path.open(errors="replace") as file:
+            while line := file.readline(_LONGEST_LINE):
+                if _FORMAT.fullmatch(line.strip()):
+                    return True
+                if line.strip() and not line.lstrip().startswith("#"):
+                    break
+    except OSError:
+        pass
+    return False
+
+
+def read_source_list(path: Path) -> list[ListedSource]:
+    """Read every source of a list. Patches are only labels, and are passed over."""
+    sources, defaults = [], dict[str, str]()
+    with path.open(errors="replace") as file:
+        for number, line in enumerate(map(str.strip, file), 1):
+            if match := _FORMAT.fullmatch(line):
+                columns = (each.partition("=") for each in _fields(match[1] or match[2] or ""))
+                defaults = {name.strip().lower(): _bare(value) for name, _, value in columns}
+            elif line and not line.startswith("#"):
+                given = dict(zip(defaults, map(_bare, _fields(line)), strict=False))
+                cells = {name: given.get(name) or value for name, value in defaults.items()}
+                if not given.get("name") and not given.get("type") and cells.get("patch"):
+                    continue
+                try:
+                    sources.append(_source(cells))
+                except ValueError as error:
+                    raise BadInputError(
+                        f"Line {number} of {path} is not a source ({error}): correct or remove it."
+                    ) from None
+    if not sources:
+        raise BadInputError(f"{path} lists no sources: give a list that has some.")
+    return sources
+
+
+def _source(cells: Mapping[str, str]) -> ListedSource:
+    def number(name: str) -> float:
+        return _finite(cells.get(name) or "0")
+
+    def is_true(name: str, default: str) -> bool:
+        return (cells.get(name) or default).lower() in ("true", "t", "1")
+
+    kind = (cells.get("type") or "point").lower()
+    if kind not in ("point", "gaussian"):
+        raise ValueError(f"its type {kind[:20]} is neither POINT nor GAUSSIAN")
+    ra, dec = (sky_angle(cells.get(name, ""), hours=name == "ra") for name in ("ra", "dec"))
+    if ra is None or dec is None or not (math.isfinite(ra) and abs(dec) <= math.pi / 2):
+        raise ValueError("its Ra and Dec are not like 12:30:49.4 and +12.23.28.0, or 187.7deg")
+    if number("rotationmeasure") or number("polarizedfraction"):
+        raise ValueError("rotation measures are not supported")
+    terms = tuple(
+        map(_finite, cells.get("spectralindex", "").strip("[] ").replace(",", " ").split())
+    )
+    terms = terms if any(terms) else ()
+    if terms and not number("referencefrequency") > 0:
+        raise ValueError("it has a spectrum, but no ReferenceFrequency")
+    widths = [
+        abs(number(name)) * _ARCSECOND * (kind != "point") for name in ("majoraxis", "minoraxis")
+    ]
+    return ListedSource(
+        cells.get("name", ""),
+        (ra, dec),
+        tuple(map(number, "iquv")),
+        number("referencefrequency"),
+        terms,
+        is_true("logarithmicsi", "true"),
+        widths[0],
+        widths[1],
+        math.radians(number("orientation")),
+        is_true("orientationisabsolute", "false"),
+    )
+
+
+def _fields(line: str) -> list[str]:
+    """Split a line at the commas that are not within brackets or quotes."""
+    return _FIELD.findall(line + ",")
+
+
+def _bare(text: str) -> str:
+    return text.strip().strip("'\"").strip()
+
+
+def _finite(text: str) -> float:
+    if not math.isfinite(value := float(text)):
+        raise ValueError(f"it has the number {text}")
+    return value

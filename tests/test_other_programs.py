@@ -1,0 +1,300 @@
+"""Gains, corrected data and models, exchanged with DP3 and WSClean in both directions."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from losoto.h5parm import h5parm
+
+from skyfacet import reference
+from skyfacet.client import Calibration, Client, Refinement, Selection
+from skyfacet.client.models import Model
+from skyfacet.data.sky import SPEED_OF_LIGHT, STOKES
+from skyfacet.formats.ms import write_simulation
+from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.science.calibration import SkyCircle
+from skyfacet.simulate import Simulation
+from tests.support.clusters import local_cluster
+from tests.support.commands import Shell
+from tests.support.measurement_sets import all_chunks, edit
+from tests.support.wsclean import WSCLEAN_ERROR, column, dp3, wsclean
+
+SIZE = 128
+ARRAY = {"antennas": 16, "dumps": 7, "channels": 8, "size": SIZE, "flagged": 0.1, "noise": 0.1}
+SIMULATION = Simulation("demo", 5, **ARRAY, gain_phase=20, gain_amplitude=0.1, bandpass_phase=10)
+PIXEL = SIMULATION.image.pixel
+IMAGE = f"--size {SIZE} --scale {PIXEL!r}rad"
+LIST_ERROR = 1e-4
+"""WSClean rounds a list's positions to a millisecond of time, which moves its visibilities."""
+APPLY = ["steps=[apply]", "apply.type=applycal"]
+BOTH = ["apply.steps=[a,p]", "apply.a.correction=amplitude000", "apply.p.correction=phase000"]
+
+
+@pytest.fixture(scope="module")
+def shell(tmp_path_factory):
+    """A shell whose cluster has ingested `sky.ms`, all four of whose correlations differ."""
+    folder = tmp_path_factory.mktemp("programs")
+    write_simulation(SIMULATION, folder / "sky.ms")
+    with edit(folder / "sky.ms") as main:
+        data = main.getcol("DATA")
+        main.putcol("DATA", data + data[..., :1] * np.complex64([0.1, 0.2j, -0.3, -0.1]))
+    with local_cluster(folder / "home", nodes=1):
+        shell = Shell(folder / "home", folder)
+        shell.run("ingest sky.ms --name sky")
+        yield shell
+
+
+def last_run(shell):
+    return json.loads(shell.run("runs --json"))[-1]["id"]
+
+
+def copy(shell, name):
+    return shutil.copytree(shell.folder / "sky.ms", shell.folder / name)
+
+
+def wscleans_error(shell, arguments, ours, scale=None):
+    """The error of our image against WSClean's, relative to `scale` or else to WSClean's."""
+    wsclean(shell.folder, SIZE, PIXEL, f"-weight natural {arguments}")
+    here, there = (fits.getdata(shell.folder / name) for name in (ours, "theirs-dirty.fits"))
+    return np.abs(here - there).max() / scale if scale else reference.error(here, there)
+
+
+@pytest.fixture(scope="module")
+def solved(shell):
+    """A run whose intervals are uneven in time and in frequency, and some of whose gains fail."""
+    shell.run(f"invert sky {IMAGE} --niter 3000 --nmiter 3 --spectral-terms 1 -o first.fits")
+    times = np.unique(column(shell.folder / "sky.ms", "TIME"))
+    intervals = f"--seconds {5.5 * (times[1] - times[0])} --bands 3"
+    with edit(copy(shell, "failing.ms")) as main:  # antenna 3 keeps too few baselines at the end
+        first, flags = main.getcol("ANTENNA1"), main.getcol("FLAG")
+        flags[(first == 3) & (main.getcol("TIME") == times[-1])] = True
+        main.putcol("FLAG", flags)
+    shell.run("ingest failing.ms --name failing")
+    shell.run(f"solve failing --model first-model.fits --mode amplitude {intervals}")
+    return last_run(shell)
+
+
+def test_dp3_applies_our_h5parm_as_we_do(shell, solved):
+    ms = shutil.copytree(shell.folder / "failing.ms", shell.folder / "applied.ms")
+    shell.run(f"export {solved} --gains ours.h5 --to-ms applied.ms")
+    table = ["apply.parmdb=ours.h5", "apply.updateweights=true"]
+    dp3(shell.folder, "msin=failing.ms", "msout=dp3.ms", *APPLY, *table, *BOTH)
+    theirs, flags = shell.folder / "dp3.ms", column(ms, "FLAG")
+    np.testing.assert_array_equal(flags, column(theirs, "FLAG"))
+    assert column(ms, "SKYFACET_GAIN_FLAG").any()
+    for here, there in (("CORRECTED_DATA", "DATA"), ("WEIGHT_SPECTRUM", "WEIGHT_SPECTRUM")):
+        assert reference.error(column(ms, here)[~flags], column(theirs, there)[~flags]) < 1e-6
+    assert reference.error(column(ms, "CORRECTED_DATA"), column(ms, "DATA")) > 0.1
+
+    shell.run(f"invert failing {IMAGE} --gains {solved} -o by-run.fits")
+    shell.run(f"invert failing.ms {IMAGE} --gains ours.h5 -o by-file.fits")
+    images = (fits.getdata(shell.folder / name) for name in ("by-file.fits", "by-run.fits"))
+    assert reference.error(*images) < 1e-6
+    assert "as data are ingested" in shell.refusal(f"invert failing {IMAGE} --gains ours.h5")
+
+
+def test_wscleans_image_of_our_corrected_data_is_our_own(shell, solved):
+    shutil.copytree(shell.folder / "failing.ms", shell.folder / "corrected.ms")
+    shell.run(f"export {solved} --to-ms corrected.ms")
+    shell.run(f"invert corrected.ms --column CORRECTED_DATA {IMAGE} -o scaled.fits")
+    assert wscleans_error(shell, "corrected.ms", "scaled.fits") < WSCLEAN_ERROR
+
+    # A run that applies gains leaves the weights as they were.
+    shell.run(f"export {solved} --to-ms corrected.ms --no-scale-weights")
+    shell.run(f"invert failing {IMAGE} --gains {solved} -o plain.fits")
+    assert wscleans_error(shell, "corrected.ms", "plain.fits") < WSCLEAN_ERROR
+
+
+def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
+    copy(shell, "residual.ms")
+    shell.run(f"selfcal residual.ms {IMAGE} -o self.fits --to-ms residual.ms")
+    run = last_run(shell)
+    shell.run(f"export {run} --to-ms residual.ms --residual --column LEFT --no-scale-weights")
+    assert last_run(shell) == run  # the predict has been deleted
+    peak, left = (fits.getdata(shell.folder / f"self{end}.fits") for end in ("", "-residual"))
+    assert np.abs(left).max() < 0.02 * peak.max()
+    error = wscleans_error(shell, "-data-column LEFT residual.ms", "self-residual.fits", peak.max())
+    assert error < WSCLEAN_ERROR
+
+
+def add_source(ms, simulation, l, m, radians):
+    """Add a point of 5 Jy, which sees the antennas' gains and has random phases of its own."""
+    gains = simulation.gains()
+    gains = gains * np.exp(1j * np.random.default_rng(0).normal(0, radians, gains[:, :1].shape))
+    with edit(ms) as main:
+        dumps = np.unique(main.getcol("TIME"), return_inverse=True)[1]
+        first, second = (gains[dumps, :, main.getcol(f"ANTENNA{end}")] for end in (1, 2))
+        paths = main.getcol("UVW") @ [l, m, np.sqrt(1 - l * l - m * m) - 1] / SPEED_OF_LIGHT
+        added = (
+            5 * first * second.conj() * np.exp(2j * np.pi * np.outer(paths, simulation.frequencies))
+        )
+        main.putcol("DATA", main.getcol("DATA") + added[..., None] * [1, 0, 0, 1])
+
+
+def test_a_chain_of_gains_with_directions_reaches_dp3_and_wsclean(shell):
+    """The set's phase centre is away from the field, so the directions are not about its own."""
+    folder, array = shell.folder, {"antennas": 24, "dumps": 4, "channels": 16, "size": SIZE}
+    errors = {"gain_phase": 20, "gain_amplitude": 0.1, "delay": 0.3, "ripple": 0.03}
+    simulation = Simulation("standin", 1, **array, **errors, field=4, extended=0, noise=0.01)
+    centre, image = simulation.pointing.direction, simulation.image
+    write_simulation(simulation, folder / "field.ms")
+    pixels, places = simulation.model(slice(0, SIZE), slice(0, SIZE)), [(25, -30), (-90, 10)]
+    pixels[SIZE // 2 - 30, SIZE // 2 - 25] += 5
+    for (l, m), phases in zip(image.pixel * np.array(places), (0.3, 0.1), strict=True):
+        add_source(folder / "field.ms", simulation, l, m, phases)
+    regions = [SkyCircle(f"s{l}", l * image.pixel, m * image.pixel, image.pixel) for l, m in places]
+
+    def shift(source, target, direction):
+        place = "shift.phasecenter=[{!r}rad,{!r}rad]".format(*direction)
+        files = [*source, f"msout={target}", "msout.overwrite=true"]
+        dp3(folder, *files, "steps=[shift]", "shift.type=phaseshift", place)
+
+    shift(["msin=field.ms"], "away.ms", (centre[0] + 0.05, centre[1] - 0.02))
+    ms = shutil.copytree(folder / "away.ms", folder / "chain.ms")
+    with Client(home=folder / "home") as client:
+        client.ingest(ms, "chain")
+        model = Model.from_array(pixels, image.pixel)
+        steps, selection = [Refinement(regions=tuple(regions))] * 5, Selection(centre=centre)
+        solving = Calibration("amplitude")
+        run = client.solve("chain", model, solving, selection=selection, refinements=steps).id
+        client.wait(run)
+        ours = client.invert("chain", image, selection=selection, gains=run).id
+        client.wait(ours)
+        ours, table = client.image(ours), client.gain_table(run)
+    assert {each.inside for each in table.directions} == {True, False}
+
+    shell.run(f"export {run} --to-ms chain.ms --no-scale-weights")
+    shift(["msin=chain.ms", "msin.datacolumn=CORRECTED_DATA"], "back.ms", centre)
+    wsclean(folder, SIZE, image.pixel, "-weight natural back.ms")
+    assert reference.error(ours, fits.getdata(folder / "theirs-dirty.fits")[0, 0]) < WSCLEAN_ERROR
+
+    peeled = column(ms, "CORRECTED_DATA")
+    shell.run(f"export {run} --gains chain.h5 --to-ms chain.ms --no-peel")
+    settings = [*APPLY, "apply.parmdb=chain.h5", *BOTH, "apply.direction=POINTING"]
+    dp3(folder, "msin=away.ms", "msout=chain-dp3.ms", *settings)
+    good, theirs = ~column(ms, "FLAG"), column(folder / "chain-dp3.ms", "DATA")
+    assert reference.error(column(ms, "CORRECTED_DATA")[good], theirs[good]) < 1e-6
+    assert reference.error(peeled[good], theirs[good]) > 1e-3
+
+    # WSClean's facet around a source has the gains towards that source.
+    source = table.directions[0]
+    y, x = (round(SIZE / 2 + each / image.pixel) for each in (source.m, -source.l))
+    facets = "-facet-regions chain.reg -apply-facet-solutions chain.h5 amplitude000,phase000"
+    wsclean(folder, SIZE, image.pixel, f"-weight natural {facets} field.ms")
+    for name, gains in (("towards", f"chain.h5:{source.name}"), ("overall", "chain.h5")):
+        options = f"--size {SIZE} --scale {image.pixel!r}rad --gains {gains}"
+        shell.run(f"invert field.ms {options} -o {name}.fits")
+    here, there, other = (
+        fits.getdata(folder / name)[0, 0, y, x]
+        for name in ("towards.fits", "theirs-dirty.fits", "overall.fits")
+    )
+    # It multiplies by the conjugate gains and rescales, which is not quite dividing by them.
+    assert abs(here - there) < 0.2 * abs(other - there)
+
+
+def assert_we_apply_it_as_dp3_does(shell, gains, *steps):
+    table, output = f"apply.parmdb={gains.partition(':')[0]}", "msout.overwrite=true"
+    dp3(shell.folder, "msin=sky.ms", "msout=by-dp3.ms", output, *APPLY, table, *steps)
+    ours = open_chunked_file(shell.folder / "sky.ms", stokes="IQUV", gains=shell.folder / gains)
+    theirs = open_chunked_file(shell.folder / "by-dp3.ms", stokes="IQUV")
+    for stokes in STOKES:
+        for here, there in zip(all_chunks(ours, stokes), all_chunks(theirs, stokes), strict=True):
+            np.testing.assert_array_equal(here.weights, there.weights)
+            scale = np.abs(column(shell.folder / "by-dp3.ms", "DATA")).max()
+            assert np.abs(here.visibilities - there.visibilities).max() < 1e-6 * scale
+
+
+def test_we_apply_dp3s_gains_for_each_feed_as_it_does(shell, solved):
+    solving = ["caltype=diagonal", "sourcedb=first-sources.txt", "parmdb=theirs.h5"]
+    settings = [f"solve.{each}" for each in ("type=gaincal", "solint=3", "nchan=4", *solving)]
+    dp3(shell.folder, "msin=sky.ms", "msout=", "steps=[solve]", *settings)
+    assert_we_apply_it_as_dp3_does(shell, "theirs.h5", *BOTH)
+
+
+def test_we_apply_losotos_clocks_and_ionosphere_as_dp3_does(shell):
+    names, rng = SIMULATION.contents.antennas, np.random.default_rng(0)
+    file = h5parm(str(shell.folder / "delays.h5"), readonly=False)
+    solutions, times = file.makeSolset("sol000"), np.array(SIMULATION.contents.dumps)
+    solutions.obj.antenna.append([(name, (0, 0, 0)) for name in names])
+    solutions.obj.source.append([("near", SIMULATION.pointing.direction), ("far", (1, 1))])
+    axes = {"time": times, "ant": names[::-1], "dir": ["near", "far"]}
+    for kind, scale in (("clock", 1e-9), ("tec", 0.1), ("phase", 1)):
+        values = scale * rng.normal(size=[len(each) for each in axes.values()])
+        weights = rng.random(values.shape) > 0.1
+        solutions.makeSoltab(
+            kind, f"{kind}000", list(axes), list(axes.values()), None, values, weights
+        )
+    file.close()
+    assert "name the tables" in shell.refusal("ingest sky.ms --name delayed --gains delays.h5")
+    steps = ["apply.steps=[c,t]", "apply.c.correction=clock000", "apply.t.correction=tec000"]
+    for choice, direction in (("", "near"), (",far", "far")):
+        gains = f"delays.h5:clock000,tec000{choice}"
+        assert_we_apply_it_as_dp3_does(shell, gains, *steps, f"apply.direction={direction}")
+
+
+def dp3s_predict(shell, ms, sources):
+    output = ["msout=by-dp3.ms", "msout.overwrite=true"]
+    dp3(shell.folder, f"msin={ms}", *output, "steps=[predict]", f"predict.sourcedb={sources}")
+    return column(shell.folder / "by-dp3.ms", "DATA")
+
+
+@pytest.fixture(scope="module")
+def cleaned(shell):
+    """The visibilities of WSClean's model, which has a sub-band for each channel."""
+    ms = copy(shell, "cleaned.ms")
+    spectra = "-channels-out 8 -join-channels -fit-spectral-pol 3 -save-source-list"
+    wsclean(shell.folder, SIZE, PIXEL, f"-weight natural -niter 300 -mgain 0.8 {spectra} {ms.name}")
+    for path in shell.folder.glob("theirs-*"):
+        path.rename(path.with_name(path.name.replace("theirs", "wide")))
+    return column(ms, "MODEL_DATA")
+
+
+@pytest.mark.parametrize("model", ["wide-sources.txt", "wide", "wide-*-model.fits", "cube.fits"])
+def test_our_predict_of_wscleans_model_is_its_own(shell, cleaned, model):
+    folder = shell.folder
+    planes = [fits.getdata(path) for path in sorted(folder.glob("wide-0*-model.fits"))]
+    header = fits.getheader(folder / "wide-0000-model.fits")
+    fits.writeto(folder / "cube.fits", np.concatenate(planes, axis=1), header, overwrite=True)
+    assert reference.error(planes[0], planes[-1]) > 0.01
+    ms = (
+        folder / "predicted.ms"
+        if (folder / "predicted.ms").exists()
+        else copy(shell, "predicted.ms")
+    )
+    shell.run(f"predict sky --model {model} --to-ms predicted.ms")
+    ours = column(ms, "MODEL_DATA")
+    if model.endswith(".txt"):
+        assert reference.error(ours, dp3s_predict(shell, "sky.ms", model)) < 1e-6
+    assert reference.error(ours, cleaned) < (LIST_ERROR if ".txt" in model else WSCLEAN_ERROR)
+
+
+def test_subtracting_wscleans_source_list_leaves_its_residual(shell, cleaned):
+    shell.run(f"invert sky {IMAGE} --subtract wide-sources.txt -o left.fits")
+    names = "left.fits", "wide-MFS-residual.fits", "wide-MFS-dirty.fits"
+    ours, theirs, dirty = (fits.getdata(shell.folder / name) for name in names)
+    assert np.abs(ours - theirs).max() < LIST_ERROR * dirty.max()
+
+
+def test_our_predict_of_a_bbs_list_is_dp3s(shell):
+    (ra, dec), width = np.degrees(SIMULATION.pointing.direction), np.degrees(PIXEL) * 3600
+    step = width / 3600
+    (shell.folder / "bbs.skymodel").write_text(f"""\
+FORMAT = Name, Type, Patch, Ra, Dec, I, ReferenceFrequency='1.1e9', SpectralIndex='[]', \
+MajorAxis, MinorAxis, Orientation
+
+ , , one, {ra:.6f}deg, {dec:.6f}deg
+flat, POINT, one, {ra + 40.3 * step:.9f}deg, {dec - 9.7 * step:.9f}deg, 2
+# a comment
+steep, POINT, one, {ra - 170.1 * step:.9f}deg, {dec + 0.4 * step:.9f}deg, 3, , [-0.8, 0.5]
+wide, GAUSSIAN, one, {ra + step:.9f}deg, {dec:.9f}deg, 4, 1.4e9, [0.3], {9 * width}, {5 * width}, 30
+thin, GAUSSIAN, one, {ra:.9f}deg, {dec - step:.9f}deg, 1, , , {3 * width}, 0, 110
+""")
+    with edit(ms := copy(shell, "bbs.ms")) as main:
+        # DP3 leaves out the change of the w term across a Gaussian, which here makes 2e-4.
+        main.putcol("UVW", main.getcol("UVW") * [1, 1, 0])
+    shell.run("predict bbs.ms --model bbs.skymodel --to-ms bbs.ms")
+    theirs = dp3s_predict(shell, "bbs.ms", "bbs.skymodel")
+    assert reference.error(column(ms, "MODEL_DATA"), theirs) < 1e-6
+    assert "outside the image" in shell.refusal(f"invert sky {IMAGE} --subtract bbs.skymodel")
