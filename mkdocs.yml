@@ -82,6 +82,7 @@ nav:
       - docs/benchmarks.md
       - journal/README.md
   - Reference:
+      - CHANGELOG.md
       - docs/reference/commands.md
       - docs/reference/python.md
       - docs/http.md

@@ -40,7 +40,10 @@ def main(folder: Path) -> None:
         save(page, folder / "page-viewer.png")
 
         page.goto(f"{cluster.urls[0]}/#/runs/{finish_selfcal(Client(home=home, owner='imaging'))}")
-        save(page.locator(".card", has_text="Data read"), folder / "page-selfcal.png")
+        page.get_by_text("Phases at").wait_for()
+        page.get_by_text("to do").wait_for()
+        page.set_viewport_size({"width": 1280, "height": 1750})
+        save(page, folder / "page-selfcal.png")
 
         client, transients = (Client(home=home, owner=name) for name in ("survey", "transients"))
         long = start_long_run(client, "deep-field", "high", psf=True)

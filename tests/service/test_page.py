@@ -130,6 +130,27 @@ def test_a_day_on_a_cluster(tmp_path):
         assert client.status(long.id).state == "cancelled"
 
 
+def test_a_self_calibration_shows_its_residuals_noise_and_phases(tmp_path):
+    options = {"antennas": 16, "dumps": 8, "channels": 4, "size": 128, "gain_phase": 20}
+    with (
+        local_cluster(tmp_path, nodes=1) as cluster,
+        Client(home=tmp_path) as client,
+        browsing(cluster.urls[0]) as page,
+    ):
+        client.simulate("standin", "drifting", options=options)
+        run = client.wait(client.selfcal("drifting", Simulation("standin", 0, **options).image).id)
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        page.goto(f"{cluster.urls[0]}/#/runs/{run.id}")
+        kept = [each for each in run.cycles if each.rms and each.residual in run.products]
+        expect(page.locator(".thumbnails a")).to_have_count(len(kept))
+        expect(page.locator(".card", has_text="Phases at")).to_contain_text("16 antennas")
+        for canvas in (".thumbnails canvas", ".chart", ".phases"):
+            picture = Image.open(io.BytesIO(page.locator(canvas).last.screenshot()))
+            assert len(picture.getcolors(2**24)) > 20, canvas
+        page.locator(".thumbnails a").last.click()
+        await_sky(page)
+
+
 def check_a_running_pass(page, client, run):
     saved = page.locator(".figure", has_text="Durably saved").locator("strong")
     expect(saved).to_have_text(re.compile("^[1-9]"))
