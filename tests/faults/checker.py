@@ -55,7 +55,8 @@ def images_match_the_reference(record: Record) -> Problems:
     for run in record.runs_of("invert"):
         if (image := record.image(run)) is not None:
             request = record.runs[run]
-            right = record.right_image(request["observation"], **request["image"])
+            size, pixel = request["image"]["size"], request["image"]["pixel"]
+            right = record.right_image(request["observation"], size, pixel)
             if (error := reference.error(image, right)) > TOLERANCE:
                 yield f"The image of {run} is wrong by {error:.2g}."
 
