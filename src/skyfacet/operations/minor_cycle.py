@@ -38,7 +38,11 @@ MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before the run fails."""
 
 MINOR_CYCLE_PROCESSES = ForkServer(
-    "skyfacet.science.deconvolution.joined", "radler", "astropy.io.fits"
+    "skyfacet.science.deconvolution.joined",
+    "radler",
+    "astropy.io.fits",
+    "scipy.fft",
+    "scipy.optimize",
 )
 """radler cannot be interrupted, so each box is cleaned in a process that can be killed."""
 

@@ -14,8 +14,8 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import sparse
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
@@ -316,8 +316,8 @@ def _squared(values: Visibilities) -> NDArray[np.float32]:
     return np.square(np.abs(values))
 
 
-def _summing_matrix(keys: NDArray, factors: NDArray) -> tuple[NDArray, sparse.csc_array]:
+def _summing_matrix(keys: NDArray, factors: NDArray) -> tuple[NDArray, "scipy.sparse.csc_array"]:
     """Return the distinct keys, and a matrix that sums the rows of each, times their factors."""
     distinct, places = np.unique(keys, return_inverse=True)
     shape = len(distinct), len(keys)
-    return distinct, sparse.csc_array((factors, places, np.arange(len(keys) + 1)), shape)
+    return distinct, scipy.sparse.csc_array((factors, places, np.arange(len(keys) + 1)), shape)

@@ -14,8 +14,8 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import linalg
 
 from skyfacet.science.calibration.gain_sums import BaselineSums
 
@@ -80,7 +80,7 @@ def fit_phase_slopes(
         np.fill_diagonal(normal, diagonal + (_RIDGE * diagonal.max() or 1))
         np.add.at(totals, first, pulls)
         np.subtract.at(totals, second, pulls)
-        return linalg.solve(normal, totals, assume_a="pos")
+        return scipy.linalg.solve(normal, totals, assume_a="pos")
 
     # Gains of phase alone leave out how much brighter the data are than the model.
     brightness = np.vdot(products, sums.cross).real / (squares @ sums.power or 1)

@@ -9,9 +9,8 @@ result. See docs/calibration.md.
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import ndimage
-from scipy.spatial import KDTree
 
 USUAL_THRESHOLD = 3.6
 """In medians of |residual|. Gaussian noise passes this in one sample of 8,000."""
@@ -57,13 +56,15 @@ def find_outliers(
     if len(order):
         order = order[np.argsort(np.hypot(*uvw[order, :2].T), kind="stable")]
         for levels, percentile in ((typical, 50), (high, 75)):
-            levels[order] = ndimage.percentile_filter(medians[order], percentile, _NEIGHBOURS)
+            levels[order] = scipy.ndimage.percentile_filter(medians[order], percentile, _NEIGHBOURS)
     samples = sizes > threshold * np.maximum(medians, typical)[:, None]
     rows = (medians > threshold * high) & (model is not None)
     if model is not None and len(suspects := np.flatnonzero(rows)):
         places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
         count = min(_NEAREST, len(order))
-        _, nearest = KDTree(places[order]).query(places[suspects], range(1, count + 1))
+        _, nearest = scipy.spatial.KDTree(places[order]).query(
+            places[suspects], range(1, count + 1)
+        )
         rows[suspects] = medians[suspects] > threshold * np.median(medians[order][nearest], axis=1)
         used = weights[suspects] > 0
         powers = (np.abs(model[suspects]) ** 2 * weights[suspects]).sum(axis=1) / used.sum(axis=1)

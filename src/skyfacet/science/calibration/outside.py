@@ -9,8 +9,8 @@ import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import ndimage
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
@@ -180,7 +180,7 @@ def _even_weights(samples: Samples, search: ImageGeometry) -> Floats:
 
 def _peaks(pixels: NDArray, search: ImageGeometry, least: float) -> list[list[float]]:
     """List the (l, m, height) of the highest local maxima, the highest first."""
-    y, x = np.nonzero((pixels > least) & (pixels == ndimage.maximum_filter(pixels, 5)))
+    y, x = np.nonzero((pixels > least) & (pixels == scipy.ndimage.maximum_filter(pixels, 5)))
     order = np.argsort(-pixels[y, x], kind="stable")[:200]
     return np.transpose([*cosines_of(search, y, x), pixels[y, x]])[order].tolist()
 

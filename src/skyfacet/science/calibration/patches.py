@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+import scipy
 from numpy.polynomial import Polynomial
 from numpy.typing import NDArray
-from scipy import optimize
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import SkyCircle, Span
@@ -195,7 +195,7 @@ def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:
     while len(offsets) < 2 * _MAX_POINTS and np.linalg.norm(rest) > tolerance:
         peak = grid[list(divmod(int(np.abs(rest).argmax()), len(grid)))]
         start = np.r_[offsets, peak.clip(-REACH, REACH) + 0.01]
-        fit = optimize.least_squares(
+        fit = scipy.optimize.least_squares(
             left, start, bounds=(-REACH - 1, REACH + 1), max_nfev=_MAX_TRIALS, ftol=1e-3, xtol=1e-4
         )
         offsets, rest = fit.x, fit.fun

@@ -12,8 +12,8 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy.linalg.blas import dspmv, zhpmv
 
 from skyfacet.science.calibration import Calibration, Flag, GainSummary
 from skyfacet.science.calibration.centring import PhaseSlopeSums, fit_phase_slopes
@@ -208,11 +208,11 @@ class _Misfit:
 
 
 def _packed_matvec(packed: NDArray[np.complex128], vector: Gains) -> Gains:
-    return zhpmv(len(vector), 1, packed, vector)
+    return scipy.linalg.blas.zhpmv(len(vector), 1, packed, vector)
 
 
 def _real_packed_matvec(packed: NDArray[np.float64], vector: NDArray) -> NDArray[np.float64]:
-    return dspmv(len(vector), 1, packed, vector)
+    return scipy.linalg.blas.dspmv(len(vector), 1, packed, vector)
 
 
 def _sum_over_baselines(packed: NDArray[np.float64], factors: NDArray) -> float:

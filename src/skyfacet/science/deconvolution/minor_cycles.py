@@ -16,8 +16,8 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple, Self
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import fft
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, ResidualStatistics
@@ -247,10 +247,12 @@ def _dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
 def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     """Convolve a model with the PSF, which gives what minor cycles subtract from the residual."""
     half = len(psf) // 2
-    shape = [fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
-    spectrum = fft.rfft2(model, shape)
-    spectrum *= fft.rfft2(psf, shape)
-    return fft.irfft2(spectrum, shape)[half : half + model.shape[0], half : half + model.shape[1]]
+    shape = [scipy.fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
+    spectrum = scipy.fft.rfft2(model, shape)
+    spectrum *= scipy.fft.rfft2(psf, shape)
+    return scipy.fft.irfft2(spectrum, shape)[
+        half : half + model.shape[0], half : half + model.shape[1]
+    ]
 
 
 def deconvolve(

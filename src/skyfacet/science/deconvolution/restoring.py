@@ -4,8 +4,8 @@ import math
 from collections.abc import Iterator
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import fft, ndimage
 
 from skyfacet.data.sky import HALF_POWER, Beam
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
@@ -65,10 +65,10 @@ def _add_convolved(restored: Pixels, model: Pixels, kernel: NDArray[np.float64])
     reach = len(kernel) // 2
     for patch in _regions_with_components(model, reach):
         height, width = model[patch].shape
-        shape = [fft.next_fast_len(side + 2 * reach) for side in (height, width)]
-        spectrum = fft.rfft2(model[patch].astype(np.float64), shape)
-        spectrum *= fft.rfft2(kernel, shape)
-        restored[patch] += fft.irfft2(spectrum, shape)[reach:, reach:][:height, :width]
+        shape = [scipy.fft.next_fast_len(side + 2 * reach) for side in (height, width)]
+        spectrum = scipy.fft.rfft2(model[patch].astype(np.float64), shape)
+        spectrum *= scipy.fft.rfft2(kernel, shape)
+        restored[patch] += scipy.fft.irfft2(spectrum, shape)[reach:, reach:][:height, :width]
     return restored
 
 
@@ -79,8 +79,10 @@ def _regions_with_components(model: Pixels, reach: int) -> Iterator[Region]:
     """
 
     def runs(pixels: Pixels) -> list[slice]:
-        labels, _ = ndimage.label(ndimage.maximum_filter1d(pixels.any(axis=1), 2 * reach + 1))
-        return [run for (run,) in ndimage.find_objects(labels)]
+        labels, _ = scipy.ndimage.label(
+            scipy.ndimage.maximum_filter1d(pixels.any(axis=1), 2 * reach + 1)
+        )
+        return [run for (run,) in scipy.ndimage.find_objects(labels)]
 
     for rows in runs(model):
         yield from ((rows, columns) for columns in runs(model[rows].T))
@@ -94,12 +96,12 @@ def find_sources(
     A source belongs to the box whose core has its peak. Its flux is that of its components, and
     what cleaning has left at that peak. Its spectral index is that of `indices` there.
     """
-    islands, _ = ndimage.label(
-        ndimage.maximum_filter(scene.model_above_noise_mask, int(scene.beam / 2) * 2 + 1)
+    islands, _ = scipy.ndimage.label(
+        scipy.ndimage.maximum_filter(scene.model_above_noise_mask, int(scene.beam / 2) * 2 + 1)
     )
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
-    for label, region in enumerate(ndimage.find_objects(islands), start=1):
+    for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
         own = islands[region] == label
         places = np.argwhere(own) + [side.start for side in region]
         components, heights = scene.model[region][own].astype(np.float64), restored[region][own]

@@ -11,8 +11,8 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import optimize
 
 FAINTEST = 50.0
 """The least brightness, in sigmas, of a point that is moved between pixels. Fainter ones gain
@@ -101,7 +101,7 @@ class _PointFitter:
         def left(guess: Floats) -> Floats:
             return pixels / unit - guess[0] * (self._response @ self._draw(*guess[1:]))
 
-        fit = optimize.least_squares(left, [1, 0, 0], method="lm", max_nfev=_MAX_TRIALS)
+        fit = scipy.optimize.least_squares(left, [1, 0, 0], method="lm", max_nfev=_MAX_TRIALS)
         return fit.x * [unit, 1, 1]
 
     def _draw(self, y: float, x: float) -> Floats:
